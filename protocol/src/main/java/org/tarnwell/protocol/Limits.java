@@ -1,0 +1,28 @@
+package org.tarnwell.protocol;
+
+/** Limits that every replica and client enforces identically. */
+public final class Limits {
+  /** The largest distance from a header's chain height to a request's expiry. */
+  public static final int MAX_EXPIRY_BLOCKS = 60;
+
+  public static final int MAX_MEMO_BYTES = 128;
+
+  /** How far a member votes past its highest durable lock or certificate. */
+  public static final int MAX_UNCERTIFIED_UPDATES = 32;
+
+  /** The most entries, and the most read nonces, in one update. */
+  public static final int MAX_UPDATE_ENTRIES = 4096;
+
+  /** The most unacknowledged messages on a channel before its source defers new debits. */
+  public static final int MAX_CHANNEL_BACKLOG = 16_384;
+
+  public static final int MAX_HISTORY_PAGE_ENTRIES = 1000;
+  public static final int MAX_BATCH_CALLS = 1024;
+  public static final int MAX_TRANSACTION_BYTES = 32 * 1024;
+  public static final int MAX_PEER_FRAME_BYTES = 32 * 1024 * 1024;
+
+  /** Blocks without a fresh proposal after which members accuse the operator. */
+  public static final int SILENCE_BLOCKS = 2;
+
+  private Limits() {}
+}

@@ -1,0 +1,58 @@
+package org.tarnwell.protocol.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/** A node's answer to a {@link Call}. Nothing in it is trusted before it is verified. */
+public sealed interface Answer {
+  /**
+   * A saved result.
+   *
+   * @param credit the CREDIT entry of a transfer within one ledger
+   */
+  @Tag(1)
+  record Outcome(ResultProof proof, @Nullable ResultProof credit) implements Answer {}
+
+  /**
+   * A wallet's state as of a saved header, and consecutive history entries.
+   *
+   * @param noncePath the path from the read's nonce to the header's readsRoot
+   * @param anchor proof of the last entry, if that is not the wallet's head
+   */
+  @Tag(2)
+  record WalletPage(
+      WalletState state,
+      MerklePath statePath,
+      HeaderProof header,
+      @Nullable MerklePath noncePath,
+      List<Result.WalletEntry> entries,
+      @Nullable ResultProof anchor)
+      implements Answer {}
+
+  /** Consecutive saved updates; empty past the node's newest certificate. */
+  @Tag(3)
+  record UpdatePage(List<Update> updates) implements Answer {}
+
+  @Tag(4)
+  record Head(QuorumProof.Certificate certificate) implements Answer {}
+
+  /**
+   * No final answer.
+   *
+   * @param operatorUrl the current operator's API, with NOT_OPERATOR
+   */
+  @Tag(5)
+  record Problem(ProblemCode code, String detail, @Nullable String operatorUrl) implements Answer {
+    public static Problem create(ProblemCode code, String detail) {
+      return new Problem(code, detail, null);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package org.tarnwell.protocol.chain;
+
+import java.util.List;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hash;
+
+/**
+ * A block, with every record that it changed, so that followers need not execute transactions.
+ * Block 1 has no transactions and lists all genesis records.
+ *
+ * @param timestampMs for display only
+ * @param outcomes the report windows that closed in this block
+ */
+@Domain(18)
+public record Block(
+    long height,
+    Hash parent,
+    long timestampMs,
+    List<Transaction> transactions,
+    List<OperatorRecord> operators,
+    List<LedgerRecord> ledgers,
+    List<EpochRecord> epochs,
+    List<TakeoverOutcome> outcomes,
+    List<VaultEvent> vaultEvents,
+    List<StakeEvent> stakeEvents,
+    long poolBalance) {}

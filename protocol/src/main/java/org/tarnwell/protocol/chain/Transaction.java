@@ -1,0 +1,61 @@
+package org.tarnwell.protocol.chain;
+
+import java.util.List;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+
+/** A chain transaction. Each authenticates itself, so anyone may submit it. */
+public sealed interface Transaction {
+  @Tag(1)
+  record Order(AccountOrder order, Signature signature) implements Transaction {}
+
+  /** Settles a ledger with the clearing pool. */
+  @Tag(2)
+  record Anchor(QuorumProof.Certificate certificate) implements Transaction {}
+
+  /** Pays out a saved WITHDRAWAL entry, once. */
+  @Tag(3)
+  record Withdrawal(ResultProof proof) implements Transaction {}
+
+  /** Convicts the signer of two conflicting attestations. */
+  @Tag(4)
+  record Equivocation(SignedAttestation first, SignedAttestation second) implements Transaction {}
+
+  /**
+   * Convicts the signers of attestations on an update that a majority found invalid.
+   *
+   * @param verdicts members' signatures; empty if the chain already holds the verdict
+   */
+  @Tag(5)
+  record InvalidUpdate(
+      FraudVerdict verdict, List<NodeSignature> verdicts, List<SignedAttestation> attestations)
+      implements Transaction {}
+
+  /** Freezes an epoch with a majority of reports, or adds reports to an open window. */
+  @Tag(6)
+  record Freeze(List<SignedReport> reports) implements Transaction {}
+
+  /** Adds a certificate to an open report window, or ends an epoch at its handover. */
+  @Tag(7)
+  record AddCertificate(QuorumProof.Certificate certificate) implements Transaction {}
+
+  /** Takes over a frozen ledger. The reports, if any, apply first, even if the claim then fails. */
+  @Tag(8)
+  record Claim(List<SignedReport> reports, EndorsedConfiguration configuration)
+      implements Transaction {}
+
+  /** Registers the successor of an active epoch. */
+  @Tag(9)
+  record Rotation(EndorsedConfiguration configuration) implements Transaction {}
+
+  /** Accepts a seat of a FORMING epoch. */
+  @Tag(10)
+  record AcceptSeat(SignedAcceptance acceptance) implements Transaction {}
+
+  @Tag(11)
+  record Redeem(Presence presence, Signature signature) implements Transaction {}
+}

@@ -1,0 +1,30 @@
+package org.tarnwell.protocol.update;
+
+import java.util.UUID;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Tag;
+
+/**
+ * One message on the ordered channel between two ledgers. The channel's head after it is {@code
+ * Hashing.combine(previousHead, Hashing.hash(message))}, starting from zero.
+ *
+ * @param sequence starts at 1
+ * @param acknowledged how many messages of the reverse channel the sender has processed
+ */
+@Domain(7)
+public record ChannelMessage(long sequence, long acknowledged, Payload payload) {
+  /** What the message carries beside its acknowledgement. */
+  public sealed interface Payload {}
+
+  @Tag(1)
+  public record Credit(PublicKey sender, PublicKey recipient, UUID id, long amount, String memo)
+      implements Payload {}
+
+  /** Refuses the credit at creditSequence of the reverse channel. */
+  @Tag(2)
+  public record Refund(long creditSequence) implements Payload {}
+
+  @Tag(3)
+  public record Acknowledgement() implements Payload {}
+}

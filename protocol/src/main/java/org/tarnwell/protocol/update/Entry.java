@@ -1,0 +1,36 @@
+package org.tarnwell.protocol.update;
+
+import java.util.List;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** One input of an update. */
+public sealed interface Entry {
+  @Tag(1)
+  record Submission(SignedRequest request) implements Entry {}
+
+  /**
+   * Consecutive channel messages from the ledger that the proof's header names.
+   *
+   * @param messages from the destination's next expected message to the proven head
+   * @param proof of a {@link Result.ChannelHead}
+   */
+  @Tag(2)
+  record Delivery(List<ChannelMessage> messages, ResultProof proof) implements Entry {
+    public int getSource() {
+      return proof.header().getHeader().ledger();
+    }
+  }
+
+  /** Queues a bare acknowledgement to a ledger whose credits or refunds are unacknowledged. */
+  @Tag(3)
+  record Acknowledge(int source) implements Entry {}
+
+  /** Opens wallets backed by the genesis vault, with no history entry. Valid only in epoch 0. */
+  @Tag(4)
+  record Allocation(List<OpeningBalance> wallets) implements Entry {}
+
+  /** One wallet of an {@link Allocation}. */
+  record OpeningBalance(PublicKey key, long balance) {}
+}

@@ -1,0 +1,64 @@
+package org.tarnwell.protocol.wallet;
+
+import java.nio.charset.StandardCharsets;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Tag;
+
+/** What a {@link Request} asks of its ledger. Constructors refuse values that can never be valid. */
+public sealed interface Action {
+  /** Opens the signing wallet with a zero balance. */
+  @Tag(1)
+  record Open() implements Action {}
+
+  /** Pays a wallet on this or another ledger. The sender pays amount plus the ledger's fee. */
+  @Tag(2)
+  record Transfer(Address recipient, long amount, long maxFee, String memo) implements Action {
+    public Transfer {
+      requirePositiveAmount(amount);
+      if (maxFee < 0) {
+        throw new IllegalArgumentException("maxFee=" + maxFee + " must not be negative");
+      }
+      int memoBytes = memo.getBytes(StandardCharsets.UTF_8).length;
+      if (memoBytes > Limits.MAX_MEMO_BYTES) {
+        throw new IllegalArgumentException(
+            "memo has " + memoBytes + " bytes; the limit is " + Limits.MAX_MEMO_BYTES);
+      }
+    }
+  }
+
+  /** Moves value from the wallet to a chain account. */
+  @Tag(3)
+  record Withdraw(PublicKey account, long amount) implements Action {
+    public Withdraw {
+      requirePositiveAmount(amount);
+    }
+  }
+
+  /**
+   * Opens a customer's wallet on this ledger if it is absent, and funds it without a fee. Only the
+   * operator's wallet may sign it. A wallet is enrolled at most once, so an import can be repeated.
+   */
+  @Tag(4)
+  record Enroll(PublicKey customer, long amount) implements Action {
+    public Enroll {
+      if (amount < 0) {
+        throw new IllegalArgumentException("amount=" + amount + " must not be negative");
+      }
+    }
+  }
+
+  /** Repays liquidity that the signer posted into the signer's wallet. */
+  @Tag(5)
+  record ReleaseLiquidity(long amount) implements Action {
+    public ReleaseLiquidity {
+      requirePositiveAmount(amount);
+    }
+  }
+
+  private static void requirePositiveAmount(long amount) {
+    if (amount <= 0) {
+      throw new IllegalArgumentException("amount=" + amount + " must be at least 1");
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package org.tarnwell.replication.host;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** The inputs of a node. The host calls it from one thread. No input makes it throw. */
+public interface NodeEvents {
+  /** Loads durable state. Called once, first. genesis is empty except on a node's first start. */
+  void start(List<Update> genesis);
+
+  /** Returns the height of the newest block applied; the host fetches blocks after it. */
+  long getChainHeight();
+
+  /** Delivers blocks from the chain itself. The node verifies them. An empty page is useful too. */
+  void onBlocks(BlockPage page);
+
+  void onPeerMessage(int peer, PeerMessage message);
+
+  /** Reports that messages to peer may have been lost. */
+  void onPeerReset(int peer);
+
+  /** Calls reply exactly once, possibly within this call, and at most two blocks later. */
+  void onCall(LedgerCall call, Consumer<Answer> reply);
+
+  /** Starts a voluntary handover of a ledger. Returns false if this node does not operate it. */
+  boolean resign(int ledger);
+
+  NodeStatus getStatus();
+}

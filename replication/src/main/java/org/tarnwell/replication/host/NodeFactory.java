@@ -1,0 +1,7 @@
+package org.tarnwell.replication.host;
+
+/** Creates a node's state machine. Production passes {@code Node::new}; tests may wrap it. */
+@FunctionalInterface
+public interface NodeFactory {
+  NodeEvents create(NodeSettings settings, Store store, NodeHost host);
+}

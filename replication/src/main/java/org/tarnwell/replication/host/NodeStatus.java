@@ -1,0 +1,48 @@
+package org.tarnwell.replication.host;
+
+import java.util.List;
+import org.tarnwell.protocol.update.Totals;
+
+/**
+ * A node's condition, for metrics and administration.
+ *
+ * @param operator the node's registry id, or -1 before it is registered
+ */
+public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> replicas) {
+  /** The node's part in a ledger. */
+  public enum Role {
+    OPERATOR,
+    MEMBER,
+    /** Named only by the pending epoch. */
+    NEWCOMER
+  }
+
+  /** What a replica is able to do. */
+  public enum Phase {
+    SYNCING,
+    SERVING,
+    AMNESIA,
+    FROZEN
+  }
+
+  /**
+   * One replica.
+   *
+   * @param lagUpdates how far the head is behind the highest height that peers report
+   * @param channelBacklog the most unacknowledged messages on one outbound channel
+   * @param backfillHeight the highest update whose history is still missing, or 0
+   */
+  public record ReplicaStatus(
+      int ledger,
+      int epoch,
+      Role role,
+      Phase phase,
+      long headHeight,
+      long certifiedHeight,
+      long lagUpdates,
+      int walletCount,
+      Totals totals,
+      long channelBacklog,
+      int accusationCount,
+      long backfillHeight) {}
+}

@@ -1,0 +1,140 @@
+package org.tarnwell.replication.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Configuration;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** A message between two nodes. The transport authenticates the sender and nothing else. */
+public sealed interface PeerMessage {
+  /** Returns the ledger that the message concerns. */
+  int ledger();
+
+  /**
+   * The periodic heartbeat between the participants of an epoch. It also drives repair, and is the
+   * start-up handshake that detects a rolled-back disk.
+   *
+   * @param echo the newest incarnation that the sender has heard from the recipient
+   * @param yourAttestation the recipient's newest signature of this epoch that the sender holds
+   * @param yourReport the recipient's report of this epoch, if the sender holds it
+   */
+  @Tag(1)
+  record Status(
+      int ledger,
+      int epoch,
+      long incarnation,
+      long echo,
+      long chainHeight,
+      UpdateId head,
+      long certifiedHeight,
+      boolean amnesia,
+      boolean resigning,
+      @Nullable SignedAttestation yourAttestation,
+      @Nullable SignedReport yourReport)
+      implements PeerMessage {}
+
+  /** A new update, with the sender's newest certificate if it has not yet passed that on. */
+  @Tag(2)
+  record Propose(int ledger, Update update, QuorumProof.@Nullable Certificate certificate)
+      implements PeerMessage {}
+
+  /** The sender's own vote or co-signature. */
+  @Tag(3)
+  record Attest(int ledger, SignedAttestation attestation) implements PeerMessage {}
+
+  @Tag(4)
+  record Certified(int ledger, QuorumProof proof) implements PeerMessage {}
+
+  @Tag(5)
+  record FetchUpdates(int ledger, long fromHeight) implements PeerMessage {}
+
+  /** Consecutive updates, saved or not, and the sender's newest certificate. */
+  @Tag(6)
+  record Updates(int ledger, List<Update> updates, QuorumProof.@Nullable Certificate certificate)
+      implements PeerMessage {}
+
+  /** Asks for a chunk of the snapshot at height; height 0 means the newest snapshot. */
+  @Tag(7)
+  record FetchSnapshot(int ledger, long height, int chunkIndex) implements PeerMessage {}
+
+  @Tag(8)
+  record SnapshotChunk(int ledger, HeaderProof header, int chunkCount, int chunkIndex, Bytes data)
+      implements PeerMessage {}
+
+  @Tag(9)
+  record FetchHistory(int ledger, long throughHeight) implements PeerMessage {}
+
+  /** Saved updates in descending order of height, and the stored certificates among them. */
+  @Tag(10)
+  record History(
+      int ledger, List<ExecutedUpdate> updates, List<QuorumProof.Certificate> certificates)
+      implements PeerMessage {}
+
+  /** Channel messages for ledger, the destination. */
+  @Tag(11)
+  record Deliver(int ledger, Entry.Delivery delivery) implements PeerMessage {}
+
+  /** An unverified hint that source has saved messages up to sequence for ledger. */
+  @Tag(12)
+  record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {}
+
+  /** Asks a replica of ledger, the source, for its messages to destination past afterSequence. */
+  @Tag(13)
+  record ChannelPull(int ledger, int destination, long afterSequence) implements PeerMessage {}
+
+  /** An escalated request or read nonce, from a member to the operator. */
+  @Tag(14)
+  record Forward(int ledger, List<SignedRequest> requests, List<ReadNonce> nonces)
+      implements PeerMessage {}
+
+  @Tag(15)
+  record Accuse(int ledger, List<Accusation.Signed> accusations) implements PeerMessage {}
+
+  /** Two conflicting attestations of one signer. */
+  @Tag(16)
+  record Conflict(int ledger, Transaction.Equivocation evidence) implements PeerMessage {}
+
+  /** An update that the sender found invalid, with its signature on the {@link FraudVerdict}. */
+  @Tag(17)
+  record Invalid(int ledger, Update update, Signature verdictSignature) implements PeerMessage {}
+
+  @Tag(18)
+  record Reports(int ledger, List<SignedReport> reports) implements PeerMessage {}
+
+  /** Asks the recipient to accept a seat in epoch. */
+  @Tag(19)
+  record Invite(int ledger, int epoch) implements PeerMessage {}
+
+  @Tag(20)
+  record Accept(int ledger, List<SignedAcceptance> acceptances) implements PeerMessage {}
+
+  /** The sender's endorsement, to the configuration's operator. */
+  @Tag(21)
+  record Endorse(int ledger, Configuration configuration, Signature signature)
+      implements PeerMessage {}
+
+  /** Says that the sender has submitted a claim that carries every report of epoch. */
+  @Tag(22)
+  record Claimed(int ledger, int epoch) implements PeerMessage {}
+
+  @Tag(23)
+  record FetchBlocks(int ledger, long fromHeight) implements PeerMessage {}
+
+  @Tag(24)
+  record Blocks(int ledger, List<SignedBlock> blocks) implements PeerMessage {}
+}
