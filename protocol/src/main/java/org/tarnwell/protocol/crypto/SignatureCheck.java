@@ -1,0 +1,4 @@
+package org.tarnwell.protocol.crypto;
+
+/** A signature to verify, where {@code digest} is the {@link Hashing#hash} of the signed record. */
+public record SignatureCheck(PublicKey key, Hash digest, Signature signature) {}

@@ -1,0 +1,88 @@
+package org.tarnwell.protocol.encoding;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Big-endian input over part of an array. Every read throws {@link MalformedException} on invalid
+ * input.
+ */
+public final class BinaryReader {
+  private final byte[] array;
+  private final int limit;
+  private int position;
+  private int depth;
+
+  public BinaryReader(byte[] array, int offset, int length) {
+    this.array = array;
+    this.position = Objects.checkFromIndexSize(offset, length, array.length);
+    this.limit = offset + length;
+  }
+
+  public int getRemainingBytes() {
+    return limit - position;
+  }
+
+  /** Returns the next byte as a value from 0 to 255. */
+  public int readByte() {
+    return array[consumeBytes(1)] & 0xff;
+  }
+
+  public boolean readBoolean() {
+    int value = readByte();
+    if (value > 1) {
+      throw new MalformedException("boolean byte=" + value + ", expected 0 or 1");
+    }
+    return value == 1;
+  }
+
+  public int readInt() {
+    return (int) BinaryWriter.INT_VIEW.get(array, consumeBytes(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) BinaryWriter.LONG_VIEW.get(array, consumeBytes(Long.BYTES));
+  }
+
+  /** Reads a length or item count. Every item takes at least one byte, which bounds the count. */
+  public int readCount() {
+    int count = readInt();
+    if (count < 0 || count > getRemainingBytes()) {
+      throw new MalformedException(
+          "count="
+              + Integer.toUnsignedString(count)
+              + " exceeds remainingBytes="
+              + getRemainingBytes());
+    }
+    return count;
+  }
+
+  public byte[] readRaw(int length) {
+    int offset = consumeBytes(length);
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public void enterRecord() {
+    if (++depth > Encoding.MAX_DEPTH) {
+      throw new MalformedException("record nesting exceeds maxDepth=" + Encoding.MAX_DEPTH);
+    }
+  }
+
+  public void leaveRecord() {
+    depth--;
+  }
+
+  private int consumeBytes(int count) {
+    int offset = position;
+    if (count > limit - offset) {
+      throw createTruncationError(count);
+    }
+    position = offset + count;
+    return offset;
+  }
+
+  private MalformedException createTruncationError(int count) {
+    return new MalformedException(
+        "input is truncated: requiredBytes=" + count + ", remainingBytes=" + getRemainingBytes());
+  }
+}

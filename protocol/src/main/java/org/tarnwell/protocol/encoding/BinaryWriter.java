@@ -1,0 +1,89 @@
+package org.tarnwell.protocol.encoding;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growable big-endian output buffer. Reusable through {@link #reset}; not thread-safe. */
+public final class BinaryWriter {
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int INITIAL_CAPACITY_BYTES = 512;
+  private static final int MAX_RETAINED_BYTES = 256 * 1024;
+
+  private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
+  private int length;
+  private int depth;
+
+  /** Empties the buffer, and releases its memory if one large value has grown it. */
+  public void reset() {
+    length = 0;
+    depth = 0;
+    if (array.length > MAX_RETAINED_BYTES) {
+      array = new byte[INITIAL_CAPACITY_BYTES];
+    }
+  }
+
+  /**
+   * Returns the backing array. Its first {@link #getLength} bytes are valid until the next write.
+   */
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(array, length);
+  }
+
+  public void writeByte(int value) {
+    int offset = reserveBytes(1);
+    array[offset] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeInt(int value) {
+    int offset = reserveBytes(Integer.BYTES);
+    INT_VIEW.set(array, offset, value);
+  }
+
+  public void writeLong(long value) {
+    int offset = reserveBytes(Long.BYTES);
+    LONG_VIEW.set(array, offset, value);
+  }
+
+  /** Appends {@code bytes} without a length prefix. */
+  public void writeRaw(byte[] bytes) {
+    int offset = reserveBytes(bytes.length);
+    System.arraycopy(bytes, 0, array, offset, bytes.length);
+  }
+
+  /** Applies the decoder's nesting limit, so that whatever is stored can be read back. */
+  public void enterRecord() {
+    if (++depth > Encoding.MAX_DEPTH) {
+      throw new IllegalArgumentException("record nesting exceeds maxDepth=" + Encoding.MAX_DEPTH);
+    }
+  }
+
+  public void leaveRecord() {
+    depth--;
+  }
+
+  private int reserveBytes(int count) {
+    int offset = length;
+    if (count > array.length - offset) {
+      array = Arrays.copyOf(array, Math.max(Math.addExact(offset, count), array.length * 2));
+    }
+    length = offset + count;
+    return offset;
+  }
+}

@@ -1,0 +1,69 @@
+package org.tarnwell.protocol.encoding;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The canonical binary encoding of records (docs/encoding.md): each value has exactly one encoding.
+ * Thread-safe.
+ *
+ * <p>Pass a sealed interface as {@code type} to include the variant's {@link Tag}, or the record's
+ * own class to omit it.
+ */
+public final class Encoding {
+  /** The maximum number of records nested in one another. */
+  public static final int MAX_DEPTH = 32;
+
+  private static final ThreadLocal<BinaryWriter> WRITER =
+      ThreadLocal.withInitial(BinaryWriter::new);
+
+  private Encoding() {}
+
+  public static <T> byte[] encode(Class<T> type, T value) {
+    BinaryWriter writer = WRITER.get();
+    try {
+      encode(type, value, writer);
+      return writer.toByteArray();
+    } finally {
+      writer.reset();
+    }
+  }
+
+  /** Appends the encoding to {@code writer}. */
+  public static <T> void encode(Class<? extends T> type, T value, BinaryWriter writer) {
+    Codecs.CACHE.get(type).writeValue(writer, value);
+  }
+
+  /** Decodes all of {@code bytes}, or throws {@link MalformedException}. */
+  public static <T> T decode(Class<T> type, byte[] bytes) {
+    return decode(type, bytes, 0, bytes.length);
+  }
+
+  /** Decodes exactly {@code length} bytes. The result never shares memory with {@code bytes}. */
+  public static <T> T decode(Class<T> type, byte[] bytes, int offset, int length) {
+    BinaryReader reader = new BinaryReader(bytes, offset, length);
+    T value = decodeNext(type, reader);
+    if (reader.getRemainingBytes() != 0) {
+      throw new MalformedException(
+          "trailingBytes=" + reader.getRemainingBytes() + " after " + type.getSimpleName());
+    }
+    return value;
+  }
+
+  /** Consumes and decodes all remaining bytes of {@code buffer}. */
+  public static <T> T decode(Class<T> type, ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    return decode(type, bytes);
+  }
+
+  /** Decodes one value and leaves the bytes after it in {@code reader}. */
+  public static <T> T decodeNext(Class<T> type, BinaryReader reader) {
+    Codec codec = Codecs.CACHE.get(type);
+    try {
+      return type.cast(codec.readValue(reader));
+    } catch (IllegalArgumentException | ArithmeticException exception) {
+      throw new MalformedException(
+          "invalid " + type.getSimpleName() + ": " + exception.getMessage(), exception);
+    }
+  }
+}

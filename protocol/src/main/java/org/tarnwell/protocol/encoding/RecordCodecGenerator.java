@@ -1,0 +1,180 @@
+package org.tarnwell.protocol.encoding;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import java.util.Objects;
+import org.tarnwell.protocol.encoding.Shape.Field;
+import org.tarnwell.protocol.encoding.Shape.RecordShape;
+import org.tarnwell.protocol.encoding.Shape.Scalar;
+
+/**
+ * Generates the codec class of one record, so that fields are read and written without reflection
+ * or boxing. For {@code record R(long a, Hash b)} the class is equivalent to:
+ *
+ * <pre>{@code
+ * writeValue(writer, r) { writer.writeLong(r.a()); children[1].writeValue(writer, r.b()); }
+ * readValue(reader)     { return new R(reader.readLong(), (Hash) children[1].readValue(reader)); }
+ * }</pre>
+ */
+final class RecordCodecGenerator {
+  private static final ClassDesc CODEC = describeType(Codec.class);
+  private static final ClassDesc WRITER = describeType(BinaryWriter.class);
+  private static final ClassDesc READER = describeType(BinaryReader.class);
+  private static final MethodTypeDesc WRITE_VALUE = MethodTypeDesc.of(CD_void, WRITER, CD_Object);
+  private static final MethodTypeDesc READ_VALUE = MethodTypeDesc.of(CD_Object, READER);
+  private static final String CHILDREN = "children";
+  private static final int STREAM_SLOT = 1;
+  private static final int RECORD_SLOT = 2;
+  private static final int FIELD_SLOT = 3;
+
+  private final RecordShape shape;
+  private final ClassDesc recordClass;
+  private final ClassDesc codecClass;
+
+  private RecordCodecGenerator(RecordShape shape) {
+    this.shape = shape;
+    this.recordClass = describeType(shape.getType());
+    this.codecClass = ClassDesc.of(shape.getType().getName().concat("$Codec"));
+  }
+
+  /** {@code children} holds one codec per field; those of primitive fields are unused. */
+  static Codec generateCodec(RecordShape shape, Codec[] children) {
+    byte[] classFile = new RecordCodecGenerator(shape).buildClassFile();
+    try {
+      // A nestmate may call the constructor and accessors of a private record.
+      Class<?> generated =
+          MethodHandles.privateLookupIn(shape.getType(), MethodHandles.lookup())
+              .defineHiddenClass(classFile, true, MethodHandles.Lookup.ClassOption.NESTMATE)
+              .lookupClass();
+      return (Codec) generated.getConstructor(Codec[].class).newInstance((Object) children);
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(
+          "cannot generate a codec for type=" + shape.getType().getName(), exception);
+    }
+  }
+
+  private byte[] buildClassFile() {
+    return ClassFile.of()
+        .build(
+            codecClass,
+            builder ->
+                builder
+                    .withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
+                    .withSuperclass(CODEC)
+                    .withField(
+                        CHILDREN, CODEC.arrayType(), ClassFile.ACC_PRIVATE | ClassFile.ACC_FINAL)
+                    .withMethodBody(
+                        INIT_NAME,
+                        MethodTypeDesc.of(CD_void, CODEC.arrayType()),
+                        ClassFile.ACC_PUBLIC,
+                        this::emitConstructor)
+                    .withMethodBody(
+                        "writeValue", WRITE_VALUE, ClassFile.ACC_PUBLIC, this::emitWrite)
+                    .withMethodBody("readValue", READ_VALUE, ClassFile.ACC_PUBLIC, this::emitRead));
+  }
+
+  private void emitConstructor(CodeBuilder code) {
+    code.aload(0).invokespecial(CODEC, INIT_NAME, MTD_void);
+    code.aload(0).aload(1).putfield(codecClass, CHILDREN, CODEC.arrayType()).return_();
+  }
+
+  private void emitWrite(CodeBuilder code) {
+    code.aload(RECORD_SLOT).checkcast(recordClass).astore(RECORD_SLOT);
+    code.aload(STREAM_SLOT).invokevirtual(WRITER, "enterRecord", MTD_void);
+    List<Field> fields = shape.getFields();
+    for (int index = 0; index < fields.size(); index++) {
+      Field field = fields.get(index);
+      String name = field.accessor().getName();
+      ClassDesc type = describeType(field.accessor().getReturnType());
+      if (type.isPrimitive()) {
+        code.aload(STREAM_SLOT)
+            .aload(RECORD_SLOT)
+            .invokevirtual(recordClass, name, MethodTypeDesc.of(type));
+        code.invokevirtual(WRITER, getMethodName("write", field), MethodTypeDesc.of(CD_void, type));
+        continue;
+      }
+      code.aload(RECORD_SLOT).invokevirtual(recordClass, name, MethodTypeDesc.of(type));
+      ClassDesc objects = describeType(Objects.class);
+      Label end = code.newLabel();
+      if (field.nullable()) {
+        code.astore(FIELD_SLOT).aload(STREAM_SLOT).aload(FIELD_SLOT);
+        code.invokestatic(objects, "nonNull", MethodTypeDesc.of(CD_boolean, CD_Object));
+        code.invokevirtual(WRITER, "writeBoolean", MethodTypeDesc.of(CD_void, CD_boolean));
+        code.aload(FIELD_SLOT).ifnull(end);
+      } else {
+        code.ldc(String.join(".", shape.getType().getSimpleName(), name));
+        code.invokestatic(
+                objects, "requireNonNull", MethodTypeDesc.of(CD_Object, CD_Object, CD_String))
+            .astore(FIELD_SLOT);
+      }
+      emitLoadChild(code, index);
+      code.aload(STREAM_SLOT)
+          .aload(FIELD_SLOT)
+          .invokevirtual(CODEC, "writeValue", WRITE_VALUE)
+          .labelBinding(end);
+    }
+    code.aload(STREAM_SLOT).invokevirtual(WRITER, "leaveRecord", MTD_void).return_();
+  }
+
+  private void emitRead(CodeBuilder code) {
+    code.aload(STREAM_SLOT).invokevirtual(READER, "enterRecord", MTD_void);
+    code.new_(recordClass).dup();
+    List<Field> fields = shape.getFields();
+    ClassDesc[] types = new ClassDesc[fields.size()];
+    for (int index = 0; index < types.length; index++) {
+      Field field = fields.get(index);
+      types[index] = describeType(field.accessor().getReturnType());
+      if (types[index].isPrimitive()) {
+        code.aload(STREAM_SLOT)
+            .invokevirtual(READER, getMethodName("read", field), MethodTypeDesc.of(types[index]));
+        continue;
+      }
+      Label end = code.newLabel();
+      if (field.nullable()) {
+        code.aconst_null()
+            .aload(STREAM_SLOT)
+            .invokevirtual(READER, "readBoolean", MethodTypeDesc.of(CD_boolean));
+        code.ifeq(end).pop();
+      }
+      emitLoadChild(code, index);
+      code.aload(STREAM_SLOT)
+          .invokevirtual(CODEC, "readValue", READ_VALUE)
+          .checkcast(types[index])
+          .labelBinding(end);
+    }
+    code.invokespecial(recordClass, INIT_NAME, MethodTypeDesc.of(CD_void, types));
+    code.aload(STREAM_SLOT).invokevirtual(READER, "leaveRecord", MTD_void).areturn();
+  }
+
+  private void emitLoadChild(CodeBuilder code, int index) {
+    code.aload(0).getfield(codecClass, CHILDREN, CODEC.arrayType()).loadConstant(index).aaload();
+  }
+
+  private static String getMethodName(String verb, Field field) {
+    return verb.concat(
+        switch ((Scalar) field.shape()) {
+          case BOOLEAN -> "Boolean";
+          case INT -> "Int";
+          case LONG -> "Long";
+          default ->
+              throw new IllegalStateException(
+                  "shape=" + field.shape() + " is not a binary primitive");
+        });
+  }
+
+  private static ClassDesc describeType(Class<?> type) {
+    return ClassDesc.ofDescriptor(type.descriptorString());
+  }
+}

@@ -1,0 +1,149 @@
+package org.tarnwell.protocol.encoding;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
+
+/** Codecs of the types that have no components. One class each keeps call sites monomorphic. */
+final class ScalarCodecs {
+  private ScalarCodecs() {}
+
+  static Codec createCodec(Shape.Scalar scalar) {
+    return switch (scalar) {
+      case BOOLEAN ->
+          new Codec() {
+            @Override
+            public void writeValue(BinaryWriter writer, Object value) {
+              writer.writeBoolean((Boolean) value);
+            }
+
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return reader.readBoolean();
+            }
+          };
+      case INT ->
+          new Codec() {
+            @Override
+            public void writeValue(BinaryWriter writer, Object value) {
+              writer.writeInt((Integer) value);
+            }
+
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return reader.readInt();
+            }
+          };
+      case LONG ->
+          new Codec() {
+            @Override
+            public void writeValue(BinaryWriter writer, Object value) {
+              writer.writeLong((Long) value);
+            }
+
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return reader.readLong();
+            }
+          };
+      case UUID ->
+          new Codec() {
+            @Override
+            public void writeValue(BinaryWriter writer, Object value) {
+              writer.writeLong(((UUID) value).getMostSignificantBits());
+              writer.writeLong(((UUID) value).getLeastSignificantBits());
+            }
+
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return new UUID(reader.readLong(), reader.readLong());
+            }
+          };
+      case STRING ->
+          new Codec() {
+            @Override
+            public void writeValue(BinaryWriter writer, Object value) {
+              writeWithLength(
+                  writer, requireUnicode((String) value).getBytes(StandardCharsets.UTF_8));
+            }
+
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return decodeUtf8(reader.readRaw(reader.readCount()));
+            }
+          };
+      case BYTES ->
+          new Codec() {
+            @Override
+            public void writeValue(BinaryWriter writer, Object value) {
+              writeWithLength(writer, ((Bytes) value).getArray());
+            }
+
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return Bytes.wrap(reader.readRaw(reader.readCount()));
+            }
+          };
+      case HASH ->
+          new FixedLengthCodec() {
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return Hash.wrap(reader.readRaw(Hash.LENGTH));
+            }
+          };
+      case PUBLIC_KEY ->
+          new FixedLengthCodec() {
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return PublicKey.wrap(reader.readRaw(PublicKey.LENGTH));
+            }
+          };
+      case SIGNATURE ->
+          new FixedLengthCodec() {
+            @Override
+            public Object readValue(BinaryReader reader) {
+              return Signature.wrap(reader.readRaw(Signature.LENGTH));
+            }
+          };
+      case DOUBLE, ANY ->
+          throw new IllegalStateException("shape=" + scalar + " has no binary encoding");
+    };
+  }
+
+  /** Rejects unpaired surrogates, which UTF-8 encoders would silently replace. */
+  static String requireUnicode(String text) {
+    int index = 0;
+    while (index < text.length()) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException("string has an unpaired surrogate at index=" + index);
+      }
+      index += Character.charCount(codePoint);
+    }
+    return text;
+  }
+
+  private static String decodeUtf8(byte[] bytes) {
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    // Invalid sequences decode to U+FFFD, so only text with that character needs the comparison.
+    if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8))) {
+      throw new MalformedException("string is not valid UTF-8");
+    }
+    return text;
+  }
+
+  private static void writeWithLength(BinaryWriter writer, byte[] bytes) {
+    writer.writeInt(bytes.length);
+    writer.writeRaw(bytes);
+  }
+
+  private abstract static class FixedLengthCodec extends Codec {
+    @Override
+    public final void writeValue(BinaryWriter writer, Object value) {
+      writer.writeRaw(((ByteValue) value).getArray());
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.tarnwell.protocol.encoding;
+
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Shape.EnumShape;
+import org.tarnwell.protocol.encoding.Shape.Field;
+import org.tarnwell.protocol.encoding.Shape.ListShape;
+import org.tarnwell.protocol.encoding.Shape.MapShape;
+import org.tarnwell.protocol.encoding.Shape.RecordShape;
+import org.tarnwell.protocol.encoding.Shape.Scalar;
+import org.tarnwell.protocol.encoding.Shape.UnionShape;
+
+/** Derives {@link Shape}s by reflection. */
+final class Shapes {
+  private static final Map<Class<?>, Scalar> SCALARS =
+      Map.ofEntries(
+          Map.entry(boolean.class, Scalar.BOOLEAN),
+          Map.entry(Boolean.class, Scalar.BOOLEAN),
+          Map.entry(int.class, Scalar.INT),
+          Map.entry(Integer.class, Scalar.INT),
+          Map.entry(long.class, Scalar.LONG),
+          Map.entry(Long.class, Scalar.LONG),
+          Map.entry(double.class, Scalar.DOUBLE),
+          Map.entry(Double.class, Scalar.DOUBLE),
+          Map.entry(UUID.class, Scalar.UUID),
+          Map.entry(String.class, Scalar.STRING),
+          Map.entry(Bytes.class, Scalar.BYTES),
+          Map.entry(Hash.class, Scalar.HASH),
+          Map.entry(PublicKey.class, Scalar.PUBLIC_KEY),
+          Map.entry(Signature.class, Scalar.SIGNATURE),
+          Map.entry(Object.class, Scalar.ANY));
+
+  static final ClassValue<Shape> CACHE =
+      new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+          return deriveShape(type);
+        }
+      };
+
+  private Shapes() {}
+
+  private static Shape deriveShape(Class<?> type) {
+    Scalar scalar = SCALARS.get(type);
+    if (scalar != null) {
+      return scalar;
+    }
+    if (type.isRecord()) {
+      return new RecordShape(type);
+    }
+    if (type.isEnum()) {
+      List<Object> constants = List.of((Object[]) type.getEnumConstants());
+      List<String> names = new ArrayList<>();
+      for (Object constant : constants) {
+        names.add(((Enum<?>) constant).name().toLowerCase(Locale.ROOT));
+      }
+      return new EnumShape(type, constants, List.copyOf(names));
+    }
+    if (type.isInterface() && type.isSealed()) {
+      Map<String, RecordShape> variants = new LinkedHashMap<>();
+      collectVariants(type, variants);
+      return new UnionShape(type, List.copyOf(variants.values()));
+    }
+    if (Collection.class.isAssignableFrom(type)) {
+      return new ListShape(Scalar.ANY);
+    }
+    if (Map.class.isAssignableFrom(type)) {
+      return new MapShape(Scalar.ANY);
+    }
+    throw new IllegalStateException("type=" + type.getName() + " has no encoding");
+  }
+
+  private static Shape resolveType(Type type) {
+    if (type instanceof Class<?> plain) {
+      return CACHE.get(plain);
+    }
+    if (type instanceof ParameterizedType generic) {
+      Type[] arguments = generic.getActualTypeArguments();
+      if (generic.getRawType().equals(List.class)) {
+        return new ListShape(resolveType(arguments[0]));
+      }
+      if (generic.getRawType().equals(Map.class) && arguments[0].equals(String.class)) {
+        return new MapShape(resolveType(arguments[1]));
+      }
+    }
+    throw new IllegalStateException("type=" + type.getTypeName() + " has no encoding");
+  }
+
+  private static void collectVariants(Class<?> union, Map<String, RecordShape> variants) {
+    for (Class<?> permitted : union.getPermittedSubclasses()) {
+      if (permitted.isSealed()) {
+        collectVariants(permitted, variants);
+      } else if (CACHE.get(permitted) instanceof RecordShape variant) {
+        RecordShape previous = variants.put(variant.getKind(), variant);
+        if (previous != null && !previous.getType().equals(permitted)) {
+          throw new IllegalStateException(
+              "kind=" + variant.getKind() + " is repeated in " + union.getName());
+        }
+      } else {
+        throw new IllegalStateException("variant=" + permitted.getName() + " is not a record");
+      }
+    }
+  }
+
+  static List<Field> deriveFields(Class<?> type) {
+    List<Field> fields = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      Method accessor = component.getAccessor();
+      accessor.setAccessible(true);
+      boolean nullable =
+          !component.getType().isPrimitive()
+              && component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+      fields.add(
+          new Field(
+              toSnakeCase(component.getName()),
+              resolveType(component.getGenericType()),
+              nullable,
+              accessor));
+    }
+    return List.copyOf(fields);
+  }
+
+  static String toSnakeCase(String name) {
+    StringBuilder result = new StringBuilder();
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (index > 0 && Character.isUpperCase(character)) {
+        result.append('_');
+      }
+      result.append(Character.toLowerCase(character));
+    }
+    return result.toString();
+  }
+}
