@@ -1,0 +1,54 @@
+# Sourced by the scripts in bin/, which set $root to the checkout or the unpacked archive.
+source "$root/bin/lib/jdk.sh"
+
+# The native libraries (cryptography, storage, TLS) are bundled for one platform.
+require_platform() {
+  if [[ $OSTYPE != linux-gnu* || $HOSTTYPE != x86_64 ]]; then
+    fail "platform $OSTYPE/$HOSTTYPE is not supported. Use Linux on x86-64 with glibc."
+  fi
+}
+
+# Prints a digest of every build input. Unlike modification times, it survives a copy of the tree.
+compute_source_digest() (
+  cd "$root"
+  find pom.xml ./*/pom.xml ./*/src/main bin/build -type f -print0 | LC_ALL=C sort -z |
+    xargs -0 cksum | sha256sum | cut -c 1-16
+)
+
+# Prints the source digest of the current build, or nothing.
+get_build_digest() {
+  cat "$root/build/lib/source-digest" 2>/dev/null || true
+}
+
+# Builds if this is a checkout whose sources differ from build/. Sets $build_directory.
+prepare_build() {
+  local digest
+  digest=$(get_build_digest)
+  if [[ -f $root/pom.xml && $digest != "$(compute_source_digest)" ]]; then
+    if [[ -n $digest ]] && ! command -v mvn >/dev/null; then
+      echo "${0##*/}: sources changed but mvn is not on PATH; running the previous build." >&2
+    else
+      "$root/bin/build" </dev/null >&2
+      digest=$(get_build_digest)
+    fi
+  fi
+  [[ -n $digest ]] || fail "$root/build/lib is missing. Unpack the archive again."
+  # A process and its children keep using their snapshot while later builds replace build/lib.
+  build_directory=$root/build/snapshots/$digest
+  [[ -d $build_directory ]] || build_directory=$root/build
+}
+
+# Replaces this shell with a JVM. Options in TARNWELL_JAVA_OPTS follow those in $java_options.
+# Usage: exec_java CLASSPATH MAIN_CLASS ARGUMENT...
+exec_java() {
+  local user_options
+  read -ra user_options <<<"${TARNWELL_JAVA_OPTS:-}"
+  find_jdk java
+  # All processes map one copy of the native libraries. Otherwise each extracts its own into the
+  # temporary directory, and leaves it there when it is killed.
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+    "-Djava.library.path=$build_directory/lib/native" \
+    -Dcom.amazon.corretto.crypto.provider.useExternalLib=true \
+    "-Dtarnwell.root=$root" -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError \
+    "${java_options[@]}" "${user_options[@]}" -cp "$@"
+}
