@@ -29,7 +29,8 @@ prepare_build() {
       echo "${0##*/}: sources changed but mvn is not on PATH; running the previous build." >&2
     else
       "$root/bin/build" </dev/null >&2
-      digest=$(get_build_digest)
+      # The lock excludes the moment in which a later build replaces build/lib.
+      digest=$(flock --shared "$root/build/lock" cat "$root/build/lib/source-digest")
     fi
   fi
   [[ -n $digest ]] || fail "$root/build/lib is missing. Unpack the archive again."
