@@ -1,0 +1,77 @@
+package org.tarnwell.server;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.server.storage.DurableFiles;
+
+/** The genesis updates that a node reads from {@code DATA/genesis} on its first start. */
+public final class GenesisFiles {
+  private static final int VERSION = 1;
+  private static final String DIRECTORY = "genesis";
+
+  /** The content of one file. */
+  public record Content(int version, List<Update> updates) {}
+
+  private GenesisFiles() {}
+
+  /** Writes the genesis updates of one ledger, which the node operates or co-signs. */
+  public static void write(Path dataDirectory, int ledger, List<Update> updates) {
+    try {
+      Path directory = Files.createDirectories(dataDirectory.resolve(DIRECTORY));
+      Files.write(
+          directory.resolve("ledger-%010d.bin".formatted(ledger)),
+          Encoding.encode(Content.class, new Content(VERSION, updates)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot write genesis of ledger=" + ledger + " to " + dataDirectory, exception);
+    }
+  }
+
+  /** Returns all updates, ordered by ledger and height. */
+  public static List<Update> read(Path dataDirectory) throws IOException {
+    List<Update> updates = new ArrayList<>();
+    for (Path file : listFiles(dataDirectory)) {
+      try {
+        Content content = Encoding.decode(Content.class, Files.readAllBytes(file));
+        if (content.version() != VERSION) {
+          throw new MalformedException(
+              "version=" + content.version() + " is unsupported; expected " + VERSION);
+        }
+        updates.addAll(content.updates());
+      } catch (MalformedException exception) {
+        throw new IOException(
+            "invalid genesis file=" + file + ": " + exception.getMessage(), exception);
+      }
+    }
+    return updates;
+  }
+
+  /**
+   * Deletes the files durably: if they reappeared, a node that lost its store would have no
+   * amnesia.
+   */
+  public static void delete(Path dataDirectory) throws IOException {
+    for (Path file : listFiles(dataDirectory)) {
+      Files.delete(file);
+    }
+    DurableFiles.delete(dataDirectory.resolve(DIRECTORY));
+  }
+
+  private static List<Path> listFiles(Path dataDirectory) throws IOException {
+    Path directory = dataDirectory.resolve(DIRECTORY);
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.tarnwell.server;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration file of a node (docs/configuration.md). Paths are relative to the file.
+ *
+ * @param peerListen host:port, or a port alone for loopback; likewise the other listeners
+ * @param apiTls serves the wallet API and the admin listener over TLS
+ */
+public record NodeConfig(
+    int version,
+    String networkFile,
+    String keyFile,
+    String dataDirectory,
+    String peerListen,
+    String apiListen,
+    @Nullable String adminListen,
+    @Nullable String adminTokenFile,
+    @Nullable TlsConfig apiTls,
+    @Nullable ResourceLimits limits) {
+  public static final int VERSION = 1;
+
+  public NodeConfig {
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "version=" + version + " is unsupported; expected " + VERSION);
+    }
+    if (adminListen != null && adminTokenFile == null) {
+      throw new IllegalArgumentException("admin_listen requires admin_token_file");
+    }
+  }
+
+  /** Creates a configuration without TLS and with default limits. */
+  public NodeConfig(
+      int version,
+      String networkFile,
+      String keyFile,
+      String dataDirectory,
+      String peerListen,
+      String apiListen,
+      @Nullable String adminListen,
+      @Nullable String adminTokenFile) {
+    this(
+        version,
+        networkFile,
+        keyFile,
+        dataDirectory,
+        peerListen,
+        apiListen,
+        adminListen,
+        adminTokenFile,
+        null,
+        null);
+  }
+}
