@@ -10,6 +10,8 @@ import org.tarnwell.protocol.crypto.Hash;
  *
  * @param timestampMs for display only
  * @param outcomes the report windows that closed in this block
+ * @param deferredLedgers the ledgers whose deadlines this block did not enforce, because a
+ *     transaction for them was still queued or the chain had just restarted
  */
 @Domain(18)
 public record Block(
@@ -23,4 +25,5 @@ public record Block(
     List<TakeoverOutcome> outcomes,
     List<VaultEvent> vaultEvents,
     List<StakeEvent> stakeEvents,
-    long poolBalance) {}
+    long poolBalance,
+    List<Integer> deferredLedgers) {}

@@ -1,0 +1,215 @@
+package org.tarnwell.settlement;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Encoding;
+
+/** The settlement chain's state machine (docs/chain.md). Deterministic, and not thread-safe. */
+public final class Chain {
+  private final ChainState state;
+  private final Signer chainSigner;
+  private final Verifier verifier;
+  private final TransactionExecutor executor;
+  private final Mempool mempool;
+
+  /** Whether a restart may have dropped timely transactions that nodes have yet to resubmit. */
+  private boolean isMempoolLost;
+
+  private Chain(ChainState state, Signer chainSigner, Verifier verifier) {
+    ChainState.Parameters parameters = state.parameters;
+    if (!parameters.networkId().equals(chainSigner.getNetworkId())
+        || !parameters.networkId().equals(verifier.getNetworkId())
+        || !parameters.chainKey().equals(chainSigner.getPublicKey())) {
+      throw new IllegalArgumentException(
+          "chainSigner and verifier must match networkId="
+              + parameters.networkId()
+              + " and chainKey="
+              + parameters.chainKey());
+    }
+    this.state = state;
+    this.chainSigner = chainSigner;
+    this.verifier = verifier;
+    this.executor = new TransactionExecutor(state, chainSigner, verifier);
+    this.mempool = new Mempool(state, executor);
+  }
+
+  /** Returns a chain at height 0; throws IllegalArgumentException if genesis is invalid. */
+  public static Chain create(Genesis genesis, Signer chainSigner, Verifier verifier) {
+    return new Chain(GenesisLoader.createState(genesis, chainSigner), chainSigner, verifier);
+  }
+
+  /** Returns the chain that {@link #createSnapshot} saved, with an empty mempool. */
+  public static Chain restore(byte[] snapshot, Signer chainSigner, Verifier verifier) {
+    Chain chain =
+        new Chain(
+            ChainState.restore(Encoding.decode(ChainState.Snapshot.class, snapshot)),
+            chainSigner,
+            verifier);
+    chain.isMempoolLost = true;
+    return chain;
+  }
+
+  /** Returns the state as of the last block. */
+  public byte[] createSnapshot() {
+    return Encoding.encode(ChainState.Snapshot.class, state.createSnapshot());
+  }
+
+  /** Returns null if transaction is queued, duplicates a queued one, or is already in effect. */
+  public Answer.@Nullable Problem submit(Transaction transaction) {
+    int byteCount = Encoding.encode(Transaction.class, transaction).length;
+    if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
+      return Answer.Problem.create(
+          ProblemCode.TOO_LARGE,
+          "transaction has " + byteCount + " bytes; the limit is " + Limits.MAX_TRANSACTION_BYTES);
+    }
+    // The reports are also queued alone, so that they apply even if the claim fails. They take no
+    // slot if it succeeds, and the claim's result is the caller's answer.
+    if (transaction instanceof Transaction.Claim claim && !claim.reports().isEmpty()) {
+      queueTransaction(new Transaction.Freeze(claim.reports()));
+    }
+    return queueTransaction(transaction);
+  }
+
+  private Answer.@Nullable Problem queueTransaction(Transaction transaction) {
+    try {
+      mempool.addTransaction(transaction);
+      return null;
+    } catch (RefusedException refusal) {
+      return refusal.toProblem();
+    }
+  }
+
+  /** Creates the next block. The caller must make it durable before it publishes it. */
+  public SignedBlock createBlock(long timestampMs) {
+    List<Transaction> transactions =
+        state.getHeight() == 0 ? List.of() : mempool.applyTransactions();
+    Set<Integer> awaited = mempool.listAwaitedLedgers();
+    List<Integer> deferredLedgers =
+        state.ledgers.stream()
+            .filter(
+                ledger -> ledger.hasDeadline() && (isMempoolLost || awaited.contains(ledger.id)))
+            .map(ledger -> ledger.id)
+            .toList();
+    isMempoolLost = false;
+    Block block = executor.finishBlock(timestampMs, transactions, deferredLedgers);
+    mempool.revalidateEntries();
+    return new SignedBlock(block, chainSigner.signDigest(state.getLastBlockHash()));
+  }
+
+  /**
+   * Re-executes the next block of this chain's own log.
+   *
+   * @throws IllegalArgumentException if it is not the chain's next block; nothing changes
+   * @throws IllegalStateException if execution differs from the block; the chain is then unusable
+   */
+  public void replayBlock(SignedBlock signed) {
+    Block block = signed.block();
+    if (!block.parent().equals(state.getLastBlockHash())
+        || !verifier.verify(chainSigner.getPublicKey(), block, signed.signature())) {
+      throw new IllegalArgumentException(
+          "block at height="
+              + block.height()
+              + " is not the signed child of height="
+              + state.getHeight());
+    }
+    for (Transaction transaction : block.transactions()) {
+      replayTransaction(transaction, block.height());
+    }
+    Block replayed =
+        executor.finishBlock(block.timestampMs(), block.transactions(), block.deferredLedgers());
+    if (!replayed.equals(block)) {
+      throw new IllegalStateException(
+          "replay diverged: expected " + block + ", actual " + replayed);
+    }
+    mempool.revalidateEntries();
+    isMempoolLost = true;
+  }
+
+  private void replayTransaction(Transaction transaction, long height) {
+    Effect effect;
+    try {
+      effect = executor.prepareEffect(transaction);
+    } catch (RefusedException refusal) {
+      throw new IllegalStateException(
+          "block at height=" + height + " has an invalid transaction", refusal);
+    }
+    if (effect == null) {
+      throw new IllegalStateException(
+          "block at height=" + height + " has a transaction without effect: " + transaction);
+    }
+    effect.action().run();
+  }
+
+  /** Returns a view that follows the chain. */
+  public ChainReader getReader() {
+    return state;
+  }
+
+  public ChainFact.Summary getSummary() {
+    ChainState.Parameters parameters = state.parameters;
+    return new ChainFact.Summary(
+        state.getHeight(),
+        parameters.blockCapacity(),
+        parameters.stakeAmount(),
+        state.ledgers.size(),
+        state.operators.size(),
+        mempool.getSize(),
+        state.poolBalance,
+        parameters.totalSupply(),
+        state.sumAccountBalances(),
+        state.sumStakeBalances());
+  }
+
+  public ChainFact.@Nullable Route findRoute(int ledger) {
+    if (!state.hasLedger(ledger)) {
+      return null;
+    }
+    LedgerState found = state.ledgers.get(ledger);
+    List<EpochRecord> epochs = found.listOpenEpochs();
+    List<OperatorRecord> operators =
+        epochs.stream()
+            .flatMap(
+                epoch ->
+                    Stream.concat(
+                        Stream.of(epoch.operator()), epoch.members().stream().map(Seat::operator)))
+            .distinct()
+            .sorted()
+            .map(state.operators::get)
+            .toList();
+    return new ChainFact.Route(state.getHeight(), found.toRecord(), epochs, operators);
+  }
+
+  public ChainFact.@Nullable Epoch findEpochFact(int ledger, int epoch) {
+    EpochRecord found = state.findEpoch(ledger, epoch);
+    return found == null ? null : new ChainFact.Epoch(state.getHeight(), found);
+  }
+
+  public ChainFact.Account getAccount(PublicKey key) {
+    AccountState account = state.getAccount(key);
+    return new ChainFact.Account(
+        state.getHeight(), key, account.balance(), account.nonce(), state.findOperatorByKey(key));
+  }
+
+  public ChainFact.Payout getPayout(int ledger, Hash entryHash) {
+    boolean isPaid =
+        state.hasLedger(ledger) && state.ledgers.get(ledger).paidWithdrawals.contains(entryHash);
+    return new ChainFact.Payout(state.getHeight(), ledger, entryHash, isPaid);
+  }
+}

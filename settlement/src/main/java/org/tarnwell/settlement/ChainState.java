@@ -1,0 +1,338 @@
+package org.tarnwell.settlement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.MalformedException;
+
+/** The chain's accounts, registry, ledgers and pool, and the changes of the block in progress. */
+final class ChainState implements ChainReader {
+  static final int SNAPSHOT_VERSION = 1;
+
+  /** The values that genesis fixes. */
+  record Parameters(
+      Hash networkId, PublicKey chainKey, int blockCapacity, long stakeAmount, long totalSupply) {}
+
+  record Snapshot(
+      int version,
+      Parameters parameters,
+      long height,
+      Hash lastBlockHash,
+      long poolBalance,
+      List<AccountState> accounts,
+      List<OperatorRecord> operators,
+      List<LedgerState.Snapshot> ledgers) {}
+
+  private record EpochKey(int ledger, int epoch) {}
+
+  final Parameters parameters;
+  final List<OperatorRecord> operators = new ArrayList<>();
+  final List<LedgerState> ledgers = new ArrayList<>();
+  final List<TakeoverOutcome> blockOutcomes = new ArrayList<>();
+  final List<StakeEvent> blockStakeEvents = new ArrayList<>();
+  long poolBalance;
+
+  private final Map<PublicKey, AccountState> accounts = new TreeMap<>();
+  private final Map<PublicKey, Integer> operatorIds = new HashMap<>();
+  private final Set<Integer> changedOperators = new TreeSet<>();
+  private final Map<EpochKey, EpochRecord> changedEpochs = new LinkedHashMap<>();
+  private long height;
+  private Hash lastBlockHash = Hash.ZERO;
+
+  ChainState(Parameters parameters) {
+    this.parameters = parameters;
+  }
+
+  static ChainState restore(Snapshot snapshot) {
+    if (snapshot.version() != SNAPSHOT_VERSION) {
+      throw new MalformedException(
+          "chain snapshot has version=" + snapshot.version() + "; expected " + SNAPSHOT_VERSION);
+    }
+    ChainState state = new ChainState(snapshot.parameters());
+    state.height = snapshot.height();
+    state.lastBlockHash = snapshot.lastBlockHash();
+    state.poolBalance = snapshot.poolBalance();
+    snapshot.accounts().forEach(state::putAccount);
+    snapshot.operators().forEach(state::putOperator);
+    snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restore(ledger)));
+    if (state.height == 0) {
+      state.ledgers.forEach(ledger -> state.putEpoch(ledger.getCurrentEpoch()));
+    } else {
+      state.changedOperators.clear();
+    }
+    state.checkConservation();
+    return state;
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        SNAPSHOT_VERSION,
+        parameters,
+        height,
+        lastBlockHash,
+        poolBalance,
+        List.copyOf(accounts.values()),
+        operators,
+        ledgers.stream().map(LedgerState::createSnapshot).toList());
+  }
+
+  @Override
+  public long getHeight() {
+    return height;
+  }
+
+  /** Returns the height of the block in which a transaction would now take effect. */
+  long getNextHeight() {
+    return height + 1;
+  }
+
+  @Override
+  public @Nullable LedgerRecord findLedger(int ledger) {
+    return hasLedger(ledger) ? ledgers.get(ledger).toRecord() : null;
+  }
+
+  @Override
+  public @Nullable EpochRecord findEpoch(int ledger, int epoch) {
+    return hasLedger(ledger) ? ledgers.get(ledger).findEpoch(epoch) : null;
+  }
+
+  @Override
+  public @Nullable OperatorRecord findOperator(int operator) {
+    return operator >= 0 && operator < operators.size() ? operators.get(operator) : null;
+  }
+
+  @Nullable OperatorRecord findOperatorByKey(PublicKey key) {
+    Integer id = operatorIds.get(key);
+    return id == null ? null : operators.get(id);
+  }
+
+  @Override
+  public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
+    if (!hasLedger(ledger)) {
+      return List.of();
+    }
+    return ledgers.get(ledger).vaultEvents.reversed().stream()
+        .takeWhile(dated -> dated.height() > afterHeight)
+        .filter(dated -> dated.height() <= throughHeight)
+        .map(LedgerState.DatedEvent::event)
+        .toList()
+        .reversed();
+  }
+
+  boolean hasLedger(int ledger) {
+    return ledger >= 0 && ledger < ledgers.size();
+  }
+
+  LedgerState requireLedger(int ledger) {
+    if (!hasLedger(ledger)) {
+      throw new RefusedException(ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
+    }
+    return ledgers.get(ledger);
+  }
+
+  EpochRecord requireEpoch(int ledger, int epoch) {
+    EpochRecord found = requireLedger(ledger).findEpoch(epoch);
+    if (found == null) {
+      throw new RefusedException(
+          ProblemCode.NOT_FOUND, "ledger=" + ledger + " has no epoch=" + epoch);
+    }
+    return found;
+  }
+
+  OperatorRecord requireOperator(int operator) {
+    OperatorRecord found = findOperator(operator);
+    if (found == null) {
+      throw new RefusedException(
+          ProblemCode.NOT_FOUND, "operator=" + operator + " is not registered");
+    }
+    return found;
+  }
+
+  boolean isConvicted(int operator) {
+    return operators.get(operator).convicted();
+  }
+
+  AccountState getAccount(PublicKey key) {
+    AccountState account = accounts.get(key);
+    return account != null ? account : new AccountState(key, 0, 0, Hash.ZERO);
+  }
+
+  void putAccount(AccountState account) {
+    accounts.put(account.key(), account);
+  }
+
+  void requireBalance(PublicKey key, long amount) {
+    long balance = getAccount(key).balance();
+    if (amount > balance) {
+      throw new RefusedException(
+          "amount=" + amount + " exceeds balance=" + balance + " of account=" + key);
+    }
+  }
+
+  /** Adds amount, which may be negative, to an account. No sum of balances exceeds totalSupply. */
+  void adjustBalance(PublicKey key, long amount) {
+    AccountState account = getAccount(key);
+    putAccount(
+        new AccountState(key, account.balance() + amount, account.nonce(), account.lastOrder()));
+  }
+
+  void putOperator(OperatorRecord operator) {
+    if (operator.id() == operators.size()) {
+      operators.add(operator);
+      operatorIds.put(operator.key(), operator.id());
+    } else if (operators.set(operator.id(), operator).equals(operator)) {
+      return;
+    }
+    changedOperators.add(operator.id());
+  }
+
+  void putEpoch(EpochRecord epoch) {
+    List<EpochRecord> epochs = ledgers.get(epoch.ledger()).epochs;
+    if (epoch.epoch() > epochs.size()) {
+      epochs.add(epoch);
+    } else {
+      epochs.set(epoch.epoch() - 1, epoch);
+    }
+    changedEpochs.put(new EpochKey(epoch.ledger(), epoch.epoch()), epoch);
+  }
+
+  void addVaultEvent(VaultEvent event) {
+    ledgers.get(event.ledger()).vaultEvents.add(new LedgerState.DatedEvent(getNextHeight(), event));
+  }
+
+  /** Ends the block in progress, and returns it with every record that it changed. */
+  Block sealBlock(long timestampMs, List<Transaction> transactions, List<Integer> deferredLedgers) {
+    if (!changedEpochs.isEmpty() || !blockStakeEvents.isEmpty()) {
+      recountOperatorLoads();
+    }
+    checkConservation();
+    height++;
+    List<LedgerRecord> changedLedgers = new ArrayList<>();
+    List<VaultEvent> vaultEvents = new ArrayList<>();
+    for (LedgerState ledger : ledgers) {
+      LedgerRecord current = ledger.toRecord();
+      if (current.createdAt() == height || !current.equals(ledger.published)) {
+        ledger.published = current;
+        changedLedgers.add(current);
+      }
+      vaultEvents.addAll(listVaultEvents(ledger.id, height - 1, height));
+    }
+    Block block =
+        new Block(
+            height,
+            lastBlockHash,
+            timestampMs,
+            List.copyOf(transactions),
+            changedOperators.stream().map(operators::get).toList(),
+            List.copyOf(changedLedgers),
+            List.copyOf(changedEpochs.values()),
+            List.copyOf(blockOutcomes),
+            List.copyOf(vaultEvents),
+            List.copyOf(blockStakeEvents),
+            poolBalance,
+            deferredLedgers);
+    lastBlockHash = Hashing.hash(block);
+    changedOperators.clear();
+    changedEpochs.clear();
+    blockOutcomes.clear();
+    blockStakeEvents.clear();
+    return block;
+  }
+
+  Hash getLastBlockHash() {
+    return lastBlockHash;
+  }
+
+  void recountOperatorLoads() {
+    int[] ledgerCounts = new int[operators.size()];
+    int[] seatCounts = new int[operators.size()];
+    for (LedgerState ledger : ledgers) {
+      EpochRecord current = ledger.getCurrentEpoch();
+      // No member monitors the operator of a FORMING ledger yet, so it confers no eligibility.
+      if (ledger.stake > 0 && current.state() != EpochRecord.State.FORMING) {
+        ledgerCounts[current.operator()]++;
+      }
+      ledger.listOpenEpochs().stream()
+          .flatMap(epoch -> epoch.members().stream())
+          .map(Seat::operator)
+          .distinct()
+          .forEach(member -> seatCounts[member]++);
+    }
+    for (OperatorRecord operator : List.copyOf(operators)) {
+      putOperator(
+          new OperatorRecord(
+              operator.id(),
+              operator.key(),
+              operator.peerAddress(),
+              operator.apiUrl(),
+              operator.convicted(),
+              ledgerCounts[operator.id()],
+              seatCounts[operator.id()]));
+    }
+  }
+
+  long sumAccountBalances() {
+    return accounts.values().stream()
+        .mapToLong(account -> requireNonNegative(account.balance(), "account"))
+        .sum();
+  }
+
+  long sumStakeBalances() {
+    long total = 0;
+    for (LedgerState ledger : ledgers) {
+      total += requireNonNegative(ledger.stake, "stake") + ledger.pendingStake;
+      for (HeldStake held : ledger.heldStakes) {
+        total += held.amount();
+      }
+    }
+    return total;
+  }
+
+  void checkConservation() {
+    long vaultBalances =
+        ledgers.stream()
+            .mapToLong(ledger -> requireNonNegative(ledger.vault.balance(), "vault"))
+            .sum();
+    long total =
+        sumAccountBalances()
+            + sumStakeBalances()
+            + vaultBalances
+            + requireNonNegative(poolBalance, "pool");
+    if (total != parameters.totalSupply()) {
+      throw new IllegalStateException(
+          "value is not conserved after height="
+              + height
+              + ": expected totalSupply="
+              + parameters.totalSupply()
+              + ", actual "
+              + total);
+    }
+  }
+
+  private static long requireNonNegative(long balance, String holder) {
+    if (balance < 0) {
+      throw new IllegalStateException(holder + " has balance=" + balance + "; expected at least 0");
+    }
+    return balance;
+  }
+}

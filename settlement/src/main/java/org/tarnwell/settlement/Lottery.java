@@ -1,0 +1,77 @@
+package org.tarnwell.settlement;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SeatAcceptance;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.crypto.Signer;
+
+/** The commit-reveal lottery that ranks the candidates of a takeover. */
+public final class Lottery {
+  @Domain(50)
+  record SecretInput(int ledger, int epoch) {}
+
+  @Domain(51)
+  record Commitment(Hash secret) {}
+
+  @Domain(52)
+  record SeedInput(int ledger, int epoch, List<Hash> secrets, @Nullable Hash chainRandomness) {}
+
+  /** What the chain signs for a draw. The height is 0 for an epoch's draw seed. */
+  @Domain(53)
+  record DrawInput(int ledger, int epoch, long height) {}
+
+  @Domain(54)
+  record Ticket(Hash seed, int operator) {}
+
+  @Domain(55)
+  record SignatureDigest(Signature signature) {}
+
+  private Lottery() {}
+
+  /** Returns signer's secret for an epoch. It depends only on the key, so it survives disk loss. */
+  public static Hash deriveSecret(Signer signer, int ledger, int epoch) {
+    return Hashing.hash(new SignatureDigest(signer.sign(new SecretInput(ledger, epoch))));
+  }
+
+  public static Hash computeCommitment(Hash secret) {
+    return Hashing.hash(new Commitment(secret));
+  }
+
+  public static SignedAcceptance acceptSeat(Signer signer, int operatorId, int ledger, int epoch) {
+    Hash commitment = computeCommitment(deriveSecret(signer, ledger, epoch));
+    SeatAcceptance acceptance = new SeatAcceptance(ledger, epoch, operatorId, commitment);
+    return new SignedAcceptance(acceptance, signer.sign(acceptance));
+  }
+
+  /** Returns a value that only the chain can compute in advance. */
+  static Hash drawRandomness(Signer chainSigner, int ledger, int epoch, long height) {
+    return Hashing.hash(
+        new SignatureDigest(chainSigner.sign(new DrawInput(ledger, epoch, height))));
+  }
+
+  /** Hashes the revealed secrets; reports must be in ascending order of member. */
+  static Hash computeSeed(EpochRecord epoch, List<Report> reports, @Nullable Hash chainRandomness) {
+    List<Hash> secrets = reports.stream().map(Report::secret).filter(Objects::nonNull).toList();
+    return Hashing.hash(new SeedInput(epoch.ledger(), epoch.epoch(), secrets, chainRandomness));
+  }
+
+  /** Returns a uniform permutation, in which the order of two ids is independent of the others. */
+  static List<Integer> shuffleOperators(Hash seed, Collection<Integer> operatorIds) {
+    SortedMap<Hash, Integer> tickets = new TreeMap<>();
+    for (int operatorId : operatorIds) {
+      tickets.put(Hashing.hash(new Ticket(seed, operatorId)), operatorId);
+    }
+    return List.copyOf(tickets.values());
+  }
+}

@@ -1,0 +1,202 @@
+package org.tarnwell.settlement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Transaction;
+
+/**
+ * The queued transactions, one per effect, and their selection for a block. Every entry was valid
+ * and had an effect after the last block.
+ */
+final class Mempool {
+  /** The bound is per priority, so that no class of transactions can displace another. */
+  static final int MAX_ENTRIES_PER_PRIORITY = 2048;
+
+  /** The age from which an entry competes for the slots that are reserved for aged entries. */
+  static final int AGING_BLOCKS = 3;
+
+  /** One in this many of the slots left by urgent transactions is reserved for aged entries. */
+  private static final int AGED_SLOT_RATIO = 5;
+
+  /** The age at which an entry that still waits for another transaction is dropped. */
+  private static final int MAX_UNREADY_BLOCKS = 30;
+
+  private static final List<Priority> AGING_PRIORITIES =
+      Stream.of(Priority.values()).filter(priority -> !priority.isUrgent()).toList();
+
+  private static final Comparator<Queued> BLOCK_ORDER =
+      Comparator.<Queued, Priority>comparing(entry -> entry.effect().priority())
+          .thenComparing(entry -> entry.effect().urgency(), Comparator.reverseOrder());
+
+  /** queuedAt is the chain height at the first submission; a replacement keeps it. */
+  private record Queued(
+      Deduplication.Key key, Transaction transaction, Effect effect, long queuedAt) {}
+
+  private final ChainState state;
+  private final TransactionExecutor executor;
+
+  /** In order of first submission. */
+  private final Map<Deduplication.Key, Queued> entries = new LinkedHashMap<>();
+
+  private final Map<Priority, Integer> entryCounts = new EnumMap<>(Priority.class);
+
+  Mempool(ChainState state, TransactionExecutor executor) {
+    this.state = state;
+    this.executor = executor;
+  }
+
+  int getSize() {
+    return entries.size();
+  }
+
+  /**
+   * Queues transaction unless it is redundant; throws {@link RefusedException} if it is invalid.
+   */
+  void addTransaction(Transaction transaction) {
+    Deduplication.Key key = Deduplication.computeKey(transaction);
+    Queued queued = entries.get(key);
+    Transaction merged =
+        queued == null
+            ? transaction
+            : Deduplication.mergeTransactions(queued.transaction(), transaction);
+    Effect effect = executor.prepareEffect(merged);
+    if (effect == null) {
+      return;
+    }
+    if (queued == null) {
+      if (entryCounts.getOrDefault(effect.priority(), 0) >= MAX_ENTRIES_PER_PRIORITY) {
+        throw new RefusedException(
+            ProblemCode.OVERLOADED,
+            "the mempool holds "
+                + MAX_ENTRIES_PER_PRIORITY
+                + " transactions of priority="
+                + effect.priority());
+      }
+      putEntry(new Queued(key, merged, effect, state.getHeight()));
+    } else if (Deduplication.isReplacement(queued.transaction(), queued.effect(), merged, effect)) {
+      putEntry(new Queued(key, merged, effect, queued.queuedAt()));
+    }
+  }
+
+  /** Applies the transactions of the next block in order, and returns them. */
+  List<Transaction> applyTransactions() {
+    int capacity = state.parameters.blockCapacity();
+    List<Transaction> applied = new ArrayList<>();
+    // Urgent transactions enable and promote others: reports open a window for a certificate.
+    int previousCount;
+    do {
+      previousCount = applied.size();
+      applyInOrder(sortEntries(Priority::isUrgent), capacity, applied);
+      if (applied.size() > previousCount) {
+        revalidateEntries();
+      }
+    } while (applied.size() > previousCount);
+    applyInOrder(
+        listAgedEntries(),
+        applied.size() + Math.ceilDiv(capacity - applied.size(), AGED_SLOT_RATIO),
+        applied);
+    applyInOrder(sortEntries(_ -> true), capacity, applied);
+    return applied;
+  }
+
+  private List<Queued> sortEntries(Predicate<Priority> filter) {
+    return entries.values().stream()
+        .filter(entry -> filter.test(entry.effect().priority()))
+        .sorted(BLOCK_ORDER)
+        .toList();
+  }
+
+  /**
+   * Returns the aged entries, oldest first within a priority and round-robin between priorities.
+   */
+  private List<Queued> listAgedEntries() {
+    SortedMap<Long, Queued> byTurn = new TreeMap<>();
+    int priorityCount = AGING_PRIORITIES.size();
+    long[] rounds = new long[priorityCount];
+    for (Queued entry : entries.values()) {
+      int index = AGING_PRIORITIES.indexOf(entry.effect().priority());
+      if (index >= 0 && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS) {
+        // The height rotates the first turn, for blocks with fewer aged slots than priorities.
+        byTurn.put(
+            rounds[index]++ * priorityCount + (index + state.getHeight()) % priorityCount, entry);
+      }
+    }
+    return List.copyOf(byTurn.values());
+  }
+
+  /** Repeatedly applies the first ready candidate, until applied has limit transactions. */
+  private void applyInOrder(List<Queued> candidates, int limit, List<Transaction> applied) {
+    List<Queued> remaining = new ArrayList<>(candidates);
+    int index = 0;
+    while (index < remaining.size() && applied.size() < limit) {
+      if (!remaining.get(index).effect().isReady()) {
+        index++;
+        continue;
+      }
+      Queued entry = remaining.remove(index);
+      Effect effect = findEffect(entry.transaction());
+      if (effect != null && !effect.isReady()) {
+        continue;
+      }
+      removeEntry(entry);
+      if (effect != null) {
+        effect.action().run();
+        applied.add(entry.transaction());
+        index = 0;
+      }
+    }
+  }
+
+  /** Drops the entries that have lost their effect, and recomputes the others' priorities. */
+  void revalidateEntries() {
+    for (Queued entry : List.copyOf(entries.values())) {
+      Effect effect = findEffect(entry.transaction());
+      if (effect == null
+          || (!effect.isReady() && state.getHeight() - entry.queuedAt() >= MAX_UNREADY_BLOCKS)) {
+        removeEntry(entry);
+      } else {
+        putEntry(new Queued(entry.key(), entry.transaction(), effect, entry.queuedAt()));
+      }
+    }
+  }
+
+  /** Returns the ledgers for which a queued transaction must land before any deadline expires. */
+  Set<Integer> listAwaitedLedgers() {
+    return entries.values().stream()
+        .map(entry -> entry.effect().deferredLedger())
+        .collect(Collectors.toSet());
+  }
+
+  private @Nullable Effect findEffect(Transaction transaction) {
+    try {
+      return executor.prepareEffect(transaction);
+    } catch (RefusedException supersededByEarlierTransaction) {
+      return null;
+    }
+  }
+
+  private void putEntry(Queued entry) {
+    Queued replaced = entries.put(entry.key(), entry);
+    entryCounts.merge(entry.effect().priority(), 1, Integer::sum);
+    if (replaced != null) {
+      entryCounts.merge(replaced.effect().priority(), -1, Integer::sum);
+    }
+  }
+
+  private void removeEntry(Queued entry) {
+    entries.remove(entry.key());
+    entryCounts.merge(entry.effect().priority(), -1, Integer::sum);
+  }
+}

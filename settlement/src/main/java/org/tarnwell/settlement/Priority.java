@@ -1,0 +1,24 @@
+package org.tarnwell.settlement;
+
+/** The classes of transactions, in the order in which they get block space. */
+enum Priority {
+  /** A claim with verdict FRAUD convicts the operator, so the evidence then needs no slot. */
+  FRAUD_CLAIM,
+  /** Precedes the other reports and claims, because a conviction changes their verdict. */
+  EVIDENCE,
+  HANDOVER,
+  /** Precedes reports, because a claim that carries them makes them redundant. */
+  CLAIM,
+  REPORT,
+  /** Certificates for an open window, and redemptions. */
+  DEADLINE,
+  ROTATION,
+  ANCHOR,
+  WITHDRAWAL,
+  ORDER;
+
+  /** Returns whether no aged transaction may precede it. Only faults create such transactions. */
+  boolean isUrgent() {
+    return compareTo(DEADLINE) <= 0;
+  }
+}
