@@ -1,5 +1,7 @@
 package org.tarnwell.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -14,18 +16,31 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.tarnwell.protocol.wallet.Request;
+
 /** The vectors were computed by a separate implementation of docs/encoding.md. */
 class EncodingVectorTest {
-  record Vector(int version, Hash networkId, Bytes seed, Request request, Bytes encoding, Hash hash, Signature signature, List<Hash> merkleLeaves, Hash merkleRoot, MerklePath merklePath) {}
+  record Vector(
+      int version,
+      Hash networkId,
+      Bytes seed,
+      Request request,
+      Bytes encoding,
+      Hash hash,
+      Signature signature,
+      List<Hash> merkleLeaves,
+      Hash merkleRoot,
+      MerklePath merklePath) {}
 
   @Test
   void matchesThePublishedVector() throws IOException {
-    byte[] document = Files.readAllBytes(ProtocolTypes.getRepositoryRoot().resolve("test-vectors/encoding.json"));
+    byte[] document =
+        Files.readAllBytes(ProtocolTypes.getRepositoryRoot().resolve("test-vectors/encoding.json"));
     Vector vector = Json.read(Vector.class, document);
-    assertThat(Json.read(Object.class, Json.write(vector))).isEqualTo(Json.read(Object.class, document));
-    assertThat(Encoding.encode(Request.class, vector.request())).isEqualTo(vector.encoding().getArray());
+    assertThat(Json.read(Object.class, Json.write(vector)))
+        .isEqualTo(Json.read(Object.class, document));
+    assertThat(Encoding.encode(Request.class, vector.request()))
+        .isEqualTo(vector.encoding().getArray());
     assertThat(Hashing.hash(vector.request())).isEqualTo(vector.hash());
     Signer signer = new Signer(Ed25519.SCHEME, vector.networkId(), vector.seed().getArray());
     assertThat(signer.getPublicKey()).isEqualTo(vector.request().wallet().key());
@@ -35,4 +50,3 @@ class EncodingVectorTest {
     assertThat(tree.getPath(vector.merklePath().index())).isEqualTo(vector.merklePath());
   }
 }
-

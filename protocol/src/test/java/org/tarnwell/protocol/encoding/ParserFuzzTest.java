@@ -9,7 +9,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.chain.Transaction;
 
-/** Coverage-guided fuzzing: {@code JAZZER_FUZZ=1 bin/mvn test -pl protocol -Dtest=ParserFuzzTest#fuzzJson}. {@link RoundTripTest} checks the same properties on seeded mutations in every build. */
+/**
+ * Coverage-guided fuzzing: {@code JAZZER_FUZZ=1 bin/mvn test -pl protocol
+ * -Dtest=ParserFuzzTest#fuzzJson}. {@link RoundTripTest} checks the same properties on seeded
+ * mutations in every build.
+ */
 @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
 class ParserFuzzTest {
   private static final List<Class<?>> TYPES =
