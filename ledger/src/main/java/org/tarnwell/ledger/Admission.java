@@ -1,0 +1,15 @@
+package org.tarnwell.ledger;
+
+/** Whether an entry enters an update. Only APPLIED has an effect. */
+public enum Admission {
+  /** The entry is part of the update, even if its result is a rejection. */
+  APPLIED,
+  DUPLICATE,
+  EXPIRED,
+  EXPIRY_TOO_FAR,
+  /** The destination is frozen or too far behind, or the replay window is at its limit. */
+  DESTINATION_UNAVAILABLE,
+  /** The entry does not fit in this update, but fits in an empty one. */
+  UPDATE_FULL,
+  INVALID
+}

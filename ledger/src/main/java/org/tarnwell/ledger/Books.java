@@ -1,0 +1,182 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.wallet.Reason;
+
+/**
+ * A ledger's totals and its debts to liquidity providers. The net position may be negative during
+ * an update, so that credits and acknowledgements in one update offset each other; {@link
+ * #closeUpdate} books the remainder as payable.
+ */
+final class Books {
+  /** Liquidity that a provider posted and has not released. */
+  record Debt(PublicKey provider, long amount) {}
+
+  /** In ascending order of provider. */
+  @Domain(36)
+  record DebtList(List<Debt> debts) {}
+
+  private final Map<PublicKey, Long> debts = new TreeMap<>();
+  private @Nullable Hash cachedDebtsDigest;
+  private long balances;
+  private long pendingOutbound;
+  private long reserves;
+  private long netPosition;
+  private long paidToPool;
+  private long drawnFromPool;
+  private long withdrawn;
+
+  /** The highest drawnFromPool + netPosition of any header: the most that anchors can draw. */
+  private long drawLimit;
+
+  Totals getTotals() {
+    return new Totals(
+        balances, pendingOutbound, reserves, netPosition, paidToPool, drawnFromPool, withdrawn);
+  }
+
+  long getDrawLimit() {
+    return drawLimit;
+  }
+
+  void restoreTotals(Totals totals, long restoredDrawLimit) {
+    balances = totals.balances();
+    pendingOutbound = totals.pendingOutbound();
+    reserves = totals.reserves();
+    netPosition = totals.netPosition();
+    paidToPool = totals.paidToPool();
+    drawnFromPool = totals.drawnFromPool();
+    withdrawn = totals.withdrawn();
+    drawLimit = restoredDrawLimit;
+  }
+
+  long getHeadroom() {
+    return reserves - balances - pendingOutbound + Math.min(netPosition, 0);
+  }
+
+  boolean canDeposit(long amount) {
+    return amount <= Long.MAX_VALUE - reserves;
+  }
+
+  void bookDeposit(long amount) {
+    reserves = Math.addExact(reserves, amount);
+    balances += amount;
+  }
+
+  boolean canWithdraw(long amount) {
+    return amount <= Long.MAX_VALUE - withdrawn;
+  }
+
+  void bookWithdrawal(long amount) {
+    withdrawn += amount;
+    reserves -= amount;
+    balances -= amount;
+  }
+
+  /**
+   * Returns whether paidToPool stays in range even if every pending credit is acknowledged and
+   * every anchored draw must be paid back. Neither can be refused later.
+   */
+  boolean canSend(long amount) {
+    long drawable = Math.max(drawLimit - drawnFromPool, Math.max(netPosition, 0));
+    return isSumInRange(paidToPool, pendingOutbound, amount, drawable - netPosition);
+  }
+
+  void bookDebit(long amountWithFee) {
+    balances -= amountWithFee;
+    pendingOutbound += amountWithFee;
+  }
+
+  void bookRefund(long amountWithFee) {
+    bookDebit(-amountWithFee);
+  }
+
+  /** Releases an acknowledged credit. The fee becomes part of the operator's balance. */
+  void bookAcknowledgement(long amount, long fee) {
+    pendingOutbound -= amount + fee;
+    balances += fee;
+    netPosition -= amount;
+  }
+
+  /** Returns why a credit of amount must be refused, or null. */
+  @Nullable Reason checkCredit(long amount) {
+    if (amount <= 0 || !isSumInRange(drawnFromPool, Math.max(netPosition, 0), amount, 0)) {
+      return Reason.AMOUNT_OVERFLOW;
+    }
+    // A negative net position is omitted: the credit cancels it before it uses any headroom.
+    return amount > reserves - balances - pendingOutbound ? Reason.NO_HEADROOM : null;
+  }
+
+  void bookCredit(long amount) {
+    balances += amount;
+    netPosition += amount;
+  }
+
+  void bookDraw(long amount) {
+    reserves = Math.addExact(reserves, amount);
+    drawnFromPool = Math.addExact(drawnFromPool, amount);
+    netPosition -= amount;
+  }
+
+  long getDebt(PublicKey provider) {
+    return debts.getOrDefault(provider, 0L);
+  }
+
+  void setDebt(PublicKey provider, long amount) {
+    if (amount == 0) {
+      debts.remove(provider);
+    } else {
+      debts.put(provider, amount);
+    }
+    cachedDebtsDigest = null;
+  }
+
+  List<Debt> listDebts() {
+    return debts.entrySet().stream().map(debt -> new Debt(debt.getKey(), debt.getValue())).toList();
+  }
+
+  void bookLiquidity(PublicKey provider, long amount) {
+    reserves = Math.addExact(reserves, amount);
+    setDebt(provider, Math.addExact(getDebt(provider), amount));
+  }
+
+  void bookRelease(PublicKey provider, long amount) {
+    balances += amount;
+    setDebt(provider, getDebt(provider) - amount);
+  }
+
+  Hash computeDebtsDigest() {
+    if (cachedDebtsDigest == null) {
+      cachedDebtsDigest = Hashing.hash(new DebtList(listDebts()));
+    }
+    return cachedDebtsDigest;
+  }
+
+  /** Books a negative net position as payable and checks solvency. */
+  void closeUpdate() {
+    if (netPosition < 0) {
+      paidToPool = Math.subtractExact(paidToPool, netPosition);
+      reserves += netPosition;
+      netPosition = 0;
+    }
+    drawLimit = Math.max(drawLimit, Math.addExact(drawnFromPool, netPosition));
+    if (balances < 0 || pendingOutbound < 0 || getHeadroom() < 0) {
+      throw new IllegalStateException(
+          "expected 0 <= balances + pendingOutbound <= reserves, actual " + getTotals());
+    }
+  }
+
+  /** Returns whether the sum of four non-negative values fits in a long. */
+  private static boolean isSumInRange(long first, long second, long third, long fourth) {
+    long left = first + second;
+    long right = third + fourth;
+    return left >= 0 && right >= 0 && left + right >= 0;
+  }
+}

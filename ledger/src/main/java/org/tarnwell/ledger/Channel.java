@@ -1,0 +1,144 @@
+package org.tarnwell.ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.ChannelMessage;
+
+/** The mutable form of {@link ChannelState}, with the unacknowledged outbound messages. */
+final class Channel {
+  /** An outbound message and the head of the hash chain after it. */
+  private record QueuedMessage(ChannelMessage message, Hash head) {}
+
+  final int index;
+  final int peer;
+  private final Deque<QueuedMessage> outbox = new ArrayDeque<>(1);
+  private long inboundSequence;
+  private Hash inboundHead;
+  private long acknowledgedSequence;
+  private Hash acknowledgedHead;
+  private long owedCount;
+  private long owedValue;
+  private long owedSince;
+
+  /** The outbox starts empty; {@link #enqueueMessage} restores it. */
+  Channel(int index, ChannelState state) {
+    this.index = index;
+    peer = state.peer();
+    inboundSequence = state.inboundSequence();
+    inboundHead = state.inboundHead();
+    acknowledgedSequence = state.acknowledgedSequence();
+    acknowledgedHead = state.acknowledgedHead();
+    owedCount = state.owedCount();
+    owedValue = state.owedValue();
+    owedSince = state.owedSince();
+  }
+
+  static Hash extendHead(Hash head, ChannelMessage message) {
+    return Hashing.combine(head, Hashing.hash(message));
+  }
+
+  ChannelState getState() {
+    return new ChannelState(
+        peer,
+        inboundSequence,
+        inboundHead,
+        getOutboundSequence(),
+        getOutboundHead(),
+        acknowledgedSequence,
+        acknowledgedHead,
+        owedCount,
+        owedValue,
+        owedSince);
+  }
+
+  long getInboundSequence() {
+    return inboundSequence;
+  }
+
+  Hash getInboundHead() {
+    return inboundHead;
+  }
+
+  long getOutboundSequence() {
+    return acknowledgedSequence + outbox.size();
+  }
+
+  Hash getOutboundHead() {
+    return outbox.isEmpty() ? acknowledgedHead : outbox.getLast().head();
+  }
+
+  long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  int getBacklog() {
+    return outbox.size();
+  }
+
+  long getOwedCount() {
+    return owedCount;
+  }
+
+  long getOwedValue() {
+    return owedValue;
+  }
+
+  long getOwedSince() {
+    return owedSince;
+  }
+
+  void advanceInbound() {
+    inboundSequence++;
+  }
+
+  void setInboundHead(Hash head) {
+    inboundHead = head;
+  }
+
+  /** Records an inbound message that needs an acknowledgement. The sum of values saturates. */
+  void oweAcknowledgement(long value, long chainHeight) {
+    if (owedCount++ == 0) {
+      owedSince = chainHeight;
+    }
+    owedValue += Math.min(value, Long.MAX_VALUE - owedValue);
+  }
+
+  /** Appends a message that acknowledges every processed inbound message. */
+  void sendMessage(ChannelMessage.Payload payload) {
+    enqueueMessage(new ChannelMessage(getOutboundSequence() + 1, inboundSequence, payload));
+    owedCount = 0;
+    owedValue = 0;
+    owedSince = 0;
+  }
+
+  void enqueueMessage(ChannelMessage message) {
+    outbox.addLast(new QueuedMessage(message, extendHead(getOutboundHead(), message)));
+  }
+
+  ChannelMessage removeOldest() {
+    QueuedMessage oldest = outbox.removeFirst();
+    acknowledgedSequence++;
+    acknowledgedHead = oldest.head();
+    return oldest.message();
+  }
+
+  /** Scans from the newest message, because callers mostly ask for a short suffix. */
+  List<ChannelMessage> listOutbound(long afterSequence, long throughSequence) {
+    List<ChannelMessage> messages = new ArrayList<>();
+    for (QueuedMessage queued : outbox.reversed()) {
+      if (queued.message().sequence() <= afterSequence) {
+        break;
+      }
+      if (queued.message().sequence() <= throughSequence) {
+        messages.add(queued.message());
+      }
+    }
+    Collections.reverse(messages);
+    return messages;
+  }
+}

@@ -1,0 +1,107 @@
+package org.tarnwell.ledger;
+
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
+
+/**
+ * Executes proven channel messages. A source with a dishonest majority can prove any content, so
+ * every message has a defined effect and advances the cursor.
+ */
+final class DeliveryExecutor {
+  private final UpdateContext context;
+  private final LedgerState state;
+
+  DeliveryExecutor(UpdateContext context) {
+    this.context = context;
+    state = context.state;
+  }
+
+  void executeDelivery(Entry.Delivery delivery) {
+    Channel channel = state.channels.editChannel(delivery.getSource());
+    for (ChannelMessage message : delivery.messages()) {
+      channel.advanceInbound();
+      // The refund precedes the message's acknowledgement, which covers the refused credit.
+      if (message.payload() instanceof ChannelMessage.Refund refund) {
+        applyRefund(channel, refund.creditSequence());
+      }
+      releaseAcknowledged(channel, message.acknowledged());
+      if (message.payload() instanceof ChannelMessage.Credit credit) {
+        applyCredit(channel, message.sequence(), credit);
+      }
+    }
+    channel.setInboundHead(((Result.ChannelHead) delivery.proof().result()).head());
+  }
+
+  private void applyCredit(Channel channel, long sequence, ChannelMessage.Credit credit) {
+    int recipientIndex = state.wallets.findIndex(credit.recipient());
+    Reason reason = checkCredit(recipientIndex, credit);
+    if (reason != null) {
+      context.log.appendResult(new Result.Refusal(channel.peer, sequence, reason));
+      if (AcknowledgementPolicy.canAnswer(channel)) {
+        context.sendMessage(channel.peer, new ChannelMessage.Refund(sequence));
+      }
+      return;
+    }
+    state.books.bookCredit(credit.amount());
+    channel.oweAcknowledgement(credit.amount(), state.chainHeight);
+    context.log.postEntry(
+        recipientIndex,
+        EntryType.CREDIT,
+        credit.amount(),
+        0,
+        credit.id(),
+        new Address(channel.peer, credit.sender()),
+        sequence,
+        credit.memo());
+  }
+
+  private @Nullable Reason checkCredit(int recipientIndex, ChannelMessage.Credit credit) {
+    if (recipientIndex == WalletTable.ABSENT) {
+      return Reason.UNKNOWN_RECIPIENT;
+    }
+    if (credit.memo().getBytes(StandardCharsets.UTF_8).length > Limits.MAX_MEMO_BYTES) {
+      return Reason.NOT_PERMITTED;
+    }
+    return state.books.checkCredit(credit.amount());
+  }
+
+  /** A refund of anything but an unacknowledged credit moves no value. */
+  private void applyRefund(Channel channel, long creditSequence) {
+    channel.oweAcknowledgement(0, state.chainHeight);
+    if (creditSequence <= channel.getAcknowledgedSequence()
+        || creditSequence > channel.getOutboundSequence()) {
+      return;
+    }
+    // The peer processes in order, so it has accepted every earlier credit that it did not refund.
+    releaseAcknowledged(channel, creditSequence - 1);
+    if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
+      long fee = context.ledger.fee();
+      state.books.bookRefund(credit.amount() + fee);
+      context.log.postEntry(
+          state.wallets.findIndex(credit.sender()),
+          EntryType.REFUND,
+          credit.amount(),
+          fee,
+          credit.id(),
+          new Address(channel.peer, credit.recipient()),
+          creditSequence,
+          credit.memo());
+    }
+  }
+
+  private void releaseAcknowledged(Channel channel, long throughSequence) {
+    while (channel.getBacklog() > 0 && channel.getAcknowledgedSequence() < throughSequence) {
+      if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
+        state.books.bookAcknowledgement(credit.amount(), context.ledger.fee());
+        context.earnFee(context.ledger.fee());
+      }
+    }
+  }
+}

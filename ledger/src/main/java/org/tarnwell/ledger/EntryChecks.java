@@ -1,0 +1,79 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.verification.QuorumChecks;
+
+/** The checks of an entry that need no ledger state. */
+public final class EntryChecks {
+  // Upper bounds of encoded sizes. They are validity rules, so they do not follow the encoder.
+  private static final int REQUEST_BYTES = 512;
+  private static final int OPENING_BALANCE_BYTES = 48;
+  private static final int PROOF_BYTES = 4096;
+  private static final int HEADER_BYTES = 320;
+  private static final int MESSAGE_BYTES = 32;
+  private static final int CREDIT_BYTES = 96;
+  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+  private EntryChecks() {}
+
+  /**
+   * Returns the signature checks that decide the entry, or null if it is invalid whatever the
+   * signatures. For an entry that can be valid at some chain height, later blocks change nothing.
+   */
+  public static @Nullable List<SignatureCheck> listChecks(Entry entry, ChainReader chain) {
+    return switch (entry) {
+      case Entry.Submission submission -> List.of(submission.request().createCheck());
+      case Entry.Delivery delivery -> {
+        EpochRecord epoch = findCertifyingEpoch(delivery, chain);
+        yield epoch == null
+            ? null
+            : QuorumChecks.listChecksIgnoringEnd(delivery.proof().header().certificate(), epoch);
+      }
+      case Entry.Acknowledge _, Entry.Allocation _ -> List.of();
+    };
+  }
+
+  /** Returns null also if the certificate is of another ledger than the proven header. */
+  static @Nullable EpochRecord findCertifyingEpoch(Entry.Delivery delivery, ChainReader chain) {
+    Header certified = delivery.proof().header().certificate().header();
+    return certified.ledger() == delivery.getSource()
+        ? chain.findEpoch(certified.ledger(), certified.epoch())
+        : null;
+  }
+
+  static int countMessages(Entry entry) {
+    return entry instanceof Entry.Delivery delivery ? delivery.messages().size() : 0;
+  }
+
+  /** Returns an upper bound of the encoded size of an entry that can be valid. */
+  static long estimateBytes(Entry entry) {
+    return switch (entry) {
+      case Entry.Submission _, Entry.Acknowledge _ -> REQUEST_BYTES;
+      case Entry.Allocation allocation ->
+          (1L + allocation.wallets().size()) * OPENING_BALANCE_BYTES;
+      case Entry.Delivery delivery -> {
+        long bytes =
+            PROOF_BYTES + (long) delivery.proof().header().ancestors().size() * HEADER_BYTES;
+        for (ChannelMessage message : delivery.messages()) {
+          bytes += MESSAGE_BYTES;
+          if (message.payload() instanceof ChannelMessage.Credit credit) {
+            bytes += CREDIT_BYTES + (long) credit.memo().length() * MAX_UTF8_BYTES_PER_CHAR;
+          }
+        }
+        yield bytes;
+      }
+    };
+  }
+
+  static boolean fitsEmptyUpdate(Entry entry) {
+    return countMessages(entry) <= LedgerLimits.MAX_UPDATE_MESSAGES
+        && estimateBytes(entry) <= LedgerLimits.MAX_ENTRY_BYTES;
+  }
+}

@@ -1,0 +1,17 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.update.UpdateId;
+
+/** An executed update, with the trees that prove its results and reads. */
+public record Execution(
+    Header header,
+    UpdateId id,
+    UpdateBody body,
+    List<Result> results,
+    MerkleTree resultsTree,
+    MerkleTree readsTree) {}

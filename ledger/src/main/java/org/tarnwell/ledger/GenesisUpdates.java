@@ -1,0 +1,35 @@
+package org.tarnwell.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Update;
+
+/** Creates the unsigned epoch-0 updates that hold a ledger's opening balances. */
+public final class GenesisUpdates {
+  private static final int WALLETS_PER_UPDATE = 16_384;
+
+  private GenesisUpdates() {}
+
+  /** Returns consecutive updates from the ledger's origin; none if wallets is empty. */
+  public static List<Update> create(int ledgerId, List<Entry.OpeningBalance> wallets) {
+    Ledger ledger = Ledger.createEmpty(ledgerId);
+    Signature noSignature = Signature.wrap(new byte[Signature.LENGTH]);
+    List<Update> updates = new ArrayList<>();
+    for (int start = 0; start < wallets.size(); start += WALLETS_PER_UPDATE) {
+      int end = Math.min(wallets.size(), start + WALLETS_PER_UPDATE);
+      UpdateBuilder builder = ledger.beginGenesisUpdate();
+      Entry allocation = new Entry.Allocation(List.copyOf(wallets.subList(start, end)));
+      if (builder.add(allocation) != Admission.APPLIED) {
+        throw new IllegalArgumentException(
+            ("ledger=%d needs at most %d wallets with distinct keys and non-negative balances"
+                    + " whose sum fits in 63 bits")
+                .formatted(ledgerId, LedgerLimits.MAX_WALLETS));
+      }
+      Execution execution = builder.finish(List.of(), 0);
+      updates.add(new Update(execution.header(), noSignature, execution.body()));
+    }
+    return updates;
+  }
+}

@@ -1,0 +1,227 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/**
+ * The state machine of one ledger (docs/ledger.md). Not thread-safe. It has no rollback: to return
+ * to an earlier update, restore a snapshot.
+ */
+public final class Ledger {
+  private final LedgerState state;
+  private @Nullable Header head;
+  private UpdateId headId;
+
+  /** True while the state is not that of the head: during an update, and after an invalid one. */
+  private boolean isUpdating;
+
+  private Ledger(LedgerState state) {
+    this.state = state;
+    headId = UpdateId.createOrigin(state.ledgerId);
+  }
+
+  public static Ledger createEmpty(int ledgerId) {
+    return new Ledger(new LedgerState(ledgerId));
+  }
+
+  /**
+   * Restores the state after header from untrusted chunks.
+   *
+   * @throws MalformedException unless the chunks match the header's state root and totals
+   */
+  public static Ledger restore(Header header, List<Bytes> chunks) {
+    Ledger ledger = new Ledger(SnapshotReader.readSnapshot(header, chunks));
+    ledger.setHead(header);
+    return ledger;
+  }
+
+  /** Returns chunks of at most 1 MiB, which are identical on all replicas with this head. */
+  public List<Bytes> createSnapshot() {
+    requireStateAtHead();
+    return SnapshotWriter.writeSnapshot(state);
+  }
+
+  public UpdateId getHeadId() {
+    return headId;
+  }
+
+  /** Returns null before the first update. */
+  public @Nullable Header getHead() {
+    return head;
+  }
+
+  public long getChainHeight() {
+    return state.chainHeight;
+  }
+
+  public Totals getTotals() {
+    return state.books.getTotals();
+  }
+
+  public int getWalletCount() {
+    return state.wallets.getWalletCount();
+  }
+
+  /** Returns the liquidity that provider has posted and neither released nor forfeited. */
+  public long getLiquidityDebt(PublicKey provider) {
+    return state.books.getDebt(provider);
+  }
+
+  /** Starts the operator's next update and books the vault events up to chainHeight. */
+  public UpdateBuilder beginUpdate(int epoch, long chainHeight, ChainReader chain) {
+    requireStateAtHead();
+    String violation = checkSuccessor(epoch, chainHeight, chain);
+    if (violation != null) {
+      throw new IllegalArgumentException(violation);
+    }
+    isUpdating = true;
+    return new UpdateBuilder(this, epoch, chainHeight, epoch == 0 ? null : chain, true);
+  }
+
+  /**
+   * Executes another replica's update. The caller has checked its signatures and body hash.
+   *
+   * @throws InvalidUpdateException if the update is invalid; this ledger is then unusable
+   */
+  public Execution execute(Update update, ChainReader chain) {
+    requireStateAtHead();
+    Header header = update.header();
+    String violation = checkSuccessor(header.epoch(), header.chainHeight(), chain);
+    if (violation == null) {
+      int nonceCount = update.body().nonces().size();
+      violation = UpdateBuilder.checkTrailer(header.epoch(), nonceCount, header.handoverEpoch());
+    }
+    if (violation != null) {
+      throw new InvalidUpdateException(violation);
+    }
+    isUpdating = true;
+    UpdateBuilder builder =
+        new UpdateBuilder(
+            this, header.epoch(), header.chainHeight(), header.epoch() == 0 ? null : chain, false);
+    for (Entry entry : update.body().entries()) {
+      Admission admission = builder.add(entry);
+      if (admission != Admission.APPLIED) {
+        throw new InvalidUpdateException(
+            "entry index=" + builder.getEntryCount() + ": expected APPLIED, actual " + admission);
+      }
+    }
+    Execution execution =
+        builder.finishBody(update.body(), header.bodyHash(), header.handoverEpoch());
+    if (!execution.header().equals(header)) {
+      isUpdating = true;
+      throw new InvalidUpdateException("expected " + execution.header() + ", actual " + header);
+    }
+    return execution;
+  }
+
+  /** Returns what {@link UpdateBuilder#add} would answer at the current chain height. */
+  public Admission checkRequest(Request request, ChainReader chain) {
+    return AdmissionRules.checkProposedRequest(
+        state, request, ReplayWindow.computeFingerprint(request), chain);
+  }
+
+  /**
+   * Returns whether the delivery has new messages and, without those up to the inbound cursor,
+   * would be applied at the newest chain height. Checks no signature.
+   */
+  public boolean isDeliverable(Entry.Delivery delivery, ChainReader chain) {
+    return AdmissionRules.checkDelivery(state, delivery, chain.getHeight(), chain)
+        == Admission.APPLIED;
+  }
+
+  public @Nullable WalletState findWallet(PublicKey key) {
+    int index = state.wallets.findIndex(key);
+    return index == WalletTable.ABSENT ? null : state.wallets.getState(index);
+  }
+
+  /** Returns the path from the hash of an existing wallet's state to the head's state root. */
+  public MerklePath getWalletPath(PublicKey key) {
+    requireStateAtHead();
+    int index = state.wallets.findIndex(key);
+    if (index == WalletTable.ABSENT) {
+      throw new IllegalArgumentException("wallet=" + key + " is not open");
+    }
+    return state.getWalletPath(index);
+  }
+
+  public long getInboundSequence(int source) {
+    return state.channels.getChannel(source).getInboundSequence();
+  }
+
+  public long getOutboundSequence(int destination) {
+    return state.channels.getChannel(destination).getOutboundSequence();
+  }
+
+  public long getAcknowledgedSequence(int destination) {
+    return state.channels.getChannel(destination).getAcknowledgedSequence();
+  }
+
+  public long getMaxChannelBacklog() {
+    return state.channels.getChannels().stream().mapToInt(Channel::getBacklog).max().orElse(0);
+  }
+
+  /** Returns the unacknowledged messages from afterSequence + 1 to throughSequence. */
+  public List<ChannelMessage> listOutbound(
+      int destination, long afterSequence, long throughSequence) {
+    return state.channels.getChannel(destination).listOutbound(afterSequence, throughSequence);
+  }
+
+  /** Returns the sources for which the operator should add {@link Entry.Acknowledge} now. */
+  public List<Integer> listDueAcknowledgements(int limit) {
+    return AcknowledgementPolicy.listDuePeers(state, limit);
+  }
+
+  UpdateBuilder beginGenesisUpdate() {
+    return new UpdateBuilder(this, 0, 0, null, true);
+  }
+
+  LedgerState getState() {
+    return state;
+  }
+
+  void setHead(Header header) {
+    head = header;
+    headId = header.computeId();
+    isUpdating = false;
+  }
+
+  /** Returns why no update with these values can follow the head, or null. */
+  private @Nullable String checkSuccessor(int epoch, long chainHeight, ChainReader chain) {
+    int minEpoch = headId.epoch() + (head != null && head.handoverEpoch() != 0 ? 1 : 0);
+    if (epoch < minEpoch) {
+      return "epoch=" + epoch + " must be at least " + minEpoch;
+    }
+    if (chainHeight < state.chainHeight) {
+      return "chainHeight=" + chainHeight + " must be at least " + state.chainHeight;
+    }
+    if (epoch == 0) {
+      return chainHeight == 0 ? null : "chainHeight=" + chainHeight + " must be 0 in epoch 0";
+    }
+    // A caller whose chain is behind must wait; that is no evidence against the update.
+    if (chainHeight > chain.getHeight() || chain.findEpoch(state.ledgerId, epoch) == null) {
+      throw new IllegalStateException(
+          "chain at height=%d lacks chainHeight=%d or epoch=%d of ledger=%d"
+              .formatted(chain.getHeight(), chainHeight, epoch, state.ledgerId));
+    }
+    return null;
+  }
+
+  private void requireStateAtHead() {
+    if (isUpdating) {
+      throw new IllegalStateException(
+          "ledger=" + state.ledgerId + " has an unfinished or invalid update");
+    }
+  }
+}

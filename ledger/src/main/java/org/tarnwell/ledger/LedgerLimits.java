@@ -1,0 +1,24 @@
+package org.tarnwell.ledger;
+
+import org.tarnwell.protocol.Limits;
+
+/** Validity limits of the state machine, beside those of {@link Limits}. */
+public final class LedgerLimits {
+  /** Requests cannot open wallets past this count; deposits and a new operator still can. */
+  public static final int MAX_WALLETS = 1 << 22;
+
+  /** The most saved requests that have not expired. */
+  public static final int MAX_REPLAY_FINGERPRINTS = 1 << 24;
+
+  /** Bounds a body's entries, and leaves room for the read nonces within 12 MiB. */
+  public static final int MAX_ENTRY_BYTES = 12 * 1024 * 1024 - 128 * 1024;
+
+  /**
+   * The most channel messages in one update. An honest ledger's outbox is never longer, so one
+   * delivery always drains it: each direction has at most MAX_CHANNEL_BACKLOG unacknowledged
+   * credits, and every other message answers a credit or its refund.
+   */
+  public static final int MAX_UPDATE_MESSAGES = 4 * Limits.MAX_CHANNEL_BACKLOG;
+
+  private LedgerLimits() {}
+}

@@ -1,0 +1,63 @@
+package org.tarnwell.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * An append-only array of fixed-size binary rows. The first page grows by doubling, so a small
+ * array is cheap; later pages are allocated whole, so growth never copies more than one page.
+ */
+final class PagedArray {
+  private static final int PAGE_SHIFT = 10;
+  private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
+
+  private final int rowBytes;
+  private final List<byte[]> pages = new ArrayList<>(1);
+  private int rowCount;
+
+  PagedArray(int rowBytes) {
+    this.rowBytes = rowBytes;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Appends a zeroed row and returns its index. */
+  int appendRow() {
+    if (rowCount % PAGE_ROWS == 0) {
+      pages.add(new byte[(rowCount == 0 ? 1 : PAGE_ROWS) * rowBytes]);
+    } else if (getOffset(rowCount) == pages.getLast().length) {
+      pages.set(0, Arrays.copyOf(pages.getFirst(), 2 * rowCount * rowBytes));
+    }
+    return rowCount++;
+  }
+
+  byte[] getPage(int row) {
+    return pages.get(row >>> PAGE_SHIFT);
+  }
+
+  /** Returns the offset of the row within its page. */
+  int getOffset(int row) {
+    return (row % PAGE_ROWS) * rowBytes;
+  }
+
+  long getLong(int row, int fieldOffset) {
+    return ByteBuffer.wrap(getPage(row)).getLong(getOffset(row) + fieldOffset);
+  }
+
+  void setLong(int row, int fieldOffset, long value) {
+    ByteBuffer.wrap(getPage(row)).putLong(getOffset(row) + fieldOffset, value);
+  }
+
+  byte[] getBytes(int row, int fieldOffset, int length) {
+    int start = getOffset(row) + fieldOffset;
+    return Arrays.copyOfRange(getPage(row), start, start + length);
+  }
+
+  void setBytes(int row, int fieldOffset, byte[] value) {
+    System.arraycopy(value, 0, getPage(row), getOffset(row) + fieldOffset, value.length);
+  }
+}

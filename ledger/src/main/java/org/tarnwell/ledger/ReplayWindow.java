@@ -1,0 +1,153 @@
+package org.tarnwell.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Request;
+
+/**
+ * The 128-bit fingerprints of the (wallet, id) pairs of all saved requests that have not expired.
+ * The owner keeps expiries within {@code Limits.MAX_EXPIRY_BLOCKS} of the chain height.
+ */
+final class ReplayWindow {
+  /** An index reference is a row number followed by this many low bits of the expiry. */
+  private static final int EXPIRY_BITS = 6;
+
+  private static final int RING_SIZE = 1 << EXPIRY_BITS;
+
+  @Domain(32)
+  record RequestKey(PublicKey wallet, UUID id) {}
+
+  /** Extends the hash chain of one expiry. */
+  @Domain(33)
+  record BucketLink(Hash previous, long expiry, UUID fingerprint) {}
+
+  /** The heads of the hash chains, in ascending order of expiry. */
+  @Domain(34)
+  record BucketDigests(List<Hash> digests) {}
+
+  /** The fingerprints with one expiry, in the order of execution. */
+  static final class Bucket {
+    final long expiry;
+    private final PagedArray rows = new PagedArray(2 * Long.BYTES);
+    private Hash digest = Hash.ZERO;
+
+    private Bucket(long expiry) {
+      this.expiry = expiry;
+    }
+
+    int getRowCount() {
+      return rows.getRowCount();
+    }
+
+    UUID getFingerprint(int row) {
+      return new UUID(rows.getLong(row, 0), rows.getLong(row, Long.BYTES));
+    }
+
+    private int getReference(int row) {
+      return row << EXPIRY_BITS | getRingSlot(expiry);
+    }
+  }
+
+  private final @Nullable Bucket[] ring = new Bucket[RING_SIZE];
+  private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
+  private final KeyIndex<UUID> index =
+      new KeyIndex<>(UUID::getMostSignificantBits, this::readFingerprint);
+  private int fingerprintCount;
+  private @Nullable Hash cachedDigest;
+
+  static UUID computeFingerprint(Request request) {
+    Hash hash = Hashing.hash(new RequestKey(request.wallet().key(), request.id()));
+    ByteBuffer words = ByteBuffer.wrap(hash.getArray());
+    return new UUID(words.getLong(), words.getLong());
+  }
+
+  int getFingerprintCount() {
+    return fingerprintCount;
+  }
+
+  Collection<Bucket> getBuckets() {
+    return buckets.values();
+  }
+
+  boolean containsFingerprint(UUID fingerprint) {
+    return index.findReference(fingerprint) != KeyIndex.ABSENT;
+  }
+
+  /** The fingerprint must be absent. */
+  void addFingerprint(UUID fingerprint, long expiry) {
+    resizeIndex(fingerprintCount + 1);
+    Bucket bucket = ring[getRingSlot(expiry)];
+    if (bucket == null) {
+      bucket = new Bucket(expiry);
+      ring[getRingSlot(expiry)] = bucket;
+      buckets.put(expiry, bucket);
+    } else if (bucket.expiry != expiry) {
+      throw new IllegalStateException(
+          "ring slot holds expiry=" + bucket.expiry + ", expected " + expiry);
+    }
+    int row = bucket.rows.appendRow();
+    bucket.rows.setLong(row, 0, fingerprint.getMostSignificantBits());
+    bucket.rows.setLong(row, Long.BYTES, fingerprint.getLeastSignificantBits());
+    bucket.digest = Hashing.hash(new BucketLink(bucket.digest, expiry, fingerprint));
+    index.insertKey(fingerprint, bucket.getReference(row));
+    fingerprintCount++;
+    cachedDigest = null;
+  }
+
+  /** Removes the fingerprints whose expiry is below chainHeight. */
+  void removeExpired(long chainHeight) {
+    Map<Long, Bucket> expired = buckets.headMap(chainHeight);
+    for (Bucket bucket : expired.values()) {
+      for (int row = 0; row < bucket.getRowCount(); row++) {
+        index.removeKey(bucket.getFingerprint(row));
+      }
+      ring[getRingSlot(bucket.expiry)] = null;
+      fingerprintCount -= bucket.getRowCount();
+      cachedDigest = null;
+    }
+    expired.clear();
+    resizeIndex(fingerprintCount);
+  }
+
+  Hash computeDigest() {
+    if (cachedDigest == null) {
+      List<Hash> digests = new ArrayList<>(buckets.size());
+      for (Bucket bucket : buckets.values()) {
+        digests.add(bucket.digest);
+      }
+      cachedDigest = Hashing.hash(new BucketDigests(digests));
+    }
+    return cachedDigest;
+  }
+
+  private void resizeIndex(int keyCount) {
+    if (index.resizeFor(keyCount)) {
+      for (Bucket bucket : buckets.values()) {
+        for (int row = 0; row < bucket.getRowCount(); row++) {
+          index.insertKey(bucket.getFingerprint(row), bucket.getReference(row));
+        }
+      }
+    }
+  }
+
+  private UUID readFingerprint(int reference) {
+    Bucket bucket = Objects.requireNonNull(ring[getRingSlot(reference)]);
+    return bucket.getFingerprint(reference >>> EXPIRY_BITS);
+  }
+
+  private static int getRingSlot(long value) {
+    return (int) (value & (RING_SIZE - 1));
+  }
+}

@@ -1,0 +1,35 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import java.util.UUID;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/** A part of a snapshot. A snapshot is one sequence of items, split at any point. */
+record SnapshotChunk(int version, List<Item> items) {
+  static final int VERSION = 1;
+  static final int MAX_BYTES = 1024 * 1024;
+
+  sealed interface Item {}
+
+  @Tag(1)
+  record DrawLimit(long value) implements Item {}
+
+  @Tag(2)
+  record Debt(PublicKey provider, long amount) implements Item {}
+
+  @Tag(3)
+  record Wallet(WalletState state, boolean enrolled) implements Item {}
+
+  @Tag(4)
+  record ChannelStart(ChannelState state) implements Item {}
+
+  /** An outbox message of the preceding {@link ChannelStart}. */
+  @Tag(5)
+  record Message(ChannelMessage message) implements Item {}
+
+  @Tag(6)
+  record Fingerprints(long expiry, List<UUID> values) implements Item {}
+}

@@ -1,0 +1,214 @@
+package org.tarnwell.ledger;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/**
+ * Executes the entries of one update, changing its ledger as they are added. The caller checks
+ * their signatures first, and must call {@link #finish}: an update cannot be abandoned.
+ */
+public final class UpdateBuilder {
+  private final Ledger ledger;
+  private final LedgerState state;
+  private final int epoch;
+  private final boolean isProposal;
+  private final boolean scansChannels;
+  private final ResultLog log;
+
+  /** Null in epoch 0, which has no operator and reads no chain. */
+  private final @Nullable UpdateContext context;
+
+  private final List<Entry> entries = new ArrayList<>();
+  private long entryBytes;
+  private int messageCount;
+  private boolean isFinished;
+
+  /**
+   * @param chain null in epoch 0
+   * @param isProposal whether the operator's admission policy applies beside the validity rules
+   */
+  UpdateBuilder(
+      Ledger ledger, int epoch, long chainHeight, @Nullable ChainReader chain, boolean isProposal) {
+    this.ledger = ledger;
+    this.epoch = epoch;
+    this.isProposal = isProposal;
+    state = ledger.getState();
+    log = new ResultLog(state);
+    scansChannels = chainHeight > state.chainHeight || epoch != ledger.getHeadId().epoch();
+    if (chain == null) {
+      context = null;
+    } else {
+      EpochRecord record = Objects.requireNonNull(chain.findEpoch(state.ledgerId, epoch));
+      context = new UpdateContext(state, log, chain, record);
+      if (chainHeight > state.chainHeight) {
+        context.advanceChainHeight(chainHeight);
+      }
+    }
+  }
+
+  /** Executes the entry. Any answer but APPLIED means that nothing changed. */
+  public Admission add(Entry entry) {
+    requireUnfinished();
+    long bytes = EntryChecks.estimateBytes(entry);
+    int messages = EntryChecks.countMessages(entry);
+    if (entries.size() == Limits.MAX_UPDATE_ENTRIES
+        || entryBytes + bytes > LedgerLimits.MAX_ENTRY_BYTES
+        || messages > LedgerLimits.MAX_UPDATE_MESSAGES - messageCount) {
+      return EntryChecks.fitsEmptyUpdate(entry) ? Admission.UPDATE_FULL : Admission.INVALID;
+    }
+    Admission admission = context == null ? applyGenesisEntry(entry) : applyEntry(context, entry);
+    if (admission == Admission.APPLIED) {
+      entries.add(entry);
+      entryBytes += bytes;
+      messageCount += messages;
+    }
+    return admission;
+  }
+
+  public int getEntryCount() {
+    return entries.size();
+  }
+
+  /** Completes the update, which becomes the ledger's head. */
+  public Execution finish(List<ReadNonce> nonces, int handoverEpoch) {
+    String violation = checkTrailer(epoch, nonces.size(), handoverEpoch);
+    if (violation != null) {
+      throw new IllegalArgumentException(violation);
+    }
+    UpdateBody body = new UpdateBody(List.copyOf(entries), List.copyOf(nonces));
+    return finishBody(body, Hashing.hash(body), handoverEpoch);
+  }
+
+  /** Returns why the arguments of {@link #finish} are invalid, or null. */
+  static @Nullable String checkTrailer(int epoch, int nonceCount, int handoverEpoch) {
+    int maxNonceCount = epoch == 0 ? 0 : Limits.MAX_UPDATE_ENTRIES;
+    if (nonceCount > maxNonceCount) {
+      return "nonceCount=" + nonceCount + " exceeds " + maxNonceCount;
+    }
+    if (handoverEpoch != 0 && (epoch == 0 || handoverEpoch <= epoch)) {
+      return "handoverEpoch=" + handoverEpoch + " cannot follow epoch=" + epoch;
+    }
+    return null;
+  }
+
+  Execution finishBody(UpdateBody body, Hash bodyHash, int handoverEpoch) {
+    requireUnfinished();
+    isFinished = true;
+    if (context != null) {
+      context.closeUpdate(scansChannels);
+    }
+    MerkleTree resultsTree = log.createTree();
+    MerkleTree readsTree = new MerkleTree(body.nonces().stream().map(Hashing::hash).toList());
+    UpdateId parent = ledger.getHeadId();
+    Header header =
+        new Header(
+            state.ledgerId,
+            epoch,
+            parent.height() + 1,
+            parent.hash(),
+            state.chainHeight,
+            bodyHash,
+            resultsTree.getRoot(),
+            state.computeRoot(),
+            readsTree.getRoot(),
+            state.books.getTotals(),
+            handoverEpoch);
+    ledger.setHead(header);
+    return new Execution(
+        header, ledger.getHeadId(), body, log.getResults(), resultsTree, readsTree);
+  }
+
+  private Admission applyEntry(UpdateContext context, Entry entry) {
+    return switch (entry) {
+      case Entry.Submission submission -> applyRequest(context, submission.request().request());
+      case Entry.Delivery delivery -> applyDelivery(context, delivery);
+      case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
+      case Entry.Allocation _ -> Admission.INVALID;
+    };
+  }
+
+  private Admission applyRequest(UpdateContext context, Request request) {
+    UUID fingerprint = ReplayWindow.computeFingerprint(request);
+    Admission admission =
+        isProposal
+            ? AdmissionRules.checkProposedRequest(state, request, fingerprint, context.chain)
+            : AdmissionRules.checkRequest(state, request, fingerprint);
+    if (admission == Admission.APPLIED) {
+      new RequestExecutor(context).executeRequest(request, fingerprint);
+    }
+    return admission;
+  }
+
+  private Admission applyDelivery(UpdateContext context, Entry.Delivery delivery) {
+    Admission admission =
+        AdmissionRules.checkDelivery(state, delivery, state.chainHeight, context.chain);
+    if (admission != Admission.APPLIED) {
+      return admission;
+    }
+    long cursor = state.channels.getChannel(delivery.getSource()).getInboundSequence();
+    if (delivery.messages().getFirst().sequence() != cursor + 1) {
+      return Admission.INVALID;
+    }
+    new DeliveryExecutor(context).executeDelivery(delivery);
+    return Admission.APPLIED;
+  }
+
+  private Admission applyAcknowledge(UpdateContext context, int source) {
+    if (!AcknowledgementPolicy.canAcknowledge(state.channels.getChannel(source))) {
+      return Admission.DUPLICATE;
+    }
+    context.sendMessage(source, new ChannelMessage.Acknowledgement());
+    return Admission.APPLIED;
+  }
+
+  private Admission applyGenesisEntry(Entry entry) {
+    if (!(entry instanceof Entry.Allocation allocation)
+        || state.wallets.getWalletCount() + allocation.wallets().size()
+            > LedgerLimits.MAX_WALLETS) {
+      return Admission.INVALID;
+    }
+    Set<PublicKey> keys = new HashSet<>();
+    long total = 0;
+    for (Entry.OpeningBalance wallet : allocation.wallets()) {
+      total += wallet.balance();
+      if (wallet.balance() < 0
+          || total < 0
+          || !state.books.canDeposit(total)
+          || !keys.add(wallet.key())
+          || state.wallets.findIndex(wallet.key()) != WalletTable.ABSENT) {
+        return Admission.INVALID;
+      }
+    }
+    for (Entry.OpeningBalance wallet : allocation.wallets()) {
+      state.wallets.appendWallet(new WalletState(wallet.key(), wallet.balance(), 0, Hash.ZERO));
+    }
+    state.books.bookDeposit(total);
+    return Admission.APPLIED;
+  }
+
+  private void requireUnfinished() {
+    if (isFinished) {
+      throw new IllegalStateException("the update is already finished");
+    }
+  }
+}

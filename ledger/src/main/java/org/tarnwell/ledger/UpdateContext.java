@@ -1,0 +1,117 @@
+package org.tarnwell.ledger;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/**
+ * What the executors of one update outside epoch 0 share, and its implicit first and last steps.
+ */
+final class UpdateContext {
+  final LedgerState state;
+  final ResultLog log;
+  final ChainReader chain;
+
+  /** Only the immutable fields may be read. */
+  final LedgerRecord ledger;
+
+  final int operatorIndex;
+
+  private final long openingBalances;
+  private final BitSet appendedChannels = new BitSet(0);
+  private long earnedFees;
+
+  UpdateContext(LedgerState state, ResultLog log, ChainReader chain, EpochRecord epoch) {
+    this.state = state;
+    this.log = log;
+    this.chain = chain;
+    ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
+    operatorIndex = state.wallets.openIfAbsent(epoch.operatorKey());
+    openingBalances = state.books.getTotals().balances();
+  }
+
+  void advanceChainHeight(long chainHeight) {
+    long previousHeight = state.chainHeight;
+    state.chainHeight = chainHeight;
+    state.replayWindow.removeExpired(chainHeight);
+    chain.listVaultEvents(state.ledgerId, previousHeight, chainHeight).forEach(this::bookEvent);
+  }
+
+  void earnFee(long fee) {
+    earnedFees += fee;
+  }
+
+  /** Queues a message and returns its sequence number. */
+  long sendMessage(int peer, ChannelMessage.Payload payload) {
+    Channel channel = state.channels.editChannel(peer);
+    channel.sendMessage(payload);
+    appendedChannels.set(channel.index);
+    return channel.getOutboundSequence();
+  }
+
+  /**
+   * Pays the fees, proves the channel heads and closes the books.
+   *
+   * @param scansChannels true once per block and epoch; other updates touch only their own channels
+   */
+  void closeUpdate(boolean scansChannels) {
+    if (earnedFees > 0) {
+      log.postEntry(operatorIndex, EntryType.FEE, earnedFees, null);
+    }
+    List<Channel> channels = state.channels.getChannels();
+    if (scansChannels) {
+      channels.forEach(this::scanChannel);
+    }
+    for (int index = appendedChannels.nextSetBit(0);
+        index >= 0;
+        index = appendedChannels.nextSetBit(index + 1)) {
+      Channel channel = channels.get(index);
+      log.appendResult(
+          new Result.ChannelHead(
+              channel.peer, channel.getOutboundSequence(), channel.getOutboundHead()));
+    }
+    state.books.closeUpdate();
+    long bookedChange = state.books.getTotals().balances() - openingBalances;
+    if (log.getBalanceChange() != bookedChange) {
+      throw new IllegalStateException(
+          "expected wallets to change by " + bookedChange + ", actual " + log.getBalanceChange());
+    }
+  }
+
+  private void scanChannel(Channel channel) {
+    if (AcknowledgementPolicy.canAcknowledge(channel)
+        && state.chainHeight - channel.getOwedSince() >= AcknowledgementPolicy.BACKSTOP_BLOCKS) {
+      sendMessage(channel.peer, new ChannelMessage.Acknowledgement());
+    }
+    if (channel.getBacklog() > 0) {
+      appendedChannels.set(channel.index);
+    }
+  }
+
+  private void bookEvent(VaultEvent event) {
+    switch (event.kind()) {
+      case DEPOSIT -> {
+        int walletIndex = state.wallets.openIfAbsent(Objects.requireNonNull(event.wallet()));
+        state.books.bookDeposit(event.amount());
+        Address depositor = new Address(state.ledgerId, getAccount(event));
+        log.postEntry(walletIndex, EntryType.DEPOSIT, event.amount(), depositor);
+      }
+      case ADD_LIQUIDITY -> state.books.bookLiquidity(getAccount(event), event.amount());
+      case FORFEIT_LIQUIDITY -> state.books.setDebt(getAccount(event), 0);
+      case DRAW -> state.books.bookDraw(event.amount());
+    }
+  }
+
+  private static PublicKey getAccount(VaultEvent event) {
+    return Objects.requireNonNull(event.account(), "account of a vault event");
+  }
+}

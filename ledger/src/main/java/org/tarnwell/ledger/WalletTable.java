@@ -1,0 +1,118 @@
+package org.tarnwell.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/** All wallets of a ledger, in the order in which they were opened. Wallets are never removed. */
+final class WalletTable {
+  static final int ABSENT = KeyIndex.ABSENT;
+
+  private static final int KEY_OFFSET = 0;
+  private static final int BALANCE_OFFSET = PublicKey.LENGTH;
+  private static final int SEQUENCE_OFFSET = BALANCE_OFFSET + Long.BYTES;
+  private static final int HEAD_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** The enrolled flags of 64 consecutive wallets. */
+  @Domain(31)
+  record EnrollmentWord(long flags) {}
+
+  private final PagedArray rows = new PagedArray(HEAD_OFFSET + Hash.LENGTH);
+  private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
+  private final KeyIndex<PublicKey> keyIndex = new KeyIndex<>(WalletTable::hashKey, this::getKey);
+  private final IncrementalTree tree = new IncrementalTree(index -> Hashing.hash(getState(index)));
+  private final IncrementalTree enrollmentTree =
+      new IncrementalTree(
+          word -> Hashing.hash(new EnrollmentWord(enrollmentWords.getLong(word, 0))));
+
+  int getWalletCount() {
+    return rows.getRowCount();
+  }
+
+  int findIndex(PublicKey key) {
+    return keyIndex.findReference(key);
+  }
+
+  /** Appends a wallet whose key is absent, and returns its index. */
+  int appendWallet(WalletState state) {
+    if (keyIndex.resizeFor(getWalletCount() + 1)) {
+      for (int index = 0; index < getWalletCount(); index++) {
+        keyIndex.insertKey(getKey(index), index);
+      }
+    }
+    int index = rows.appendRow();
+    rows.setBytes(index, KEY_OFFSET, state.key().getArray());
+    keyIndex.insertKey(state.key(), index);
+    updateWallet(index, state.balance(), state.sequence(), state.head());
+    if (index % Long.SIZE == 0) {
+      enrollmentTree.markDirty(enrollmentWords.appendRow());
+    }
+    return index;
+  }
+
+  int openIfAbsent(PublicKey key) {
+    int index = findIndex(key);
+    return index == ABSENT ? appendWallet(new WalletState(key, 0, 0, Hash.ZERO)) : index;
+  }
+
+  void updateWallet(int index, long balance, long sequence, Hash head) {
+    rows.setLong(index, BALANCE_OFFSET, balance);
+    rows.setLong(index, SEQUENCE_OFFSET, sequence);
+    rows.setBytes(index, HEAD_OFFSET, head.getArray());
+    tree.markDirty(index);
+  }
+
+  long getBalance(int index) {
+    return rows.getLong(index, BALANCE_OFFSET);
+  }
+
+  WalletState getState(int index) {
+    return new WalletState(
+        getKey(index),
+        getBalance(index),
+        rows.getLong(index, SEQUENCE_OFFSET),
+        Hash.wrap(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH)));
+  }
+
+  boolean isEnrolled(int index) {
+    return (enrollmentWords.getLong(index / Long.SIZE, 0) & 1L << (index % Long.SIZE)) != 0;
+  }
+
+  void markEnrolled(int index) {
+    int word = index / Long.SIZE;
+    enrollmentWords.setLong(word, 0, enrollmentWords.getLong(word, 0) | 1L << (index % Long.SIZE));
+    enrollmentTree.markDirty(word);
+  }
+
+  Hash computeRoot() {
+    return tree.computeRoot();
+  }
+
+  Hash computeEnrollmentRoot() {
+    return enrollmentTree.computeRoot();
+  }
+
+  List<Hash> listSiblings(int index) {
+    return tree.listSiblings(index);
+  }
+
+  private PublicKey getKey(int index) {
+    return PublicKey.wrap(rows.getBytes(index, KEY_OFFSET, PublicKey.LENGTH));
+  }
+
+  /** Mixes all bytes, because a deposit or an enrollment can open a wallet with any key. */
+  private static long hashKey(PublicKey key) {
+    ByteBuffer words = ByteBuffer.wrap(key.getArray());
+    long hash = 0;
+    while (words.hasRemaining()) {
+      hash = (hash ^ words.getLong()) * HASH_MULTIPLIER;
+      hash ^= hash >>> 32;
+    }
+    return hash;
+  }
+}
