@@ -78,7 +78,8 @@ public final class QuorumChecks {
   public static boolean isLinked(HeaderProof proof) {
     Header child = proof.certificate().header();
     for (Header ancestor : proof.ancestors().reversed()) {
-      if (!child.parent().equals(Hashing.hash(ancestor))) {
+      // Otherwise one ledger's quorum could certify an "ancestor" of any other ledger.
+      if (ancestor.ledger() != child.ledger() || !child.parent().equals(Hashing.hash(ancestor))) {
         return false;
       }
       child = ancestor;
