@@ -1,0 +1,90 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.ReadNonce;
+
+final class DataStructureTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void incrementalTreeMatchesARebuiltTree() {
+    List<Hash> leaves = new ArrayList<>();
+    IncrementalTree tree = new IncrementalTree(leaves::get);
+    while (leaves.size() < 4500) {
+      for (int count = random.nextInt(1, 3 + leaves.size() / 4); count > 0; count--) {
+        Hash leaf = Hashing.hash(new ReadNonce(new UUID(0, random.nextLong())));
+        int index = random.nextBoolean() ? leaves.size() : random.nextInt(leaves.size() + 1);
+        if (index == leaves.size()) {
+          leaves.add(leaf);
+        }
+        leaves.set(index, leaf);
+        tree.markDirty(index);
+      }
+      MerkleTree expected = new MerkleTree(leaves);
+      int index = random.nextInt(leaves.size());
+      assertThat(tree.computeRoot()).isEqualTo(expected.getRoot());
+      assertThat(tree.listSiblings(index)).isEqualTo(expected.getPath(index).siblings());
+    }
+  }
+
+  @Test
+  void keyIndexReadsABoundedNumberOfCollidingKeys() {
+    int keyCount = 5000;
+    long[] readCount = {0};
+    KeyIndex<Integer> index =
+        new KeyIndex<>(
+            _ -> 0,
+            reference -> {
+              readCount[0]++;
+              return reference;
+            });
+    index.resizeFor(keyCount);
+    IntStream.range(0, keyCount).forEach(key -> index.insertKey(key, key));
+    IntStream.range(0, keyCount / 2).forEach(half -> index.removeKey(2 * half));
+    for (int key = 0; key < keyCount; key++) {
+      assertThat(index.findReference(key)).isEqualTo(key % 2 == 0 ? KeyIndex.ABSENT : key);
+    }
+    assertThat(readCount[0]).isLessThan(64L * keyCount);
+  }
+
+  @Test
+  void replayWindowMatchesAMapWhileItGrowsAndShrinks() {
+    ReplayWindow window = new ReplayWindow();
+    Map<UUID, Long> expiries = new HashMap<>();
+    for (long height = 0; height < 200; height++) {
+      window.removeExpired(height);
+      for (int count = height < 100 ? 60 : 1; count > 0; count--) {
+        UUID fingerprint =
+            new UUID(random.nextBoolean() ? random.nextLong() : 0, random.nextLong());
+        expiries.put(fingerprint, height + random.nextInt(Limits.MAX_EXPIRY_BLOCKS + 1));
+        window.addFingerprint(fingerprint, expiries.get(fingerprint));
+      }
+      long chainHeight = height;
+      assertThat(expiries.keySet())
+          .allMatch(key -> window.containsFingerprint(key) == (expiries.get(key) >= chainHeight));
+    }
+  }
+
+  @Test
+  void splitsALargeSnapshotIntoBoundedChunks() {
+    TestLedger ledger = new TestLedger(0, new TestChain(), 30_000, 5, 0);
+    List<Bytes> chunks = ledger.operator.createSnapshot();
+    assertThat(chunks).hasSizeGreaterThan(2).allMatch(chunk -> chunk.getArray().length <= 1 << 20);
+    assertThat(Ledger.restore(ledger.operator.getHead(), chunks).createSnapshot())
+        .isEqualTo(chunks);
+  }
+}

@@ -1,0 +1,225 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/** Random traffic, deliveries, stale anchors, takeovers and restores over several ledgers. */
+final class NetworkPropertyTest {
+  private static final int LEDGER_COUNT = 4;
+  private static final int WALLET_COUNT = 9;
+  private static final long OPENING_BALANCE = 2000;
+
+  private final TestChain chain = new TestChain();
+  private final List<TestLedger> ledgers = new ArrayList<>();
+  private SplittableRandom random;
+  private long supply;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void conservesValueAndCompletesEveryTransfer(int seed) {
+    random = new SplittableRandom(seed);
+    for (int id = 0; id < LEDGER_COUNT; id++) {
+      long liquidity = id * 400L;
+      ledgers.add(new TestLedger(id, chain, WALLET_COUNT, OPENING_BALANCE, liquidity));
+      supply += WALLET_COUNT * OPENING_BALANCE + liquidity;
+    }
+    ledgers.forEach(TestLedger::applyEntries);
+    for (int step = 0; step < 400; step++) {
+      TestLedger ledger = chooseElement(ledgers);
+      switch (random.nextInt(10)) {
+        case 0, 1 -> createBlock(ledger);
+        case 2 -> restoreMember(ledger);
+        default -> runRandomUpdate(ledger);
+      }
+      assertSolvent(ledger);
+    }
+    settleNetwork();
+    long total = 0;
+    for (TestLedger ledger : ledgers) {
+      Totals totals = ledger.operator.getTotals();
+      assertThat(totals.pendingOutbound()).isZero();
+      assertThat(totals.netPosition()).isZero();
+      assertThat(totals.reserves() + totals.withdrawn())
+          .isEqualTo(chain.vaults.get(ledger.id).balance());
+      total += totals.reserves() + totals.withdrawn();
+      assertHistoriesMatchState(ledger);
+      assertReplayMatches(ledger);
+    }
+    assertThat(chain.poolBalance).isZero();
+    assertThat(total).isEqualTo(supply);
+    assertEachDebitHasOneOutcome();
+  }
+
+  private <T> T chooseElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private Address chooseAddress(TestLedger ledger) {
+    return ledger.getAddress(random.nextInt(WALLET_COUNT + 3));
+  }
+
+  private void createBlock(TestLedger ledger) {
+    chain.advanceBlocks(1);
+    chain.anchorHeader(chooseElement(ledger.updates).header());
+    chain.anchorHeader(chooseElement(ledgers).operator.getHead());
+    long amount = random.nextLong(1, 300);
+    PublicKey key = chooseAddress(ledger).key();
+    switch (random.nextInt(8)) {
+      case 0 -> {
+        chain.addEvent(ledger.id, VaultEvent.Kind.DEPOSIT, amount, key, key);
+        supply += amount;
+      }
+      case 1, 2 -> {
+        chain.addEvent(ledger.id, VaultEvent.Kind.ADD_LIQUIDITY, amount, key, null);
+        supply += amount;
+      }
+      case 3 -> {
+        PublicKey deposed = chain.getOperatorKey(ledger.id);
+        chain.addEvent(ledger.id, VaultEvent.Kind.FORFEIT_LIQUIDITY, 0, deposed, null);
+        chain.freezeEpoch(ledger.id);
+        chain.startEpoch(ledger.id);
+      }
+      default -> {}
+    }
+  }
+
+  private void restoreMember(TestLedger ledger) {
+    List<Bytes> snapshot = ledger.operator.createSnapshot();
+    assertThat(ledger.member.createSnapshot()).isEqualTo(snapshot);
+    ledger.member = Ledger.restore(ledger.operator.getHead(), snapshot);
+  }
+
+  private void runRandomUpdate(TestLedger ledger) {
+    UpdateBuilder builder = ledger.beginUpdate();
+    for (int count = random.nextInt(10); count > 0; count--) {
+      TestLedger peer = chooseElement(ledgers);
+      List<ResultProof> proofs = peer.headProofs.get(ledger.id);
+      if (proofs != null && random.nextInt(3) == 0) {
+        ResultProof proof = random.nextBoolean() ? proofs.getLast() : chooseElement(proofs);
+        Entry.Delivery delivery = peer.createDelivery(ledger, proof);
+        boolean isDeliverable = ledger.operator.isDeliverable(delivery, chain);
+        assertThat(builder.add(delivery) == Admission.APPLIED).isEqualTo(isDeliverable);
+      } else {
+        Entry.Submission request = createRandomRequest(ledger, peer);
+        assertThat(builder.add(request)).isEqualTo(Admission.APPLIED);
+        assertThat(builder.add(request)).isEqualTo(Admission.DUPLICATE);
+      }
+    }
+    for (int source : ledger.operator.listDueAcknowledgements(random.nextInt(2))) {
+      assertThat(builder.add(new Entry.Acknowledge(source))).isEqualTo(Admission.APPLIED);
+    }
+    ledger.finishUpdate(builder);
+  }
+
+  private Entry.Submission createRandomRequest(TestLedger ledger, TestLedger peer) {
+    long amount = random.nextLong(1, 300);
+    Address signer = random.nextInt(6) == 0 ? ledger.getOperatorAddress() : chooseAddress(ledger);
+    Action action =
+        switch (random.nextInt(16)) {
+          case 0 -> new Action.Open();
+          case 1 -> new Action.Withdraw(signer.key(), amount);
+          case 2, 3 -> new Action.Enroll(chooseAddress(ledger).key(), amount % 5);
+          case 4 -> new Action.ReleaseLiquidity(amount);
+          default -> new Action.Transfer(chooseAddress(peer), amount, TestChain.FEE, "é");
+        };
+    return ledger.createRequest(signer, action);
+  }
+
+  /** Relies on the backstop for acknowledgements. */
+  private void settleNetwork() {
+    for (int round = 0; round < 6; round++) {
+      chain.advanceBlocks(AcknowledgementPolicy.BACKSTOP_BLOCKS);
+      ledgers.forEach(ledger -> chain.anchorHeader(ledger.operator.getHead()));
+      ledgers.forEach(TestLedger::applyEntries);
+      for (TestLedger source : ledgers) {
+        for (int destination : source.headProofs.keySet()) {
+          ledgers.get(destination).offerEntry(source.createDelivery(ledgers.get(destination)));
+        }
+      }
+    }
+  }
+
+  private void assertSolvent(TestLedger ledger) {
+    Totals totals = ledger.operator.getTotals();
+    assertThat(totals.getHeadroom()).isNotNegative();
+    assertThat(totals.netPosition()).isNotNegative();
+    assertThat(totals.reserves() + totals.withdrawn())
+        .isLessThanOrEqualTo(chain.vaults.get(ledger.id).balance());
+  }
+
+  private static void assertHistoriesMatchState(TestLedger ledger) {
+    Map<PublicKey, WalletState> expected = new HashMap<>();
+    for (int index = 0; index < WALLET_COUNT; index++) {
+      PublicKey key = ledger.getAddress(index).key();
+      expected.put(key, new WalletState(key, OPENING_BALANCE, 0, Hash.ZERO));
+    }
+    for (Result result : ledger.results) {
+      if (result instanceof Result.WalletEntry entry) {
+        PublicKey key = entry.wallet();
+        WalletState old = expected.getOrDefault(key, new WalletState(key, 0, 0, Hash.ZERO));
+        long change = (entry.amount() + entry.fee()) * (entry.type().isOutflow() ? -1 : 1);
+        assertThat(entry.previous()).isEqualTo(old.head());
+        assertThat(entry.balance()).isEqualTo(old.balance() + change).isNotNegative();
+        expected.put(
+            key, new WalletState(key, entry.balance(), old.sequence() + 1, entry.computeHash()));
+      }
+    }
+    for (WalletState wallet : expected.values()) {
+      assertThat(ledger.member.getWalletPath(wallet.key()).computeRoot(Hashing.hash(wallet)))
+          .isEqualTo(ledger.operator.getHead().stateRoot());
+    }
+    assertThat(expected.values().stream().mapToLong(WalletState::balance).sum())
+        .isEqualTo(ledger.operator.getTotals().balances());
+  }
+
+  /** The chain now holds records newer than every update, which must not matter. */
+  private void assertReplayMatches(TestLedger ledger) {
+    Ledger replica = Ledger.createEmpty(ledger.id);
+    ledger.updates.forEach(update -> replica.execute(update, chain));
+    assertThat(replica.getHeadId()).isEqualTo(ledger.operator.getHeadId());
+  }
+
+  private void assertEachDebitHasOneOutcome() {
+    Map<EntryType, List<String>> transfers = new EnumMap<>(EntryType.class);
+    for (TestLedger ledger : ledgers) {
+      for (Result result : ledger.results) {
+        if (result instanceof Result.WalletEntry entry && entry.channelSequence() > 0) {
+          transfers
+              .computeIfAbsent(entry.type(), _ -> new ArrayList<>())
+              .add(entry.id() + " " + entry.amount());
+        }
+      }
+    }
+    assertThat(transfers).containsOnlyKeys(EntryType.DEBIT, EntryType.CREDIT, EntryType.REFUND);
+    List<String> outcomes = new ArrayList<>(transfers.get(EntryType.CREDIT));
+    outcomes.addAll(transfers.get(EntryType.REFUND));
+    assertThat(outcomes.stream().sorted().toList())
+        .isEqualTo(transfers.get(EntryType.DEBIT).stream().sorted().toList());
+  }
+}

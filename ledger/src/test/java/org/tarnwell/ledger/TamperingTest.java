@@ -1,0 +1,153 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.wallet.Action;
+
+final class TamperingTest {
+  private final TestChain chain = new TestChain();
+  private final TestLedger ledger = new TestLedger(0, chain, 3, 1000, 500);
+  private final TestLedger peer = new TestLedger(1, chain, 3, 1000, 500);
+  private final Header head;
+  private final List<Bytes> snapshot;
+
+  /** Gives the ledger every kind of snapshot item. */
+  TamperingTest() {
+    chain.advanceBlocks(4);
+    peer.applyEntries(peer.createTransfer(0, ledger.getAddress(0), 9));
+    Action enrollment = new Action.Enroll(ledger.getAddress(7).key(), 0);
+    ledger.applyEntries(
+        ledger.createTransfer(0, peer.getAddress(0), 5),
+        peer.createDelivery(ledger),
+        ledger.createRequest(ledger.getOperatorAddress(), enrollment));
+    head = ledger.operator.getHead();
+    snapshot = ledger.operator.createSnapshot();
+  }
+
+  private static byte[] flipBit(byte[] bytes, int index) {
+    byte[] copy = bytes.clone();
+    copy[index] ^= (byte) (1 << (index % 8));
+    return copy;
+  }
+
+  private void assertInvalid(Header header, UpdateBody body, String expectedMessage) {
+    Ledger replica = Ledger.restore(head, snapshot);
+    assertThatThrownBy(
+            () -> replica.execute(new Update(header, TestLedger.NO_SIGNATURE, body), chain))
+        .isInstanceOf(InvalidUpdateException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private Header createHeader(int epoch, long chainHeight) {
+    Hash zero = Hash.ZERO;
+    return new Header(
+        0,
+        epoch,
+        head.height() + 1,
+        Hashing.hash(head),
+        chainHeight,
+        zero,
+        zero,
+        zero,
+        zero,
+        head.totals(),
+        0);
+  }
+
+  @Test
+  void refusesASnapshotWithAnyByteChangedOrItemMissing() {
+    byte[] bytes = snapshot.getFirst().getArray();
+    List<byte[]> corruptions = new ArrayList<>();
+    for (int index = 0; index < bytes.length; index++) {
+      corruptions.add(flipBit(bytes, index));
+      corruptions.add(Arrays.copyOf(bytes, index));
+    }
+    List<SnapshotChunk.Item> items = Encoding.decode(SnapshotChunk.class, bytes).items();
+    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(6);
+    for (int index = 0; index < items.size(); index++) {
+      List<SnapshotChunk.Item> remaining = new ArrayList<>(items);
+      remaining.remove(index);
+      corruptions.add(Encoding.encode(SnapshotChunk.class, new SnapshotChunk(1, remaining)));
+    }
+    for (byte[] corruption : corruptions) {
+      assertThatThrownBy(() -> Ledger.restore(head, List.of(Bytes.wrap(corruption))))
+          .isInstanceOf(MalformedException.class);
+    }
+    assertThatThrownBy(() -> Ledger.restore(head, List.of()))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void refusesAHeaderWithAnyDerivedFieldChanged() {
+    ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 5));
+    Update update = ledger.updates.getLast();
+    byte[] bytes = Encoding.encode(Header.class, update.header());
+    int checkedCount = 0;
+    for (int index = 0; index < bytes.length; index++) {
+      Header header = Encoding.decode(Header.class, flipBit(bytes, index));
+      // The caller checks the body hash, the epoch, the handover and its own chain height.
+      if (header.bodyHash().equals(update.header().bodyHash())
+          && header.epoch() == 1
+          && header.handoverEpoch() == 0
+          && header.chainHeight() <= chain.getHeight()) {
+        assertInvalid(header, update.body(), "");
+        checkedCount++;
+      }
+    }
+    assertThat(checkedCount).isGreaterThan(4 * Hash.LENGTH);
+  }
+
+  @Test
+  void refusesARewoundChainHeightOrEpoch() {
+    UpdateBody empty = new UpdateBody(List.of(), List.of());
+    assertInvalid(createHeader(1, 4), empty, "chainHeight=4 must be at least 5");
+    assertInvalid(createHeader(0, 5), empty, "epoch=0 must be at least 1");
+  }
+
+  @Test
+  void refusesAllocationsRepeatsAndForeignRequests() {
+    Entry allocation =
+        new Entry.Allocation(List.of(new Entry.OpeningBalance(ledger.getAddress(9).key(), 1)));
+    Entry repeated = ledger.updates.getLast().body().entries().getFirst();
+    Entry foreign = peer.createTransfer(0, ledger.getAddress(0), 1);
+    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(allocation), List.of()), "INVALID");
+    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(repeated), List.of()), "DUPLICATE");
+    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(foreign), List.of()), "INVALID");
+  }
+
+  @Test
+  void refusesAnUpdateAfterTheHandoverOfItsEpoch() {
+    ledger.beginUpdate().finish(List.of(), 2);
+    assertThatThrownBy(ledger::beginUpdate).hasMessageContaining("epoch=1 must be at least 2");
+  }
+
+  @Test
+  void refusesInvalidOpeningBalances() {
+    Entry.OpeningBalance large =
+        new Entry.OpeningBalance(ledger.getAddress(0).key(), Long.MAX_VALUE);
+    PublicKey other = ledger.getAddress(1).key();
+    for (Entry.OpeningBalance second :
+        List.of(
+            new Entry.OpeningBalance(large.key(), 0),
+            new Entry.OpeningBalance(other, 1),
+            new Entry.OpeningBalance(other, -1))) {
+      assertThatThrownBy(() -> GenesisUpdates.create(0, List.of(large, second)))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** An operator's ledger and a member's replica, which executes every update and must agree. */
+final class TestLedger {
+  static final Signature NO_SIGNATURE = Signature.wrap(new byte[Signature.LENGTH]);
+
+  final int id;
+  final TestChain chain;
+  final Ledger operator;
+  final List<Update> updates = new ArrayList<>();
+  final List<Result> results = new ArrayList<>();
+
+  /** Every provable channel head, oldest first, by destination. */
+  final Map<Integer, List<ResultProof>> headProofs = new HashMap<>();
+
+  Ledger member;
+  private long requestCount;
+
+  TestLedger(int id, TestChain chain, int walletCount, long balance, long liquidity) {
+    this.id = id;
+    this.chain = chain;
+    operator = Ledger.createEmpty(id);
+    member = Ledger.createEmpty(id);
+    chain.addLedger(id, walletCount * balance, liquidity);
+    List<Entry.OpeningBalance> wallets =
+        IntStream.range(0, walletCount)
+            .mapToObj(index -> new Entry.OpeningBalance(getAddress(index).key(), balance))
+            .toList();
+    for (Update update : GenesisUpdates.create(id, wallets)) {
+      operator.execute(update, chain);
+      member.execute(update, chain);
+      updates.add(update);
+    }
+  }
+
+  static ResultProof createProof(Execution execution, int resultIndex) {
+    return new ResultProof(
+        execution.results().get(resultIndex),
+        execution.resultsTree().getPath(resultIndex),
+        new HeaderProof(List.of(), new QuorumProof.Certificate(execution.header(), List.of())));
+  }
+
+  static Entry.Submission wrapRequest(Request request) {
+    return new Entry.Submission(new SignedRequest(request, NO_SIGNATURE));
+  }
+
+  Address getAddress(int walletIndex) {
+    return new Address(id, TestChain.createKey("wallet " + id + " " + walletIndex));
+  }
+
+  Address getOperatorAddress() {
+    return new Address(id, chain.getOperatorKey(id));
+  }
+
+  long getBalance(Address wallet) {
+    return operator.findWallet(wallet.key()).balance();
+  }
+
+  Entry.Submission createRequest(Address wallet, Action action) {
+    requestCount++;
+    long expiry = chain.getHeight() + requestCount % (Limits.MAX_EXPIRY_BLOCKS + 1);
+    return wrapRequest(new Request(wallet, new UUID(id, requestCount), expiry, action));
+  }
+
+  Entry.Submission createTransfer(int senderIndex, Address recipient, long amount) {
+    return createRequest(
+        getAddress(senderIndex), new Action.Transfer(recipient, amount, TestChain.FEE, "memo"));
+  }
+
+  /** Returns the messages from the destination's cursor to the proven head. */
+  Entry.Delivery createDelivery(TestLedger destination, ResultProof proof) {
+    long cursor = destination.operator.getInboundSequence(id);
+    long head = ((Result.ChannelHead) proof.result()).sequence();
+    return new Entry.Delivery(operator.listOutbound(destination.id, cursor, head), proof);
+  }
+
+  Entry.Delivery createDelivery(TestLedger destination) {
+    return createDelivery(destination, headProofs.get(destination.id).getLast());
+  }
+
+  UpdateBuilder beginUpdate() {
+    return operator.beginUpdate(chain.getCurrentEpoch(id), chain.getHeight(), chain);
+  }
+
+  Execution finishUpdate(UpdateBuilder builder) {
+    Execution execution = builder.finish(List.of(new ReadNonce(new UUID(0, requestCount))), 0);
+    Update update = new Update(execution.header(), NO_SIGNATURE, execution.body());
+    assertThat(member.execute(update, chain).results()).isEqualTo(execution.results());
+    updates.add(update);
+    results.addAll(execution.results());
+    for (int index = 0; index < execution.results().size(); index++) {
+      if (execution.results().get(index) instanceof Result.ChannelHead head) {
+        headProofs
+            .computeIfAbsent(head.destination(), _ -> new ArrayList<>())
+            .add(createProof(execution, index));
+      }
+    }
+    return execution;
+  }
+
+  List<Result> applyEntries(Entry... entries) {
+    UpdateBuilder builder = beginUpdate();
+    for (Entry entry : entries) {
+      assertThat(builder.add(entry)).isEqualTo(Admission.APPLIED);
+    }
+    return finishUpdate(builder).results();
+  }
+
+  /** Offers one entry. The member's agreement shows that a refused one had no effect. */
+  Admission offerEntry(Entry entry) {
+    UpdateBuilder builder = beginUpdate();
+    Admission admission = builder.add(entry);
+    finishUpdate(builder);
+    return admission;
+  }
+}
