@@ -1,0 +1,80 @@
+package org.tarnwell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the scripts in bin/ as a user does, from outside the checkout. */
+class LauncherIT {
+  private static final long TIMEOUT_MINUTES = 10;
+
+  @TempDir private Path directory;
+
+  private record Outcome(int exitCode, String output) {}
+
+  @Test
+  void archiveRunsThroughASymbolicLink() throws Exception {
+    Outcome outcome =
+        runScript(
+            """
+        mkdir 'with space'
+        tar -xzf "$("$ROOT/bin/package")" -C 'with space' --strip-components=1
+        test ! -e 'with space/build/lib/tarnwell-lab.jar'
+        ln -s "$PWD/with space/bin/tarnwell" link
+        ./link --help
+        """);
+    assertThat(outcome.output()).contains("Usage", "wallet");
+    assertThat(outcome.exitCode()).isZero();
+  }
+
+  @Test
+  void copiedTreeBuildsOnlyAfterASourceChanges() throws Exception {
+    Outcome outcome =
+        runScript(
+            """
+        "$ROOT/bin/build"
+        (cd "$ROOT" && cp -r --parents bin pom.xml */pom.xml */src/main build/lib build/lab "$OLDPWD")
+        mkdir stub
+        printf '#!/bin/sh\\necho stub Maven ran; exit 1\\n' >stub/mvn
+        chmod +x stub/mvn
+        export PATH=$PWD/stub:$PATH
+        bin/tarnwell --help >/dev/null
+        bin/tarnwell-lab --help >/dev/null
+        echo unchanged tree ran
+        echo >>pom.xml
+        bin/tarnwell --help
+        """);
+    assertThat(outcome.output())
+        .containsSubsequence("unchanged tree ran", "stub Maven ran", "build failed")
+        .doesNotContain("Usage");
+    assertThat(outcome.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAnUnsupportedPlatform() throws Exception {
+    Outcome outcome = runScript("HOSTTYPE=aarch64 \"$ROOT/bin/tarnwell\" --help");
+    assertThat(outcome.output()).contains("aarch64 is not supported");
+    assertThat(outcome.exitCode()).isEqualTo(1);
+  }
+
+  private Outcome runScript(String script) throws Exception {
+    Path log = directory.resolve("output.log");
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-ec", script)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder.environment().put("ROOT", System.getProperty("tarnwell.root"));
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)).as("script finished").isTrue();
+      return new Outcome(process.exitValue(), Files.readString(log));
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
