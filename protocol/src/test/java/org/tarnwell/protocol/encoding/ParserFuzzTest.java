@@ -30,16 +30,16 @@ class ParserFuzzTest {
             seed -> Json.write(new RandomValues(seed).createValue(TYPES.get(seed % TYPES.size()))));
   }
 
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("createBinarySeeds")
+  @FuzzTest(maxDuration = "1m")
   void fuzzBinary(byte[] input) {
     if (input != null) {
       TYPES.forEach(type -> Samples.checkBinaryInput(type, input));
     }
   }
 
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("createJsonSeeds")
+  @FuzzTest(maxDuration = "1m")
   void fuzzJson(byte[] input) {
     if (input != null) {
       TYPES.forEach(type -> Samples.checkJsonInput(type, input));
