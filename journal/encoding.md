@@ -78,3 +78,9 @@ vectors fail if an upgrade removes it.
 
 The bech32m checksum is written here, about 100 lines tested with the BIP-350 vectors. No library was evaluated: the
 checksum is not a security primitive, and the wallet SDK should stay small.
+
+## Fuzzing
+
+Jazzer ran for 61 s on each parser, each input read as four types: 1,442,635 binary inputs and 537,218 JSON inputs, with
+no finding. It is off in ordinary builds, because its agent instruments and logs every class in the test JVM. Seeded
+mutations of every protocol type check the same properties there.
