@@ -1,0 +1,121 @@
+package org.tarnwell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Header;
+
+class MempoolTest {
+  @Test
+  void ordersAnchorsByHeadroomThenAmountAndKeepsTheNewest() {
+    TestNetwork network = new TestNetwork(12, 5, 3, 1);
+    network.commitTransactions(network.createAnchor(9, 1, 1000, 0, 1000));
+    Transaction largeDebtor = network.createAnchor(1, 3, 900, 0, 1000);
+    Transaction smallDebtor = network.createAnchor(2, 1, 400, 0, 1000);
+    Transaction shortOfHeadroom = network.createAnchor(3, 1, 0, 20, 5);
+    Block block =
+        network.commitTransactions(
+            network.createAnchor(4, 1, 0, 100, 4000),
+            smallDebtor,
+            network.createAnchor(1, 1, 5, 0, 1000),
+            largeDebtor,
+            network.createAnchor(1, 2, 6, 0, 1000),
+            shortOfHeadroom);
+    assertThat(block.transactions()).containsExactly(shortOfHeadroom, largeDebtor, smallDebtor);
+  }
+
+  @Test
+  void givesClaimsAndAnchorsSpaceWhileSpamFillsTheMempool() {
+    TestNetwork network = new TestNetwork(200, 3, 10, 1);
+    int refusalCount = 0;
+    for (int account = 0; account < 200; account++) {
+      for (int nonce = 0; nonce < Orders.MAX_QUEUED_ORDERS; nonce++) {
+        refusalCount +=
+            network.chain.submit(
+                        network.createOrder(
+                            account, nonce, new AccountOrder.Pay(network.getKey(0), 1)))
+                    == null
+                ? 0
+                : 1;
+      }
+    }
+    assertThat(refusalCount)
+        .isEqualTo(200 * Orders.MAX_QUEUED_ORDERS - Mempool.MAX_ENTRIES_PER_PRIORITY);
+    network.createBlocks(Mempool.AGING_BLOCKS);
+    for (int ledger = 20; ledger < 30; ledger++) {
+      network.submitValid(network.createAnchor(ledger + 10, 1, 5, 0, 1000));
+      network.submitValid(network.createCompleteClaim(ledger, Verdict.BLAMELESS));
+    }
+    assertThat(network.createBlock().transactions())
+        .hasSize(10)
+        .hasOnlyElementsOfType(Transaction.Claim.class);
+    assertThat(network.createBlock().transactions())
+        .filteredOn(Transaction.Anchor.class::isInstance)
+        .hasSize(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "5"})
+  void starvesNothingUnderContinuousLargeAnchors(int blockCapacity) {
+    TestNetwork network = new TestNetwork(12, 5, blockCapacity, 1);
+    network.submitValid(network.createOrder(0, 0, new AccountOrder.Pay(network.getKey(50), 1)));
+    network.submitValid(network.createAnchor(0, 1, 1, 0, 1000));
+    for (int height = 1; height <= 12; height++) {
+      for (int ledger = 1; ledger <= blockCapacity; ledger++) {
+        network.submitValid(network.createAnchor(ledger, height, 100L * height, 0, 1000));
+      }
+      network.createBlock();
+    }
+    assertThat(network.getBalance(50)).isEqualTo(1);
+    assertThat(network.getLedger(0).vault().paidToPool()).isEqualTo(1);
+  }
+
+  @Test
+  void verifiesEachSignatureOnce() {
+    TestNetwork network = TestNetwork.create(5);
+    Transaction claim = network.createCompleteClaim(0, Verdict.BLAMELESS);
+    network.commitTransactions(claim, claim, claim);
+    assertThat(network.commitTransactions(claim).transactions()).isEmpty();
+    // Five reports, five acceptances, three endorsements and the claimant's signature.
+    assertThat(network.scheme.getVerificationCount()).isEqualTo(14);
+  }
+
+  @Test
+  void acceptsTheLargestClaimAndRefusesOversizedTransactions() {
+    TestNetwork network = TestNetwork.create(7);
+    List<Header> headers =
+        IntStream.rangeClosed(1, 33)
+            .mapToObj(
+                height ->
+                    network.createHeader(
+                        0, height, TestNetwork.IDLE_TOTALS, Hash.ZERO, height == 33 ? 9 : 0))
+            .toList();
+    List<SignedReport> reports =
+        network.createReports(
+            0,
+            7,
+            report ->
+                report
+                    .withProof(network.lockHeader(headers.getFirst()))
+                    .withVotes(headers.subList(1, 33)));
+    network.submitValid(
+        new Transaction.Claim(
+            reports, network.createConfiguration(0, 0, headers.getLast().computeId())));
+    assertThat(
+            network.submitInvalid(
+                new Transaction.Freeze(Collections.nCopies(30, reports.getFirst()))))
+        .isEqualTo(ProblemCode.TOO_LARGE);
+  }
+}

@@ -1,0 +1,94 @@
+package org.tarnwell.settlement;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
+
+/** Builds a report; by default it is blameless, intact, revealed and at the epoch's start. */
+final class ReportBuilder {
+  private final EpochRecord epoch;
+  private final int member;
+  private final Signer signer;
+  private @Nullable QuorumProof proof;
+  private List<Hash> hashes = List.of();
+  private @Nullable Header handover;
+  private Verdict verdict = Verdict.BLAMELESS;
+  private @Nullable UpdateId invalidUpdate;
+  private List<Integer> notVoting = List.of();
+  private boolean recovered;
+  private @Nullable Hash secret;
+
+  ReportBuilder(EpochRecord epoch, int member, Signer signer) {
+    this.epoch = epoch;
+    this.member = member;
+    this.signer = signer;
+    this.secret = Lottery.deriveSecret(signer, epoch.ledger(), epoch.epoch());
+  }
+
+  int getMember() {
+    return member;
+  }
+
+  ReportBuilder withProof(@Nullable QuorumProof value) {
+    proof = value;
+    return this;
+  }
+
+  ReportBuilder withVotes(List<Header> headers) {
+    hashes = headers.stream().map(Hashing::hash).toList();
+    handover =
+        headers.isEmpty() || headers.getLast().handoverEpoch() == 0 ? null : headers.getLast();
+    return this;
+  }
+
+  ReportBuilder withVerdict(Verdict value) {
+    verdict = value;
+    return this;
+  }
+
+  ReportBuilder withInvalidUpdate(UpdateId value) {
+    invalidUpdate = value;
+    return withVerdict(Verdict.FRAUD);
+  }
+
+  ReportBuilder withNotVoting(List<Integer> value) {
+    notVoting = value;
+    return this;
+  }
+
+  ReportBuilder withRecovered(boolean value) {
+    recovered = value;
+    return this;
+  }
+
+  ReportBuilder withSecret(@Nullable Hash value) {
+    secret = value;
+    return this;
+  }
+
+  SignedReport sign() {
+    Report report =
+        new Report(
+            epoch.ledger(),
+            epoch.epoch(),
+            member,
+            proof,
+            hashes,
+            handover,
+            verdict,
+            invalidUpdate,
+            notVoting,
+            recovered,
+            secret);
+    return new SignedReport(report, signer.sign(report));
+  }
+}

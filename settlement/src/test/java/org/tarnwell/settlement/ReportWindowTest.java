@@ -1,0 +1,152 @@
+package org.tarnwell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+
+class ReportWindowTest {
+  @ParameterizedTest
+  @CsvSource({
+    "3,3,0,0", "5,5,0,0", "7,7,0,0", "3,2,0,1", "5,4,0,1", "7,5,0,1", "5,3,0,3", "7,4,0,3",
+    "5,5,1,1", "5,5,2,3", "5,4,1,3", "3,3,2,3"
+  })
+  void closesAgreeingReportsAfterTheirWindow(
+      int quorumSize, int reportCount, int recoveredCount, int expectedBlocks) {
+    TestNetwork network = TestNetwork.create(quorumSize);
+    network.submitValid(
+        new Transaction.Freeze(
+            network.createReports(
+                0,
+                reportCount,
+                report -> report.withRecovered(report.getMember() <= recoveredCount))));
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(1 + expectedBlocks);
+  }
+
+  @Test
+  void keepsHiddenHeadWhenAHolderAddsItsCertificate() {
+    TestNetwork network = TestNetwork.create(3);
+    Header saved = network.createHeader(0, 1);
+    network.commitTransactions(
+        new Transaction.Freeze(
+            List.of(
+                network.beginReport(0, 1).withVotes(List.of(saved)).sign(),
+                network.beginReport(0, 2).sign())));
+    network.createBlocks(5);
+    network.submitValid(new Transaction.AddCertificate(network.certifyHeader(saved)));
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(12 - 5);
+    assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
+  }
+
+  @Test
+  void extendsTheHighestLockByTheMajorityChain() {
+    TestNetwork network = TestNetwork.create(5);
+    List<Header> headers =
+        IntStream.rangeClosed(1, 4).mapToObj(height -> network.createHeader(0, height)).toList();
+    network.commitTransactions(
+        new Transaction.Freeze(
+            List.of(
+                network.beginReport(0, 1).withVotes(headers).sign(),
+                network
+                    .beginReport(0, 2)
+                    .withProof(network.lockHeader(headers.get(1)))
+                    .withVotes(headers.subList(2, 4))
+                    .sign(),
+                network
+                    .beginReport(0, 3)
+                    .withProof(network.certifyHeader(headers.get(0)))
+                    .withVotes(headers.subList(1, 3))
+                    .sign(),
+                network.beginReport(0, 4).sign(),
+                network.beginReport(0, 5).sign())));
+    assertThat(network.getOutcome(0).base()).isEqualTo(headers.get(2).computeId());
+  }
+
+  @Test
+  void countsTheLastAnchorAsACertificate() {
+    TestNetwork network = TestNetwork.create(5);
+    Transaction.Anchor anchor = network.createAnchor(0, 9, 10, 0, 1000);
+    network.commitTransactions(anchor);
+    network.commitTransactions(
+        new Transaction.Freeze(network.createReports(0, 5, Verdict.BLAMELESS)));
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(12);
+    assertThat(network.getOutcome(0).base()).isEqualTo(anchor.certificate().header().computeId());
+  }
+
+  @Test
+  void staysOpenWhileATimelyReportIsQueued() {
+    TestNetwork network = new TestNetwork(12, 5, 1, 1);
+    network.commitTransactions(
+        new Transaction.Freeze(network.createReports(0, 4, Verdict.BLAMELESS)));
+    Header locked = network.createHeader(0, 1);
+    network.submitValid(
+        new Transaction.Freeze(
+            List.of(network.beginReport(0, 5).withProof(network.lockHeader(locked)).sign())));
+    for (int ledger = 1; ledger <= 3; ledger++) {
+      network.submitValid(network.createCompleteClaim(ledger, Verdict.BLAMELESS));
+    }
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(4);
+    assertThat(network.getOutcome(0).base()).isEqualTo(locked.computeId());
+  }
+
+  @Test
+  void defersDeadlinesForOneBlockAfterARestart() {
+    TestNetwork network = TestNetwork.create(5);
+    network.commitTransactions(
+        new Transaction.Freeze(network.createReports(0, 4, Verdict.BLAMELESS)));
+    network.chain = network.restoreChain();
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(2);
+  }
+
+  @Test
+  void mergesTheReportsOfSeveralSubmittersIntoOneTransaction() {
+    TestNetwork network = TestNetwork.create(5);
+    List<SignedReport> reports = network.createReports(0, 5, Verdict.BLAMELESS);
+    Block block =
+        network.commitTransactions(
+            new Transaction.Freeze(reports.subList(0, 3)),
+            new Transaction.Freeze(reports.subList(1, 4)),
+            new Transaction.Freeze(reports.subList(4, 5)));
+    assertThat(block.transactions()).containsExactly(new Transaction.Freeze(reports));
+  }
+
+  @Test
+  void refusesInvalidFreezes() {
+    TestNetwork network = TestNetwork.create(5);
+    List<SignedReport> valid = network.createReports(0, 2, Verdict.FRAUD);
+    Header header = network.createHeader(0, 1);
+    List<SignedReport> thirdReports =
+        List.of(
+            valid.getFirst(),
+            network.beginReport(0, 9).sign(),
+            network.beginReport(1, 3).sign(),
+            network.beginReport(0, 3).withSecret(Hash.ZERO).sign(),
+            network.beginReport(0, 3).withVotes(Collections.nCopies(33, header)).sign(),
+            network
+                .beginReport(0, 3)
+                .withProof(new QuorumProof.Lock(header, network.certifyHeader(header).signatures()))
+                .sign(),
+            new SignedReport(
+                network.beginReport(0, 3).sign().report(), valid.getFirst().signature()));
+    for (SignedReport third : thirdReports) {
+      assertThat(
+              network.chain.submit(
+                  new Transaction.Freeze(List.of(valid.get(0), valid.get(1), third))))
+          .as("%s", third)
+          .isNotNull();
+    }
+    assertThat(network.chain.submit(new Transaction.Freeze(List.of()))).isNotNull();
+    assertThat(network.createBlock().transactions()).isEmpty();
+  }
+}

@@ -1,0 +1,356 @@
+package org.tarnwell.settlement;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.Configuration;
+import org.tarnwell.protocol.chain.EndorsedConfiguration;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Presence;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.SignatureScheme;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/**
+ * A chain with the keys of all its operators. Operator i runs ledger i, whose members are the next
+ * operators. Every block is also replayed on a restored snapshot, which must reach the same state.
+ */
+final class TestNetwork {
+  static final long STAKE = 1000;
+  static final long ACCOUNT_BALANCE = 10_000;
+  static final long ALLOCATED = 50_000;
+  static final long LIQUIDITY = 5000;
+  static final long MINIMUM_HEADROOM = 500;
+  static final Totals IDLE_TOTALS = new Totals(ALLOCATED, 0, ALLOCATED + LIQUIDITY, 0, 0, 0, 0);
+
+  final HashSignatureScheme scheme = new HashSignatureScheme();
+  final Hash networkId;
+  final BlockFollower follower = new BlockFollower();
+  final Signer chainSigner;
+  final Genesis genesis;
+  Chain chain;
+
+  TestNetwork(int operatorCount, int quorumSize, int blockCapacity, long seed) {
+    networkId = Hashing.hashBytes(ByteBuffer.allocate(Long.BYTES).putLong(seed).array());
+    chainSigner = getSigner(-1);
+    List<GenesisOperator> operators = new ArrayList<>();
+    List<GenesisAccount> accounts = new ArrayList<>();
+    List<GenesisLedger> ledgers = new ArrayList<>();
+    for (int index = 0; index < operatorCount; index++) {
+      int id = index;
+      operators.add(new GenesisOperator(getKey(id), "127.0.0.1:1", "http://127.0.0.1:2"));
+      accounts.add(new GenesisAccount(getKey(id), ACCOUNT_BALANCE));
+      List<Seat> members =
+          IntStream.rangeClosed(1, quorumSize)
+              .map(offset -> (id + offset) % operatorCount)
+              .sorted()
+              .mapToObj(
+                  member ->
+                      new Seat(
+                          member,
+                          getKey(member),
+                          Lottery.computeCommitment(
+                              Lottery.deriveSecret(getSigner(member), id, 1))))
+              .toList();
+      ledgers.add(
+          new GenesisLedger(
+              id, members, 1, MINIMUM_HEADROOM, UpdateId.createOrigin(id), ALLOCATED, LIQUIDITY));
+    }
+    genesis =
+        new Genesis(
+            Genesis.VERSION, networkId, 1000, blockCapacity, STAKE, operators, accounts, ledgers);
+    chain = Chain.create(genesis, chainSigner, new Verifier(scheme, networkId));
+    createBlock();
+  }
+
+  static TestNetwork create(int quorumSize) {
+    return new TestNetwork(12, quorumSize, 50, 1);
+  }
+
+  Signer getSigner(int id) {
+    return new Signer(
+        scheme, networkId, ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putInt(id).array());
+  }
+
+  PublicKey getKey(int id) {
+    return getSigner(id).getPublicKey();
+  }
+
+  Chain restoreChain() {
+    return Chain.restore(
+        chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId));
+  }
+
+  Block createBlock() {
+    Chain replica = restoreChain();
+    SignedBlock signed = chain.createBlock(0);
+    replica.replayBlock(signed);
+    assertThat(replica.createSnapshot()).isEqualTo(chain.createSnapshot());
+    assertThat(signed.block().transactions()).hasSizeLessThanOrEqualTo(genesis.blockCapacity());
+    follower.applyBlock(signed.block());
+    return signed.block();
+  }
+
+  void createBlocks(int blockCount) {
+    for (int index = 0; index < blockCount; index++) {
+      createBlock();
+    }
+  }
+
+  void submitValid(Transaction transaction) {
+    assertThat(chain.submit(transaction)).isNull();
+  }
+
+  Block commitTransactions(Transaction... transactions) {
+    Stream.of(transactions).forEach(this::submitValid);
+    return createBlock();
+  }
+
+  ProblemCode submitInvalid(Transaction transaction) {
+    return requireNonNull(chain.submit(transaction), "expected a refusal").code();
+  }
+
+  /** Returns the number of blocks until the ledger's window closes. */
+  int countBlocksUntilClose(int ledger) {
+    for (int blockCount = 1; blockCount <= 50; blockCount++) {
+      if (createBlock().outcomes().stream()
+          .anyMatch(outcome -> outcome.base().ledger() == ledger)) {
+        return blockCount;
+      }
+    }
+    throw new AssertionError("the window of ledger=" + ledger + " did not close in 50 blocks");
+  }
+
+  LedgerRecord getLedger(int ledger) {
+    return requireNonNull(follower.findLedger(ledger));
+  }
+
+  EpochRecord getEpoch(int ledger, int epoch) {
+    return requireNonNull(follower.findEpoch(ledger, epoch));
+  }
+
+  EpochRecord getCurrentEpoch(int ledger) {
+    return getEpoch(ledger, getLedger(ledger).currentEpoch());
+  }
+
+  OperatorRecord getOperator(int operator) {
+    return requireNonNull(follower.findOperator(operator));
+  }
+
+  TakeoverOutcome getOutcome(int ledger) {
+    return requireNonNull(requireNonNull(getLedger(ledger).takeover()).outcome());
+  }
+
+  long getBalance(int id) {
+    return chain.getAccount(getKey(id)).balance();
+  }
+
+  long sumStakeEvents(StakeEvent.Kind kind, int operator) {
+    return follower.blocks.stream()
+        .flatMap(block -> block.stakeEvents().stream())
+        .filter(event -> event.kind() == kind && event.operator() == operator)
+        .mapToLong(StakeEvent::amount)
+        .sum();
+  }
+
+  List<Integer> listMembers(int ledger) {
+    return getCurrentEpoch(ledger).members().stream().map(Seat::operator).toList();
+  }
+
+  Header createHeader(int ledger, long height, Totals totals, Hash resultsRoot, int handoverEpoch) {
+    return new Header(
+        ledger,
+        getLedger(ledger).currentEpoch(),
+        height,
+        Hash.ZERO,
+        1,
+        Hash.ZERO,
+        resultsRoot,
+        Hash.ZERO,
+        Hash.ZERO,
+        totals,
+        handoverEpoch);
+  }
+
+  Header createHeader(int ledger, long height) {
+    return createHeader(ledger, height, IDLE_TOTALS, Hash.ZERO, 0);
+  }
+
+  List<NodeSignature> signByMembers(EpochRecord epoch, int signerCount, Record value) {
+    return epoch.members().stream()
+        .limit(signerCount)
+        .map(seat -> new NodeSignature(seat.operator(), getSigner(seat.operator()).sign(value)))
+        .toList();
+  }
+
+  QuorumProof.Certificate certifyHeader(Header header) {
+    EpochRecord epoch = getEpoch(header.ledger(), header.epoch());
+    return new QuorumProof.Certificate(
+        header,
+        signByMembers(
+            epoch,
+            epoch.getThresholds().majority(),
+            new Attestation(Attestation.Kind.COSIGN, header.computeId())));
+  }
+
+  QuorumProof.Lock lockHeader(Header header) {
+    EpochRecord epoch = getEpoch(header.ledger(), header.epoch());
+    return new QuorumProof.Lock(
+        header,
+        signByMembers(
+            epoch,
+            epoch.getThresholds().voteThreshold(),
+            new Attestation(Attestation.Kind.VOTE, header.computeId())));
+  }
+
+  Transaction.Anchor createAnchor(
+      int ledger, long height, long paid, long receivable, long headroom) {
+    Totals totals = new Totals(ALLOCATED, 0, ALLOCATED + headroom, receivable, paid, 0, 0);
+    return new Transaction.Anchor(
+        certifyHeader(createHeader(ledger, height, totals, Hash.ZERO, 0)));
+  }
+
+  Transaction.Withdrawal createWithdrawal(int ledger, long height, int account, long amount) {
+    Result entry =
+        new Result.WalletEntry(
+            getKey(99),
+            height,
+            Hash.ZERO,
+            1,
+            EntryType.WITHDRAWAL,
+            amount,
+            0,
+            0,
+            new UUID(0, height),
+            new Address(ledger, getKey(account)),
+            0,
+            "");
+    MerkleTree tree = new MerkleTree(List.of(entry.computeHash()));
+    Header header = createHeader(ledger, height, IDLE_TOTALS, tree.getRoot(), 0);
+    return new Transaction.Withdrawal(
+        new ResultProof(entry, tree.getPath(0), new HeaderProof(List.of(), certifyHeader(header))));
+  }
+
+  SignedAttestation createAttestation(int signer, Attestation.Kind kind, UpdateId update) {
+    Attestation attestation = new Attestation(kind, update);
+    return new SignedAttestation(attestation, signer, getSigner(signer).sign(attestation));
+  }
+
+  Transaction.Equivocation createEquivocation(
+      int ledger, int epoch, int signer, Attestation.Kind kind) {
+    return new Transaction.Equivocation(
+        createAttestation(signer, kind, new UpdateId(ledger, epoch, 1, Hash.ZERO)),
+        createAttestation(signer, kind, new UpdateId(ledger, epoch, 1, networkId)));
+  }
+
+  Transaction.Order createOrder(int account, long nonce, AccountOrder.Instruction instruction) {
+    AccountOrder order = new AccountOrder(getKey(account), nonce, instruction);
+    return new Transaction.Order(order, getSigner(account).sign(order));
+  }
+
+  Transaction.Redeem createRedeem(int ledger, int epoch) {
+    Presence presence = new Presence(ledger, epoch);
+    return new Transaction.Redeem(
+        presence, getSigner(getEpoch(ledger, epoch).operator()).sign(presence));
+  }
+
+  ReportBuilder beginReport(int ledger, int member) {
+    return new ReportBuilder(getCurrentEpoch(ledger), member, getSigner(member));
+  }
+
+  /**
+   * Returns the reports of the first reportCount members, each with the epoch's start as its head.
+   */
+  List<SignedReport> createReports(int ledger, int reportCount, Verdict verdict) {
+    return createReports(ledger, reportCount, report -> report.withVerdict(verdict));
+  }
+
+  List<SignedReport> createReports(
+      int ledger, int reportCount, Function<ReportBuilder, ReportBuilder> customizer) {
+    return listMembers(ledger).stream()
+        .limit(reportCount)
+        .map(member -> customizer.apply(beginReport(ledger, member)).sign())
+        .toList();
+  }
+
+  TakeoverOutcome predictOutcome(int ledger, List<SignedReport> reports) {
+    return requireNonNull(
+        TakeoverRules.predictOutcome(
+            follower,
+            getCurrentEpoch(ledger),
+            reports.stream().map(SignedReport::report).toList()));
+  }
+
+  /** Returns an endorsed successor whose members are the lowest ids other than operator. */
+  EndorsedConfiguration createConfiguration(int ledger, int operator, @Nullable UpdateId base) {
+    EpochRecord current = getCurrentEpoch(ledger);
+    int epoch = getLedger(ledger).nextEpoch();
+    List<SignedAcceptance> members =
+        IntStream.range(1, genesis.operators().size())
+            .filter(member -> member != operator)
+            .limit(current.members().size())
+            .mapToObj(member -> Lottery.acceptSeat(getSigner(member), member, ledger, epoch))
+            .toList();
+    return endorseConfiguration(
+        new Configuration(ledger, current.epoch(), epoch, operator, members, base),
+        current.getThresholds().majority());
+  }
+
+  EndorsedConfiguration endorseConfiguration(Configuration configuration, int endorsementCount) {
+    return new EndorsedConfiguration(
+        configuration,
+        signByMembers(getCurrentEpoch(configuration.ledger()), endorsementCount, configuration),
+        getSigner(configuration.operator()).sign(configuration));
+  }
+
+  Transaction.Claim createClaim(int ledger, int rank) {
+    TakeoverOutcome outcome = getOutcome(ledger);
+    return new Transaction.Claim(
+        List.of(), createConfiguration(ledger, outcome.ranking().get(rank), outcome.base()));
+  }
+
+  /** Returns the winner's claim with the reports of all members. */
+  Transaction.Claim createCompleteClaim(int ledger, Verdict verdict) {
+    List<SignedReport> reports = createReports(ledger, listMembers(ledger).size(), verdict);
+    TakeoverOutcome outcome = predictOutcome(ledger, reports);
+    return new Transaction.Claim(
+        reports, createConfiguration(ledger, outcome.ranking().getFirst(), outcome.base()));
+  }
+}
