@@ -9,7 +9,9 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** One operation of the wallet API, addressed to a ledger. */
 public sealed interface Call {
-  /** Answered with the saved {@link Answer.Outcome} of (wallet, id), which may be an earlier one. */
+  /**
+   * Answered with the saved {@link Answer.Outcome} of (wallet, id), which may be an earlier one.
+   */
   @Tag(1)
   record Submit(SignedRequest request) implements Call {}
 

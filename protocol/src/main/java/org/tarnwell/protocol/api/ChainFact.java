@@ -38,7 +38,10 @@ public sealed interface ChainFact {
   @Tag(2)
   @Domain(20)
   record Route(
-      long chainHeight, LedgerRecord ledger, List<EpochRecord> epochs, List<OperatorRecord> operators)
+      long chainHeight,
+      LedgerRecord ledger,
+      List<EpochRecord> epochs,
+      List<OperatorRecord> operators)
       implements ChainFact {}
 
   @Tag(3)

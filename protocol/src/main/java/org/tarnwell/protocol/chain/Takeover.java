@@ -11,4 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome non-null once the report window has closed
  */
 public record Takeover(
-    long frozenAt, List<Integer> reporters, long highestHeight, @Nullable TakeoverOutcome outcome) {}
+    long frozenAt,
+    List<Integer> reporters,
+    long highestHeight,
+    @Nullable TakeoverOutcome outcome) {}

@@ -85,6 +85,10 @@ final class JsonWriter {
       generator.writeString(address.toString());
       return;
     }
+    if (value instanceof JsonNumber number) {
+      generator.writeRawValue(String.valueOf(number.value()));
+      return;
+    }
     generator.writeStartObject();
     if (includeKind) {
       generator.writeStringProperty(Json.KIND, record.getKind());

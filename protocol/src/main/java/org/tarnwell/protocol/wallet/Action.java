@@ -5,7 +5,9 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
 
-/** What a {@link Request} asks of its ledger. Constructors refuse values that can never be valid. */
+/**
+ * What a {@link Request} asks of its ledger. Constructors refuse values that can never be valid.
+ */
 public sealed interface Action {
   /** Opens the signing wallet with a zero balance. */
   @Tag(1)

@@ -1,0 +1,59 @@
+package org.tarnwell.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Where the processes of a cluster listen. Every address is host:port. */
+public record ClusterAddresses(String chain, List<NodeAddresses> nodes) {
+  static final String LOOPBACK_HOST = "127.0.0.1";
+  private static final int PORTS_PER_NODE = 3;
+
+  /** The peer, wallet API and administration listeners of one node. */
+  public record NodeAddresses(String peer, String api, String admin) {
+    public String getApiUrl() {
+      return "http://" + api;
+    }
+  }
+
+  /**
+   * Assigns consecutive ports from firstPort. Administration stays on loopback.
+   *
+   * @param nodeHosts the host of each operator; several may share one
+   */
+  public static ClusterAddresses assign(String chainHost, List<String> nodeHosts, int firstPort) {
+    return create(
+        chainHost, nodeHosts, IntStream.iterate(firstPort, port -> port + 1).boxed().iterator());
+  }
+
+  /** Reserves free loopback ports for as long as clusterDirectory exists. */
+  public static ClusterAddresses reserveLoopback(Path clusterDirectory, int operatorCount)
+      throws IOException {
+    List<Integer> ports =
+        PortReservations.reserve(clusterDirectory, 1 + PORTS_PER_NODE * operatorCount);
+    return create(
+        LOOPBACK_HOST, Collections.nCopies(operatorCount, LOOPBACK_HOST), ports.iterator());
+  }
+
+  private static ClusterAddresses create(
+      String chainHost, List<String> nodeHosts, Iterator<Integer> ports) {
+    String chain = chainHost + ":" + ports.next();
+    List<NodeAddresses> nodes = new ArrayList<>();
+    for (String host : nodeHosts) {
+      nodes.add(
+          new NodeAddresses(
+              host + ":" + ports.next(),
+              host + ":" + ports.next(),
+              LOOPBACK_HOST + ":" + ports.next()));
+    }
+    return new ClusterAddresses(chain, nodes);
+  }
+
+  public String getChainUrl() {
+    return "http://" + chain;
+  }
+}

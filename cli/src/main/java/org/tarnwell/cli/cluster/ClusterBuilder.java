@@ -1,0 +1,177 @@
+package org.tarnwell.cli.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.ChainConfig;
+import org.tarnwell.server.GenesisFiles;
+import org.tarnwell.server.NodeConfig;
+
+/** Writes the keys, configuration and genesis data of a new cluster. It starts no process. */
+public final class ClusterBuilder {
+  private static final String GENESIS_FILE = "genesis.json";
+
+  private final ClusterSpec spec;
+  private LaunchOptions launch = LaunchOptions.DEFAULT;
+  private @Nullable ClusterAddresses addresses;
+
+  public ClusterBuilder(ClusterSpec spec) {
+    this.spec = spec;
+  }
+
+  public ClusterBuilder setLaunchOptions(LaunchOptions options) {
+    launch = options;
+    return this;
+  }
+
+  /**
+   * Replaces the default of free loopback ports. For several hosts, copy the directory (without the
+   * other hosts' nodes) and start each node on its own host.
+   */
+  public ClusterBuilder setAddresses(ClusterAddresses explicitAddresses) {
+    addresses = explicitAddresses;
+    return this;
+  }
+
+  /** Fills directory, which must be absent or empty. */
+  public LocalCluster build(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    try (Stream<Path> children = Files.list(directory)) {
+      if (children.findAny().isPresent()) {
+        throw new IOException(
+            directory
+                + " is neither empty nor a complete cluster. Choose an empty or new directory.");
+      }
+    }
+    ClusterAddresses assigned =
+        addresses != null
+            ? addresses
+            : ClusterAddresses.reserveLoopback(directory, spec.getOperatorCount());
+    ClusterGenesis genesis = ClusterGenesis.create(spec, Ed25519.SCHEME, assigned);
+    Files.writeString(
+        directory.resolve(LocalCluster.NETWORK_FILE), Json.writeIndented(genesis.network()));
+    writeChain(LocalCluster.getChainFiles(directory), genesis, assigned);
+    runInParallel(
+        index -> writeNode(LocalCluster.getNodeFiles(directory, index), index, genesis, assigned));
+    linkGenesisFiles(directory, genesis);
+
+    List<Integer> hostedWalletCounts =
+        IntStream.range(0, spec.getOperatorCount())
+            .mapToObj(
+                index ->
+                    genesis.listHostedLedgers(index).stream().mapToInt(this::getWalletCount).sum())
+            .toList();
+    int largestWalletCount =
+        IntStream.range(0, spec.getOperatorCount()).map(this::getWalletCount).max().orElseThrow();
+    Files.writeString(
+        directory.resolve(LocalCluster.MANIFEST_FILE),
+        Json.writeIndented(
+            new ClusterManifest(
+                ClusterManifest.VERSION,
+                assigned,
+                launch,
+                hostedWalletCounts,
+                largestWalletCount)));
+    return LocalCluster.open(directory);
+  }
+
+  private int getWalletCount(int ledger) {
+    return spec.ledgers().get(ledger).wallets().size();
+  }
+
+  private static void writeChain(
+      ProcessFiles files, ClusterGenesis genesis, ClusterAddresses assigned) throws IOException {
+    Files.createDirectories(files.getDataDirectory());
+    writeKey(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
+    Files.write(files.directory().resolve(GENESIS_FILE), Json.write(genesis.genesis()));
+    Files.writeString(
+        files.getConfigFile(),
+        Json.writeIndented(
+            new ChainConfig(
+                ChainConfig.VERSION,
+                GENESIS_FILE,
+                ProcessFiles.KEY_FILE,
+                ProcessFiles.DATA_DIRECTORY,
+                assigned.chain())));
+  }
+
+  private static void writeNode(
+      ProcessFiles files, int index, ClusterGenesis genesis, ClusterAddresses assigned)
+      throws IOException {
+    ClusterAddresses.NodeAddresses node = assigned.nodes().get(index);
+    Files.createDirectories(files.getDataDirectory());
+    writeKey(files.getKeyFile(), genesis.keys().operatorSeeds().get(index).getArray(), index);
+    files.createAdminToken();
+    Files.writeString(
+        files.getConfigFile(),
+        Json.writeIndented(
+            new NodeConfig(
+                NodeConfig.VERSION,
+                "../../" + LocalCluster.NETWORK_FILE,
+                ProcessFiles.KEY_FILE,
+                ProcessFiles.DATA_DIRECTORY,
+                node.peer(),
+                node.api(),
+                node.admin(),
+                ProcessFiles.ADMIN_TOKEN_FILE)));
+  }
+
+  /**
+   * Encodes each ledger once, and hard-links its files into the data directory of every replica.
+   */
+  private void linkGenesisFiles(Path directory, ClusterGenesis genesis) throws IOException {
+    Path staging = directory.resolve("staging");
+    runInParallel(
+        ledger -> {
+          Path source = Files.createDirectories(staging.resolve(Integer.toString(ledger)));
+          GenesisFiles.write(source, ledger, genesis.updates().get(ledger));
+          List<Integer> replicas = new ArrayList<>(spec.ledgers().get(ledger).members());
+          replicas.add(ledger);
+          for (int replica : replicas) {
+            FileTrees.linkTree(
+                source, LocalCluster.getNodeFiles(directory, replica).getDataDirectory());
+          }
+        });
+    FileTrees.deleteTree(staging);
+  }
+
+  private static void writeKey(Path file, byte[] seed, @Nullable Integer ledger)
+      throws IOException {
+    record KeyFile(int version, Bytes seed, @Nullable Integer ledger) {}
+    Files.createFile(
+        file,
+        java.nio.file.attribute.PosixFilePermissions.asFileAttribute(
+            java.nio.file.attribute.PosixFilePermissions.fromString("rw-------")));
+    Files.write(file, Json.write(new KeyFile(1, Bytes.wrap(seed), ledger)));
+  }
+
+  private void runInParallel(IndexedTask task) throws IOException {
+    try {
+      IntStream.range(0, spec.getOperatorCount())
+          .parallel()
+          .forEach(
+              index -> {
+                try {
+                  task.run(index);
+                } catch (IOException exception) {
+                  throw new UncheckedIOException(exception);
+                }
+              });
+    } catch (UncheckedIOException exception) {
+      throw new IOException(exception.getMessage(), exception);
+    }
+  }
+
+  private interface IndexedTask {
+    void run(int index) throws IOException;
+  }
+}

@@ -1,0 +1,142 @@
+package org.tarnwell.cli.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tarnwell.ledger.GenesisUpdates;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.SignatureScheme;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.settlement.Genesis;
+import org.tarnwell.settlement.GenesisAccount;
+import org.tarnwell.settlement.GenesisLedger;
+import org.tarnwell.settlement.GenesisOperator;
+import org.tarnwell.settlement.Lottery;
+
+/**
+ * Everything that the chain and the nodes of a new network start from. Creating it does no I/O, so
+ * the simulator shares it with real clusters.
+ *
+ * @param updates the genesis updates of each ledger, in order of id
+ */
+public record ClusterGenesis(
+    ClusterKeys keys, NetworkDescriptor network, Genesis genesis, List<List<Update>> updates) {
+  private static final int FIRST_EPOCH = 1;
+
+  /** Creates a genesis whose addresses are placeholders, for a network without sockets. */
+  public static ClusterGenesis create(ClusterSpec spec, SignatureScheme scheme) {
+    return create(
+        spec,
+        scheme,
+        ClusterAddresses.assign(
+            "chain.invalid", Collections.nCopies(spec.getOperatorCount(), "node.invalid"), 1));
+  }
+
+  public static ClusterGenesis create(
+      ClusterSpec spec, SignatureScheme scheme, ClusterAddresses addresses) {
+    int operatorCount = spec.getOperatorCount();
+    if (addresses.nodes().size() != operatorCount) {
+      throw new IllegalArgumentException(
+          "addresses has "
+              + addresses.nodes().size()
+              + " nodes, expected operatorCount="
+              + operatorCount);
+    }
+    ClusterKeys keys = ClusterKeys.create(spec);
+    List<Signer> signers =
+        IntStream.range(0, operatorCount)
+            .mapToObj(index -> keys.createOperatorSigner(scheme, index))
+            .toList();
+    List<List<Update>> updates =
+        IntStream.range(0, operatorCount)
+            .parallel()
+            .mapToObj(
+                ledger ->
+                    createUpdates(
+                        ledger, spec.ledgers().get(ledger), signers.get(ledger).getPublicKey()))
+            .toList();
+
+    List<GenesisOperator> operators = new ArrayList<>();
+    List<GenesisAccount> accounts = new ArrayList<>(spec.accounts());
+    List<GenesisLedger> ledgers = new ArrayList<>();
+    for (int index = 0; index < operatorCount; index++) {
+      PublicKey key = signers.get(index).getPublicKey();
+      ClusterAddresses.NodeAddresses node = addresses.nodes().get(index);
+      operators.add(new GenesisOperator(key, node.peer(), node.getApiUrl()));
+      accounts.add(new GenesisAccount(key, spec.getOperatorAccountBalance()));
+      ledgers.add(
+          createLedger(
+              index, spec.ledgers().get(index), signers, updates.get(index).getLast().header()));
+    }
+    return new ClusterGenesis(
+        keys,
+        new NetworkDescriptor(
+            NetworkDescriptor.VERSION,
+            keys.networkId(),
+            keys.createChainSigner(scheme).getPublicKey(),
+            addresses.getChainUrl(),
+            spec.blockIntervalMs()),
+        new Genesis(
+            Genesis.VERSION,
+            keys.networkId(),
+            spec.blockIntervalMs(),
+            spec.blockCapacity(),
+            spec.stakeAmount(),
+            operators,
+            accounts,
+            ledgers),
+        updates);
+  }
+
+  /** Returns the ids of the ledgers that an operator runs or co-signs at genesis. */
+  public List<Integer> listHostedLedgers(int operator) {
+    return IntStream.range(0, updates.size())
+        .filter(
+            ledger ->
+                ledger == operator
+                    || genesis.ledgers().get(ledger).members().stream()
+                        .anyMatch(seat -> seat.operator() == operator))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns what an operator's node receives at its first start. */
+  public List<Update> listNodeUpdates(int operator) {
+    return listHostedLedgers(operator).stream()
+        .flatMap(ledger -> updates.get(ledger).stream())
+        .toList();
+  }
+
+  private static List<Update> createUpdates(int ledger, LedgerSpec spec, PublicKey operatorKey) {
+    List<Entry.OpeningBalance> wallets = new ArrayList<>(spec.wallets());
+    wallets.add(new Entry.OpeningBalance(operatorKey, spec.operatorBalance()));
+    return GenesisUpdates.create(ledger, wallets);
+  }
+
+  private static GenesisLedger createLedger(
+      int ledger, LedgerSpec spec, List<Signer> signers, Header start) {
+    List<Seat> seats = new ArrayList<>();
+    for (int member : spec.members()) {
+      Signer signer = signers.get(member);
+      seats.add(
+          new Seat(
+              member,
+              signer.getPublicKey(),
+              Lottery.computeCommitment(Lottery.deriveSecret(signer, ledger, FIRST_EPOCH))));
+    }
+    return new GenesisLedger(
+        ledger,
+        seats,
+        spec.fee(),
+        spec.minimumHeadroom(),
+        start.computeId(),
+        start.totals().balances(),
+        spec.liquidity());
+  }
+}

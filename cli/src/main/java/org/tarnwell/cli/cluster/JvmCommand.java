@@ -1,0 +1,67 @@
+package org.tarnwell.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The command lines of a cluster's JVMs, tuned so that hundreds fit on one machine. */
+final class JvmCommand {
+  private static final List<String> LEAN_FLAGS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xss512k",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:CICompilerCount=2",
+          // Writes to the memory-mapped statistics file can stall a safepoint on a busy disk.
+          "-XX:+PerfDisableSharedMem",
+          "-XX:+ExitOnOutOfMemoryError",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow");
+
+  /** The launcher sets these so that all processes map one copy of the native libraries. */
+  private static final List<String> INHERITED_PROPERTIES =
+      List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
+
+  private static final int BASE_INITIAL_HEAP_MIB = 32;
+  private static final int BASE_MAXIMUM_HEAP_MIB = 2048;
+  private static final int INITIAL_HEAP_BYTES_PER_WALLET = 512;
+  private static final int MAXIMUM_HEAP_BYTES_PER_WALLET = 2048;
+
+  private JvmCommand() {}
+
+  /**
+   * Sizes the heap. The serial collector commits only what it needs, so the maximum is generous: a
+   * takeover or rotation can add the largest ledger to any node.
+   */
+  static List<String> createHeapFlags(long hostedWalletCount, long largestLedgerWalletCount) {
+    long initialMib =
+        BASE_INITIAL_HEAP_MIB + ((hostedWalletCount * INITIAL_HEAP_BYTES_PER_WALLET) >> 20);
+    long maximumMib =
+        BASE_MAXIMUM_HEAP_MIB
+            + (((hostedWalletCount + largestLedgerWalletCount) * MAXIMUM_HEAP_BYTES_PER_WALLET)
+                >> 20);
+    return List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m");
+  }
+
+  static List<String> create(
+      LaunchOptions launch, List<String> heapFlags, String mainClass, ProcessFiles files) {
+    String classPath =
+        Objects.requireNonNullElse(launch.classPath(), System.getProperty("java.class.path"));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(LEAN_FLAGS);
+    command.addAll(heapFlags);
+    for (String property : INHERITED_PROPERTIES) {
+      String value = System.getProperty(property);
+      if (value != null) {
+        command.add("-D" + property + "=" + value);
+      }
+    }
+    // What a killed process leaves behind is deleted with the cluster.
+    command.add("-Djava.io.tmpdir=" + files.directory());
+    command.addAll(launch.jvmFlags());
+    command.addAll(List.of("-cp", classPath, mainClass, files.getConfigFile().toString()));
+    return command;
+  }
+}

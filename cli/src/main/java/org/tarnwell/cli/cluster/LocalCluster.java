@@ -1,0 +1,233 @@
+package org.tarnwell.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.encoding.Json;
+
+/**
+ * The processes of a cluster directory. All state is on disk, so any program can open the directory
+ * and control processes that another one started. Thread-safe.
+ */
+public final class LocalCluster {
+  static final String NETWORK_FILE = "network.json";
+  static final String MANIFEST_FILE = "cluster.json";
+
+  private static final String CHAIN_MAIN_CLASS = "org.tarnwell.cli.ChainMain";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Path directory;
+  private final ClusterManifest manifest;
+  private final NetworkDescriptor network;
+  private final ManagedProcess chain;
+  private final List<ManagedProcess> nodes;
+
+  private LocalCluster(Path directory, ClusterManifest manifest, NetworkDescriptor network) {
+    this.directory = directory;
+    this.manifest = manifest;
+    this.network = network;
+    this.chain =
+        createProcess(
+            "the chain",
+            getChainFiles(directory),
+            manifest.addresses().getChainUrl(),
+            CHAIN_MAIN_CLASS,
+            0);
+    this.nodes =
+        IntStream.range(0, manifest.addresses().nodes().size())
+            .mapToObj(
+                index ->
+                    createProcess(
+                        "operator " + index,
+                        getNodeFiles(directory, index),
+                        manifest.addresses().nodes().get(index).getApiUrl(),
+                        manifest.launch().nodeMainClass(),
+                        manifest.hostedWalletCounts().get(index)))
+            .toList();
+  }
+
+  public static boolean isCluster(Path directory) {
+    return Files.exists(directory.resolve(MANIFEST_FILE));
+  }
+
+  /** Opens a directory that {@link ClusterBuilder} filled. */
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!isCluster(directory)) {
+      throw new IOException(
+          directory + " holds no cluster. Create one with: tarnwell cluster up --dir " + directory);
+    }
+    ClusterManifest manifest =
+        Json.read(ClusterManifest.class, Files.readAllBytes(directory.resolve(MANIFEST_FILE)));
+    if (manifest.version() != ClusterManifest.VERSION) {
+      throw new IOException(
+          "%s has version=%d, expected %d"
+              .formatted(
+                  directory.resolve(MANIFEST_FILE), manifest.version(), ClusterManifest.VERSION));
+    }
+    return new LocalCluster(
+        directory.toRealPath(),
+        manifest,
+        Json.read(NetworkDescriptor.class, Files.readAllBytes(directory.resolve(NETWORK_FILE))));
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public Path getNetworkFile() {
+    return directory.resolve(NETWORK_FILE);
+  }
+
+  public NetworkDescriptor getNetwork() {
+    return network;
+  }
+
+  public ClusterAddresses getAddresses() {
+    return manifest.addresses();
+  }
+
+  public ManagedProcess getChain() {
+    return chain;
+  }
+
+  public ManagedProcess getNode(int index) {
+    return nodes.get(index);
+  }
+
+  public List<ManagedProcess> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the chain, then the nodes. */
+  public List<ManagedProcess> listProcesses() {
+    return Stream.concat(Stream.of(chain), nodes.stream()).toList();
+  }
+
+  /** Starts every process that is down, and waits until all are ready. */
+  public void startAll(Duration timeout) throws IOException, InterruptedException {
+    runForEach(listProcesses(), ManagedProcess::start);
+    waitUntilReady(listProcesses(), timeout);
+  }
+
+  /** Stops every process and keeps the data. */
+  public void stopAll() throws IOException, InterruptedException {
+    runForEach(listProcesses(), ManagedProcess::stop);
+  }
+
+  public void killAll() throws IOException, InterruptedException {
+    runForEach(listProcesses(), ManagedProcess::kill);
+  }
+
+  /** Kills every process and deletes the directory. */
+  public void destroy() throws IOException, InterruptedException {
+    killAll();
+    FileTrees.deleteTree(directory);
+  }
+
+  /** Waits until each process reports readiness, and fails as soon as any of them exits. */
+  public static void waitUntilReady(List<ManagedProcess> processes, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build()) {
+      for (ManagedProcess process : processes) {
+        for (String problem = probeReadiness(client, process);
+            problem != null;
+            problem = probeReadiness(client, process)) {
+          for (ManagedProcess other : processes) {
+            other.requireRunning();
+          }
+          if (System.nanoTime() - deadlineNs > 0) {
+            throw new IOException(
+                "%s is not ready after %d s (%s). %s"
+                    .formatted(
+                        process.getName(), timeout.toSeconds(), problem, process.describeLog()));
+          }
+          Thread.sleep(POLL_INTERVAL);
+        }
+      }
+    }
+  }
+
+  static ProcessFiles getChainFiles(Path directory) {
+    return new ProcessFiles(directory.resolve("chain"));
+  }
+
+  static ProcessFiles getNodeFiles(Path directory, int index) {
+    return new ProcessFiles(directory.resolve("operators").resolve(Integer.toString(index)));
+  }
+
+  /** Returns why the process is not ready, or null. */
+  private static @Nullable String probeReadiness(HttpClient client, ManagedProcess process)
+      throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(process.getUrl() + "/ready"))
+            .timeout(PROBE_TIMEOUT)
+            .build();
+    try {
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 ? null : response.body().strip();
+    } catch (IOException unreachable) {
+      return unreachable.toString();
+    }
+  }
+
+  private ManagedProcess createProcess(
+      String name, ProcessFiles files, String url, String mainClass, int walletCount) {
+    return new ManagedProcess(
+        name,
+        files,
+        url,
+        JvmCommand.create(
+            manifest.launch(),
+            JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()),
+            mainClass,
+            files));
+  }
+
+  /** Runs action on all processes at once. A failure is thrown after every action has ended. */
+  private static void runForEach(List<ManagedProcess> processes, ProcessAction action)
+      throws IOException, InterruptedException {
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    for (ManagedProcess process : processes) {
+      tasks.add(
+          () -> {
+            action.run(process);
+            return true;
+          });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> future : executor.invokeAll(tasks)) {
+        future.get();
+      }
+    } catch (ExecutionException exception) {
+      throw new IOException(
+          Objects.requireNonNullElse(exception.getCause(), exception).getMessage(), exception);
+    }
+  }
+
+  private interface ProcessAction {
+    void run(ManagedProcess process) throws IOException, InterruptedException;
+  }
+}

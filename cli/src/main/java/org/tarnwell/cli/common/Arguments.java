@@ -1,0 +1,101 @@
+package org.tarnwell.cli.common;
+
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.wallet.Address;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Strict parsers of argument values. */
+public final class Arguments {
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+  private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})(ms|s|m|h)");
+
+  private Arguments() {}
+
+  /** Converts an amount of at least 1. */
+  public static final class PositiveAmount implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return reportErrors(value -> parseAmount(value, 1)).convert(text);
+    }
+  }
+
+  /** Converts an amount that may be 0. */
+  public static final class Amount implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return reportErrors(value -> parseAmount(value, 0)).convert(text);
+    }
+  }
+
+  /** Registers the converters with a command and the subcommands that it has so far. */
+  public static void registerConverters(CommandLine commandLine) {
+    commandLine.registerConverter(Duration.class, reportErrors(Arguments::parseDuration));
+    commandLine.registerConverter(UUID.class, reportErrors(Arguments::parseId));
+    commandLine.registerConverter(Address.class, reportErrors(Address::parse));
+    commandLine.registerConverter(PublicKey.class, reportErrors(PublicKey::parseHex));
+  }
+
+  /** Parses ASCII digits as minor units, or throws {@link IllegalArgumentException}. */
+  public static long parseAmount(String text, long minimum) {
+    if (!DIGITS.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "'%s' is not an amount. Write a whole number of minor units, in digits only."
+              .formatted(text));
+    }
+    long amount;
+    try {
+      amount = Long.parseLong(text);
+    } catch (NumberFormatException overflow) {
+      throw new IllegalArgumentException(
+          "amount=" + text + " exceeds the maximum of " + Long.MAX_VALUE, overflow);
+    }
+    if (amount < minimum) {
+      throw new IllegalArgumentException("amount=" + amount + " must be at least " + minimum);
+    }
+    return amount;
+  }
+
+  static Duration parseDuration(String text) {
+    Matcher matcher = DURATION.matcher(text);
+    if (!matcher.matches() || Long.parseLong(matcher.group(1)) == 0) {
+      throw new IllegalArgumentException(
+          "'%s' is not a duration. Write a positive whole number and a unit, such as 500ms, 10s, 5m or 1h."
+              .formatted(text));
+    }
+    long count = Long.parseLong(matcher.group(1));
+    return switch (matcher.group(2)) {
+      case "ms" -> Duration.ofMillis(count);
+      case "s" -> Duration.ofSeconds(count);
+      case "m" -> Duration.ofMinutes(count);
+      default -> Duration.ofHours(count);
+    };
+  }
+
+  static UUID parseId(String text) {
+    // UUID.fromString pads short groups, which would map distinct ids to one.
+    if (!text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+      throw new IllegalArgumentException(
+          "'%s' is not a UUID. Write 32 hexadecimal digits in groups of 8-4-4-4-12."
+              .formatted(text));
+    }
+    return UUID.fromString(text);
+  }
+
+  private static <T> ITypeConverter<T> reportErrors(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException | MalformedException invalid) {
+        throw new TypeConversionException(invalid.getMessage());
+      }
+    };
+  }
+}

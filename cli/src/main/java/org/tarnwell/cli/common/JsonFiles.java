@@ -1,0 +1,25 @@
+package org.tarnwell.cli.common;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.encoding.MalformedException;
+
+/** Reads JSON files with errors that name the file. */
+public final class JsonFiles {
+  private JsonFiles() {}
+
+  /** The description completes "FILE is not ...". */
+  public static <T> T readFile(Class<T> type, Path file, String description) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new CommandException(file + " is a directory, expected " + description);
+    }
+    try (java.io.InputStream input = Files.newInputStream(file)) {
+      return Json.read(type, input.readNBytes(Json.MAX_DOCUMENT_BYTES + 1));
+    } catch (MalformedException malformed) {
+      throw new CommandException(
+          file + " is not " + description + ": " + malformed.getMessage(), malformed);
+    }
+  }
+}

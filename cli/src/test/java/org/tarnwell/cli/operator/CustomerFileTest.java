@@ -1,0 +1,105 @@
+package org.tarnwell.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.operator.CustomerFile.Customer;
+
+class CustomerFileTest {
+  private static final String FIRST = "1a".repeat(32);
+  private static final String SECOND = "2b".repeat(32);
+
+  private static List<Customer> parseTemplate(String template) throws IOException {
+    return CustomerFile.parseCustomers(
+        "f.csv",
+        template
+            .replace("K1", FIRST)
+            .replace("K2", SECOND)
+            .replace("U1", FIRST.toUpperCase(Locale.ROOT)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "public_key,balance\nK1,100\nK2,0\n",
+        "public_key,balance\r\nK1,100\r\nK2,0",
+        "\uFEFFpublic_key,balance\nK1,100\nK2,0\n",
+        "\"Public Key\";\"Balance\"\n\"U1\";\"100\"\n\"K2\";\"0\"\n",
+        "balance\tname\tpublic-key\n100\tA, B\tK1\n0\t\tK2\n",
+        "sep=;\npublic_key;balance\nK1;100\nK2;0\n",
+        "Customers,,\n\npublic_key, balance,\n K1 , 100\u00a0,\n,,\n\nK2,0,\n",
+        "name,public_key,balance\n\"two\nlines\",K1,100\nx,K2,0\n"
+      })
+  void readsSpreadsheetExportsLikeTheCleanFile(String template) throws IOException {
+    assertThat(parseTemplate(template))
+        .extracting(customer -> customer.key().toString(), Customer::balance)
+        .containsExactly(tuple(FIRST, 100L), tuple(SECOND, 0L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "K2,1.234",
+        "K2,\"1,234\"",
+        "K2,1,234",
+        "K2,1E+3",
+        "K2,-5",
+        "K2,",
+        "K2",
+        "K2,9223372036854775808",
+        "K1,100",
+        "Total,100",
+        ",100",
+        "K20,100",
+        "K2,\"100"
+      })
+  void namesTheLineOfAnInvalidRow(String row) {
+    assertThatThrownBy(() -> parseTemplate("public_key,balance\n\nK1,100\n" + row + "\n"))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("f.csv:4: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "K1,100\n",
+        "K1,100\npublic_key,balance\nK2,5\n",
+        "public_key,balance,balance\nK1,1,2\n",
+        "public_key,balance\n"
+      })
+  void refusesFileWithoutUsableHeaderOrRows(String template) {
+    assertThatThrownBy(() -> parseTemplate(template))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("header");
+  }
+
+  @Test
+  void mutatedFilesAreParsedOrRefusedWithCommandException() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    String alphabet = "\",;\t\r\n 0-.\0\uFEFF";
+    int refusedCount = 0;
+    for (int iteration = 0; iteration < 3000; iteration++) {
+      StringBuilder text = new StringBuilder("public_key,balance\nK1,100\nK2,7\n");
+      for (int edit = random.nextInt(1, 4); edit > 0; edit--) {
+        text.insert(
+            random.nextInt(text.length()), alphabet.charAt(random.nextInt(alphabet.length())));
+      }
+      try {
+        assertThat(parseTemplate(text.toString())).as(text.toString()).hasSize(2);
+      } catch (CommandException _) {
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isBetween(1, 2999);
+  }
+}
