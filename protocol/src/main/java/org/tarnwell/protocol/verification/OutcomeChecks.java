@@ -1,0 +1,162 @@
+package org.tarnwell.protocol.verification;
+
+import static org.tarnwell.protocol.verification.VerificationException.requireEqual;
+
+import java.util.UUID;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Receipt;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+
+/**
+ * Binds saved results to requests, and credits to debits. Failures throw {@link
+ * VerificationException}.
+ */
+public final class OutcomeChecks {
+  private OutcomeChecks() {}
+
+  /** Verifies the saved outcome of (wallet, id), with its credit if it is a local transfer. */
+  public static void verifyOutcome(
+      ProofVerifier proofs, Address wallet, UUID id, Answer.Outcome outcome) {
+    Result result = outcome.proof().result();
+    if (!isOutcomeOf(wallet, id, result)) {
+      throw new VerificationException(
+          "result is not the outcome of wallet=" + wallet + " id=" + id);
+    }
+    proofs.verifyResult(wallet.ledger(), outcome.proof());
+    ResultProof credit = outcome.credit();
+    boolean isLocalTransfer =
+        result instanceof Result.WalletEntry entry
+            && entry.type() == EntryType.DEBIT
+            && getRecipient(entry).ledger() == wallet.ledger();
+    requireEqual("presence of a local credit", isLocalTransfer, credit != null);
+    if (credit != null) {
+      verifyCredit(proofs, outcome.proof(), credit);
+    }
+  }
+
+  /**
+   * Returns whether result answers the request (wallet, id). A CREDIT carries the id that its
+   * sender chose, so it never answers a request of its recipient.
+   */
+  public static boolean isOutcomeOf(Address wallet, UUID id, Result result) {
+    if (result instanceof Result.Rejection rejection) {
+      return rejection.request().wallet().equals(wallet) && rejection.request().id().equals(id);
+    }
+    return result instanceof Result.WalletEntry entry
+        && entry.wallet().equals(wallet.key())
+        && entry.id().equals(id)
+        && switch (entry.type()) {
+          case OPEN, DEBIT, WITHDRAWAL, LIQUIDITY_RELEASE -> true;
+          case CREDIT, REFUND, DEPOSIT, FEE -> false;
+        };
+  }
+
+  /**
+   * Returns whether the saved outcome of a request's id has the request's content; false is a
+   * conflict. The expiry and maxFee are not content.
+   */
+  public static boolean hasSameContent(Request request, Result outcome) {
+    if (outcome instanceof Result.Rejection rejection) {
+      return removeMaxFee(rejection.request().action()).equals(removeMaxFee(request.action()));
+    }
+    if (!(outcome instanceof Result.WalletEntry entry)) {
+      return false;
+    }
+    int ledger = request.wallet().ledger();
+    Address counterparty = entry.counterparty();
+    return switch (request.action()) {
+      case Action.Open _ -> entry.type() == EntryType.OPEN;
+      case Action.Transfer transfer ->
+          isDebit(entry, transfer.recipient(), transfer.amount(), transfer.memo());
+      case Action.Enroll enroll ->
+          isDebit(entry, new Address(ledger, enroll.customer()), enroll.amount(), "");
+      case Action.Withdraw withdraw ->
+          entry.type() == EntryType.WITHDRAWAL
+              && entry.amount() == withdraw.amount()
+              && counterparty != null
+              && counterparty.key().equals(withdraw.account());
+      case Action.ReleaseLiquidity release ->
+          entry.type() == EntryType.LIQUIDITY_RELEASE && entry.amount() == release.amount();
+    };
+  }
+
+  /** Verifies that decision is the destination's CREDIT or Refusal of an already verified debit. */
+  public static void verifyDecision(ProofVerifier proofs, ResultProof debit, ResultProof decision) {
+    if (!(decision.result() instanceof Result.Refusal refusal)) {
+      verifyCredit(proofs, debit, decision);
+      return;
+    }
+    Result.WalletEntry debitEntry = getEntry("debit", EntryType.DEBIT, debit);
+    requireEqual("refusal.source", debit.header().getHeader().ledger(), refusal.source());
+    requireEqual(
+        "refusal.channelSequence", debitEntry.channelSequence(), refusal.channelSequence());
+    proofs.verifyResult(getRecipient(debitEntry).ledger(), decision);
+  }
+
+  /** Verifies that receipt proves the debit and the credit of one transfer. */
+  public static void verifyReceipt(ProofVerifier proofs, Receipt receipt) {
+    requireEqual("receipt.version", Receipt.VERSION, receipt.version());
+    proofs.verifyResult(receipt.debit().header().getHeader().ledger(), receipt.debit());
+    verifyCredit(proofs, receipt.debit(), receipt.credit());
+  }
+
+  /** Returns the counterparty of a DEBIT entry. */
+  public static Address getRecipient(Result.WalletEntry debit) {
+    Address recipient = debit.counterparty();
+    if (recipient == null) {
+      throw new VerificationException("debit has no counterparty");
+    }
+    return recipient;
+  }
+
+  private static void verifyCredit(
+      ProofVerifier proofs, ResultProof debitProof, ResultProof creditProof) {
+    Result.WalletEntry debit = getEntry("debit", EntryType.DEBIT, debitProof);
+    Result.WalletEntry credit = getEntry("credit", EntryType.CREDIT, creditProof);
+    Header debitHeader = debitProof.header().getHeader();
+    Address recipient = getRecipient(debit);
+    requireEqual("credit.wallet", recipient.key(), credit.wallet());
+    requireEqual(
+        "credit.counterparty",
+        new Address(debitHeader.ledger(), debit.wallet()),
+        credit.counterparty());
+    requireEqual("credit.id", debit.id(), credit.id());
+    requireEqual("credit.amount", debit.amount(), credit.amount());
+    requireEqual("credit.memo", debit.memo(), credit.memo());
+    requireEqual("credit.channelSequence", debit.channelSequence(), credit.channelSequence());
+    if (recipient.ledger() == debitHeader.ledger()
+        && !debitHeader.equals(creditProof.header().getHeader())) {
+      throw new VerificationException(
+          "debit and credit of a local transfer are under different headers");
+    }
+    proofs.verifyResult(recipient.ledger(), creditProof);
+  }
+
+  private static Result.WalletEntry getEntry(
+      String name, EntryType expectedType, ResultProof proof) {
+    if (proof.result() instanceof Result.WalletEntry entry && entry.type() == expectedType) {
+      return entry;
+    }
+    throw new VerificationException(name + " is not a wallet entry of type=" + expectedType);
+  }
+
+  private static boolean isDebit(
+      Result.WalletEntry entry, Address recipient, long amount, String memo) {
+    return entry.type() == EntryType.DEBIT
+        && recipient.equals(entry.counterparty())
+        && entry.amount() == amount
+        && entry.memo().equals(memo);
+  }
+
+  private static Action removeMaxFee(Action action) {
+    return action instanceof Action.Transfer transfer
+        ? new Action.Transfer(transfer.recipient(), transfer.amount(), 0, transfer.memo())
+        : action;
+  }
+}

@@ -1,0 +1,77 @@
+package org.tarnwell.protocol.verification;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ResultProof;
+
+/** Verifies that headers and results are saved. Thread-safe if its lookup is. */
+public final class ProofVerifier {
+  private static final int CACHE_SLOT_COUNT = 1 << 14;
+
+  private final EpochLookup epochs;
+  private final Verifier verifier;
+
+  /**
+   * The signature checks of recent valid certificates, direct-mapped by digest. Only signatures are
+   * cached: membership and the epoch's end are checked against the current record every time.
+   */
+  private final AtomicReferenceArray<List<SignatureCheck>> validChecks =
+      new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
+
+  public ProofVerifier(EpochLookup epochs, Verifier verifier) {
+    this.epochs = epochs;
+    this.verifier = verifier;
+  }
+
+  /** Throws {@link VerificationException} unless a majority of ledger's quorum co-signed. */
+  public void verifyCertificate(int ledger, QuorumProof.Certificate certificate) {
+    Header header = certificate.header();
+    VerificationException.requireEqual("certificate.ledger", ledger, header.ledger());
+    EpochRecord epoch = epochs.findEpoch(ledger, header.epoch());
+    if (epoch == null) {
+      throw new UnknownEpochException(ledger, header.epoch());
+    }
+    List<SignatureCheck> checks = QuorumChecks.listChecks(certificate, epoch);
+    if (checks == null || epoch.state() == EpochRecord.State.FORMING) {
+      throw new VerificationException(
+          "certificate at height=%d is outside epoch=%d of ledger=%d or is not signed by a majority of its members"
+              .formatted(header.height(), header.epoch(), ledger));
+    }
+    int slot = checks.getFirst().digest().hashCode() & (CACHE_SLOT_COUNT - 1);
+    if (checks.equals(validChecks.get(slot))) {
+      return;
+    }
+    for (SignatureCheck check : checks) {
+      if (!verifier.verify(check)) {
+        throw new VerificationException(
+            "certificate at height=%d of ledger=%d has an invalid signature of key=%s"
+                .formatted(header.height(), ledger, check.key()));
+      }
+    }
+    validChecks.set(slot, checks);
+  }
+
+  /** Throws {@link VerificationException} unless the proven header is saved on ledger. */
+  public void verifyHeader(int ledger, HeaderProof proof) {
+    VerificationException.requireEqual("header.ledger", ledger, proof.getHeader().ledger());
+    if (!QuorumChecks.isLinked(proof)) {
+      throw new VerificationException("ancestors do not form a hash chain to the certified header");
+    }
+    verifyCertificate(ledger, proof.certificate());
+  }
+
+  /** Throws {@link VerificationException} unless the result is saved on ledger. */
+  public void verifyResult(int ledger, ResultProof proof) {
+    Hash root = proof.path().computeRoot(proof.result().computeHash());
+    VerificationException.requireEqual(
+        "root of the result path", proof.header().getHeader().resultsRoot(), root);
+    verifyHeader(ledger, proof.header());
+  }
+}
