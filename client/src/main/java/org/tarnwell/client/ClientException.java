@@ -1,0 +1,17 @@
+package org.tarnwell.client;
+
+import org.tarnwell.protocol.api.ProblemCode;
+
+/** An operation that ended without a verified answer. */
+public class ClientException extends RuntimeException {
+  private final ProblemCode code;
+
+  public ClientException(ProblemCode code, String message) {
+    super(message);
+    this.code = code;
+  }
+
+  public ProblemCode getCode() {
+    return code;
+  }
+}

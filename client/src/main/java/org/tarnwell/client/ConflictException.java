@@ -1,0 +1,22 @@
+package org.tarnwell.client;
+
+import java.util.UUID;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.ResultProof;
+
+/** The request's id has a saved outcome with different content. */
+public final class ConflictException extends ClientException {
+  private final transient ResultProof proof;
+
+  ConflictException(UUID id, ResultProof proof) {
+    super(
+        ProblemCode.CONFLICT,
+        "id=" + id + " was already used for different content; choose a new id");
+    this.proof = proof;
+  }
+
+  /** Returns the verified first outcome of the id. */
+  public ResultProof getProof() {
+    return proof;
+  }
+}

@@ -1,0 +1,309 @@
+package org.tarnwell.client;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tarnwell.client.transport.JdkTransport;
+import org.tarnwell.client.transport.Transport;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Receipt;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.UnknownEpochException;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/**
+ * A connection to one network, shared by any number of wallets. Thread-safe. Every result is
+ * verified unless a method says otherwise. Futures complete on I/O threads, so their callbacks must
+ * not block; they fail with {@link ClientException}.
+ */
+public final class NetworkClient implements AutoCloseable {
+  private final NetworkDescriptor network;
+  private final ClientOptions options;
+  private final Transport transport;
+  private final Scheduler scheduler = new Scheduler();
+  private final ChainClock clock;
+  private final ChainClient chain;
+  private final LedgerCaller caller;
+  private final ProofVerifier proofs;
+  private final HistoryReader history;
+  private final RequestTracker requests;
+
+  public NetworkClient(NetworkDescriptor network, ClientOptions options) {
+    if (network.version() != NetworkDescriptor.VERSION || network.blockIntervalMs() <= 0) {
+      throw new IllegalArgumentException(
+          "network version=%d must be %d and blockIntervalMs=%d must be positive"
+              .formatted(network.version(), NetworkDescriptor.VERSION, network.blockIntervalMs()));
+    }
+    this.network = network;
+    this.options = options;
+    this.transport = Objects.requireNonNullElseGet(options.transport(), JdkTransport::new);
+    Timing timing = new Timing(Duration.ofMillis(network.blockIntervalMs()).toNanos());
+    Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());
+    this.clock = new ChainClock(timing);
+    this.chain =
+        new ChainClient(network, transport, options.format(), verifier, scheduler, timing, clock);
+    LedgerCaller ledgerCaller = new LedgerCaller(chain, transport, options, scheduler, timing);
+    this.caller = ledgerCaller;
+    this.proofs =
+        new ProofVerifier(
+            (ledger, epoch) -> ledgerCaller.getDirectory(ledger).findEpoch(epoch), verifier);
+    this.history = new HistoryReader(caller, proofs, clock);
+    this.requests = new RequestTracker(caller, history, proofs, verifier, clock);
+  }
+
+  public static NetworkClient open(Path networkFile) throws IOException {
+    return open(networkFile, ClientOptions.DEFAULTS);
+  }
+
+  public static NetworkClient open(Path networkFile, ClientOptions options) throws IOException {
+    return new NetworkClient(
+        Json.read(NetworkDescriptor.class, Files.readAllBytes(networkFile)), options);
+  }
+
+  public NetworkDescriptor getNetwork() {
+    return network;
+  }
+
+  public ChainClient getChain() {
+    return chain;
+  }
+
+  /** Returns the wallet of a key file that names its ledger. Contacts nobody. */
+  public Wallet loadWallet(Path keyFile) throws IOException {
+    KeyFile key = KeyFiles.read(keyFile);
+    Integer ledger = key.ledger();
+    if (ledger == null) {
+      throw new IllegalArgumentException(
+          keyFile + " names no ledger, so it is not a wallet's key file");
+    }
+    return getWallet(ledger, key.createSigner(network.networkId()));
+  }
+
+  public Wallet getWallet(int ledger, byte[] seed) {
+    return getWallet(ledger, new Signer(Ed25519.SCHEME, network.networkId(), seed));
+  }
+
+  public Wallet getWallet(int ledger, Signer signer) {
+    if (!signer.getNetworkId().equals(network.networkId())) {
+      throw new IllegalArgumentException(
+          "signer has networkId=" + signer.getNetworkId() + "; expected " + network.networkId());
+    }
+    return new Wallet(this, new Address(ledger, signer.getPublicKey()), signer);
+  }
+
+  /** Caches every ledger's route, so that no payment needs the chain. Returns the ledger count. */
+  public CompletableFuture<Integer> prefetchRoutes() {
+    long deadlineNs = computeDeadlineNs();
+    return scheduler.runBlocking(
+        () -> {
+          int ledgerCount = chain.retryQuery(chain::getSummary, deadlineNs).ledgerCount();
+          int concurrency = 16;
+          for (int first = 0; first < ledgerCount; first += concurrency) {
+            Scheduler.await(
+                CompletableFuture.allOf(
+                    IntStream.range(first, Math.min(ledgerCount, first + concurrency))
+                        .mapToObj(this::getRoute)
+                        .toArray(CompletableFuture[]::new)));
+          }
+          return ledgerCount;
+        });
+  }
+
+  /** Returns the cached route, or waits for the chain if there is none. */
+  public CompletableFuture<ChainFact.Route> getRoute(int ledger) {
+    LedgerDirectory directory = caller.getDirectory(ledger);
+    LedgerRoute route = directory.findRoute();
+    if (route != null) {
+      return CompletableFuture.completedFuture(route.fact());
+    }
+    long deadlineNs = computeDeadlineNs();
+    return scheduler.runBlocking(
+        () -> chain.retryQuery(directory::refreshRoute, deadlineNs).fact());
+  }
+
+  /**
+   * Returns the highest verified chain height plus the blocks that were due since; 0 before any.
+   */
+  public long estimateChainHeight() {
+    return clock.estimateHeight();
+  }
+
+  /**
+   * Returns the expiry for a request signed now. A stale estimate is first renewed from the chain
+   * or the ledger.
+   */
+  public CompletableFuture<Long> chooseExpiry(int ledger) {
+    if (clock.isFresh()) {
+      return CompletableFuture.completedFuture(clock.estimateHeight() + options.expiryBlocks());
+    }
+    CompletableFuture<?> observation =
+        caller.getDirectory(ledger).findRoute() == null ? getRoute(ledger) : getHead(ledger);
+    return observation.thenApply(_ -> clock.getVerifiedHeight() + options.expiryBlocks());
+  }
+
+  public CompletableFuture<RequestResult> send(SignedRequest request) {
+    return send(request, options.timeout());
+  }
+
+  /**
+   * Sends the same bytes until the request has a final status, or returns UNKNOWN after timeout.
+   * Repeating it is safe. Fails with {@link ConflictException} if the id had other content.
+   */
+  public CompletableFuture<RequestResult> send(SignedRequest request, Duration timeout) {
+    return requests.sendRequest(request, Timing.computeDeadlineNs(timeout));
+  }
+
+  /** Returns the status of (wallet, id); UNKNOWN if the verified history has no entry for it. */
+  public CompletableFuture<RequestResult> getStatus(Address wallet, UUID id) {
+    return requests.getStatus(wallet, id, null, computeDeadlineNs());
+  }
+
+  /** As {@link #getStatus(Address, UUID)}, but can also prove an expiry or a conflict. */
+  public CompletableFuture<RequestResult> getStatus(Request request) {
+    return requests.getStatus(request.wallet(), request.id(), request, computeDeadlineNs());
+  }
+
+  /** Reads linearizably. Fails with NOT_FOUND if the wallet is not open. */
+  public CompletableFuture<WalletView> getBalance(Address wallet) {
+    return getHistory(wallet, Call.Read.LATEST, 0);
+  }
+
+  /**
+   * Reads the operator's newest saved state, which may be stale: see {@link WalletView#ageBlocks}.
+   */
+  public CompletableFuture<WalletView> getCachedBalance(Address wallet) {
+    return history.readPage(wallet, false, Call.Read.LATEST, 0, computeDeadlineNs());
+  }
+
+  /**
+   * Reads linearizably up to limit entries past after, or the newest for {@link Call.Read#LATEST}.
+   */
+  public CompletableFuture<WalletView> getHistory(Address wallet, long after, int limit) {
+    return history.readPage(wallet, true, after, limit, computeDeadlineNs());
+  }
+
+  /**
+   * Passes every entry past after to consumer, once and in order, on a thread of its own and
+   * through any outage. The future ends only when it is cancelled, consumer throws or the wallet is
+   * not open.
+   */
+  public CompletableFuture<?> followHistory(
+      Address wallet, long after, Consumer<Result.WalletEntry> consumer) {
+    if (after < 0) {
+      throw new IllegalArgumentException("after=" + after + " must not be negative");
+    }
+    long deadlineNs = Timing.computeDeadlineNs(java.time.temporal.ChronoUnit.FOREVER.getDuration());
+    return scheduler.runBlocking(
+        () ->
+            history.followUntil(
+                wallet,
+                after,
+                deadlineNs,
+                entry -> {
+                  if (Thread.currentThread().isInterrupted()) {
+                    return true;
+                  }
+                  consumer.accept(entry);
+                  return false;
+                }));
+  }
+
+  /**
+   * Verifies a receipt against epochs read from the chain now. Fails with {@link
+   * VerificationException} if it is invalid, and with {@link ClientException} if the chain is down.
+   */
+  public CompletableFuture<Receipt> verifyReceipt(Receipt receipt) {
+    long deadlineNs = computeDeadlineNs();
+    return scheduler.runBlocking(
+        () -> {
+          for (ResultProof proof : List.of(receipt.debit(), receipt.credit())) {
+            Header header = proof.header().certificate().header();
+            try {
+              chain.retryQuery(
+                  () -> caller.getDirectory(header.ledger()).queryEpoch(header.epoch()),
+                  deadlineNs);
+            } catch (ClientException exception) {
+              throw exception.getCode().isRetryable()
+                  ? exception
+                  : new UnknownEpochException(header.ledger(), header.epoch());
+            }
+          }
+          OutcomeChecks.verifyReceipt(proofs, receipt);
+          return receipt;
+        });
+  }
+
+  /** Returns a verified certificate of the ledger, which need not be its newest. */
+  public CompletableFuture<QuorumProof.Certificate> getHead(int ledger) {
+    return caller.startCall(
+        ledger,
+        new Call.GetHead(),
+        computeDeadlineNs(),
+        answer -> {
+          QuorumProof.Certificate certificate =
+              AnswerHandler.requireType(Answer.Head.class, answer).certificate();
+          proofs.verifyCertificate(ledger, certificate);
+          clock.observeHeight(certificate.header().chainHeight());
+          return certificate;
+        });
+  }
+
+  /**
+   * Sends any call with the usual routing, retries and escalation. verifier gets each answer that
+   * is not a problem, and throws {@link VerificationException} to have other nodes asked.
+   */
+  public <T> CompletableFuture<T> callLedger(int ledger, Call call, Function<Answer, T> verifier) {
+    return caller.startCall(ledger, call, computeDeadlineNs(), verifier::apply);
+  }
+
+  /**
+   * Sends one attempt to one node. The answer is NOT verified; a failed exchange gives a problem.
+   */
+  public CompletableFuture<Answer> callNode(String nodeUrl, LedgerCall call) {
+    CompletableFuture<Answer> answer = scheduler.createFuture();
+    caller.sendAttempt(nodeUrl, new NodeBatcher.Attempt(call, answer, answer::complete));
+    return answer;
+  }
+
+  /** Cancels all pending futures. Requests already sent may still apply. */
+  @Override
+  public void close() {
+    scheduler.close();
+    transport.close();
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  HistoryReader getHistoryReader() {
+    return history;
+  }
+
+  long computeDeadlineNs() {
+    return Timing.computeDeadlineNs(options.timeout());
+  }
+}

@@ -1,0 +1,214 @@
+package org.tarnwell.client;
+
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tarnwell.client.transport.Transport;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.encoding.MalformedException;
+
+/**
+ * Combines calls to one node into batch requests. An idle node gets a call at once. Otherwise
+ * batches are spaced in proportion to the number in flight, so that the number of connections grows
+ * with the square root of the node's latency and not with the call rate.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NodeBatcher {
+  private static final int MAX_IN_FLIGHT_BATCHES = 512;
+  private static final int MAX_QUEUED_CALLS = 64 * Limits.MAX_BATCH_CALLS;
+  private static final int MAX_ITEM_BYTES = 4 << 20;
+
+  private final String nodeUrl;
+  private final URI batchUri;
+  private final Transport transport;
+  private final ClientOptions options;
+  private final Scheduler scheduler;
+  private final Duration exchangeTimeout;
+  private final long spacingNs;
+
+  // Guarded by this.
+  private final Deque<Attempt> queue = new ArrayDeque<>();
+  private int inFlightCount;
+  private long lastSendNs = System.nanoTime();
+  private boolean flushScheduled;
+
+  /**
+   * One transmission of a call.
+   *
+   * @param operation the attempt is dropped if this completes while the attempt is queued
+   * @param receiver gets at most one answer; an UNAVAILABLE problem stands for a failed exchange
+   */
+  record Attempt(
+      LedgerCall call, java.util.concurrent.Future<?> operation, Consumer<Answer> receiver) {}
+
+  NodeBatcher(
+      String nodeUrl,
+      Transport transport,
+      ClientOptions options,
+      Scheduler scheduler,
+      Timing timing) {
+    this.nodeUrl = nodeUrl;
+    this.batchUri = resolveUri(nodeUrl, "/v1/batch");
+    this.transport = transport;
+    this.options = options;
+    this.scheduler = scheduler;
+    this.exchangeTimeout = timing.getExchangeTimeout();
+    this.spacingNs = options.batchSpacing().toNanos();
+  }
+
+  static URI resolveUri(String baseUrl, String path) {
+    return URI.create(baseUrl.endsWith("/") ? baseUrl + path.substring(1) : baseUrl + path);
+  }
+
+  void enqueue(Attempt attempt) {
+    options.listener().onSend(nodeUrl, attempt.call);
+    boolean accepted;
+    List<Attempt> batch;
+    synchronized (this) {
+      accepted = queue.size() < MAX_QUEUED_CALLS && queue.add(attempt);
+      batch = takeBatch();
+    }
+    sendBatches(batch);
+    if (!accepted) {
+      deliverAnswer(
+          attempt,
+          Answer.Problem.create(
+              ProblemCode.OVERLOADED,
+              "the client has queued " + MAX_QUEUED_CALLS + " calls for this node"));
+    }
+  }
+
+  /** Returns the calls to send now, or none after arranging a later flush. */
+  private synchronized List<Attempt> takeBatch() {
+    if (queue.isEmpty() || inFlightCount >= MAX_IN_FLIGHT_BATCHES) {
+      return List.of();
+    }
+    long nowNs = System.nanoTime();
+    long waitNs = lastSendNs + inFlightCount * spacingNs - nowNs;
+    if (waitNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
+      if (!flushScheduled) {
+        flushScheduled = true;
+        scheduler.schedule(waitNs, this::onFlushTimer);
+      }
+      return List.of();
+    }
+    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), Limits.MAX_BATCH_CALLS));
+    while (!queue.isEmpty() && batch.size() < Limits.MAX_BATCH_CALLS) {
+      Attempt attempt = queue.remove();
+      if (!attempt.operation.isDone()) {
+        batch.add(attempt);
+      }
+    }
+    if (!batch.isEmpty()) {
+      inFlightCount++;
+      lastSendNs = nowNs;
+    }
+    return batch;
+  }
+
+  private void onFlushTimer() {
+    synchronized (this) {
+      flushScheduled = false;
+    }
+    sendBatches(takeBatch());
+  }
+
+  private void sendBatches(List<Attempt> firstBatch) {
+    for (List<Attempt> batch = firstBatch; !batch.isEmpty(); batch = takeBatch()) {
+      List<LedgerCall> calls = new ArrayList<>(batch.size());
+      int maxItemBytes = MAX_ITEM_BYTES;
+      for (Attempt attempt : batch) {
+        calls.add(attempt.call);
+        if (attempt.call.call() instanceof Call.GetUpdates) {
+          maxItemBytes = Json.MAX_DOCUMENT_BYTES;
+        }
+      }
+      byte[] body = options.format().encode(Batch.class, new Batch(calls));
+      transport.send(
+          new Transport.Exchange(batchUri, options.format().getMediaType(), body, exchangeTimeout),
+          new BatchResponse(batch, maxItemBytes));
+    }
+  }
+
+  private void deliverAnswer(Attempt attempt, Answer answer) {
+    options.listener().onAnswer(nodeUrl, attempt.call, answer);
+    attempt.receiver.accept(answer);
+  }
+
+  private final class BatchResponse implements Transport.ResponseHandler {
+    private final List<Attempt> attempts;
+    private final BitSet answered = new BitSet();
+    private final ResponseBuffer body;
+    private int status;
+
+    BatchResponse(List<Attempt> attempts, int maxItemBytes) {
+      this.attempts = attempts;
+      this.body = new ResponseBuffer(options.format(), maxItemBytes);
+    }
+
+    @Override
+    public void onStatus(int status) {
+      this.status = status;
+    }
+
+    @Override
+    public void onData(ByteBuffer data) {
+      body.append(data);
+      if (status == 200) {
+        body.drainItems(this::onItem);
+      }
+    }
+
+    @Override
+    public void onComplete() {
+      finishBatch(
+          status == 200
+              ? Answer.Problem.create(
+                  ProblemCode.UNAVAILABLE, "the batch response ended without an answer")
+              : body.decodeProblem(status));
+    }
+
+    @Override
+    public void onFailure(Throwable failure) {
+      Throwable cause = Scheduler.unwrapFailure(failure);
+      finishBatch(
+          Answer.Problem.create(
+              cause instanceof MalformedException ? ProblemCode.MALFORMED : ProblemCode.UNAVAILABLE,
+              "exchange failed: " + cause));
+    }
+
+    private void onItem(Batch.Item item) {
+      int index = item.index();
+      if (index < 0 || index >= attempts.size() || answered.get(index)) {
+        throw new MalformedException(
+            "item index=" + index + " is repeated or outside callCount=" + attempts.size());
+      }
+      answered.set(index);
+      deliverAnswer(attempts.get(index), item.answer());
+    }
+
+    private void finishBatch(Answer.Problem problem) {
+      synchronized (NodeBatcher.this) {
+        inFlightCount--;
+      }
+      for (int index = answered.nextClearBit(0);
+          index < attempts.size();
+          index = answered.nextClearBit(index + 1)) {
+        deliverAnswer(attempts.get(index), problem);
+      }
+      sendBatches(takeBatch());
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package org.tarnwell.client;
+
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** Drives requests to a final, verified status. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class RequestTracker {
+  private final LedgerCaller caller;
+  private final HistoryReader history;
+  private final ProofVerifier proofs;
+  private final Verifier verifier;
+  private final ChainClock clock;
+  private final Scheduler scheduler;
+
+  RequestTracker(
+      LedgerCaller caller,
+      HistoryReader history,
+      ProofVerifier proofs,
+      Verifier verifier,
+      ChainClock clock) {
+    this.caller = caller;
+    this.history = history;
+    this.proofs = proofs;
+    this.verifier = verifier;
+    this.clock = clock;
+    this.scheduler = caller.getScheduler();
+  }
+
+  CompletableFuture<RequestResult> sendRequest(SignedRequest signed, long deadlineNs) {
+    Request request = signed.request();
+    Submission submission = new Submission(signed, deadlineNs);
+    CompletableFuture<Answer.Outcome> saved =
+        caller.startCall(
+            request.wallet().ledger(), new Call.Submit(signed), deadlineNs, submission);
+    submission.expiryProof.whenComplete((_, _) -> saved.cancel(false));
+    return saved
+        .handle(
+            (outcome, failure) -> {
+              if (failure == null) {
+                requireSameContent(request, outcome);
+                return finishRequest(request.wallet(), request.id(), outcome, deadlineNs);
+              }
+              return submission.expiryProof.isDone()
+                  ? submission.expiryProof
+                  : CompletableFuture.completedFuture(createUnknown(request.id(), null, failure));
+            })
+        .thenCompose(Function.identity());
+  }
+
+  /** Looks up (wallet, id) without submitting. Only a known request can be proven expired. */
+  CompletableFuture<RequestResult> getStatus(
+      Address wallet, UUID id, @Nullable Request request, long deadlineNs) {
+    return scheduler
+        .runBlocking(
+            () -> {
+              Call call = new Call.GetOutcome(wallet.key(), id);
+              AnswerHandler<Answer.Outcome> handler = answer -> verifyOutcome(wallet, id, answer);
+              Answer.Outcome outcome;
+              try {
+                outcome =
+                    Scheduler.await(
+                        caller.startCall(
+                            wallet.ledger(),
+                            call,
+                            deadlineNs,
+                            handler.withDisposition(
+                                AnswerHandler.Disposition.FAIL, ProblemCode.NOT_FOUND)));
+              } catch (ClientException exception) {
+                if (exception.getCode() != ProblemCode.NOT_FOUND) {
+                  throw exception;
+                }
+                WalletView latest = history.readLatest(wallet, deadlineNs);
+                if (!history.containsRequest(wallet, id, latest, deadlineNs)) {
+                  return createAbsent(id, request, latest);
+                }
+                outcome =
+                    Scheduler.await(caller.startCall(wallet.ledger(), call, deadlineNs, handler));
+              }
+              if (request != null) {
+                requireSameContent(request, outcome);
+              }
+              return Scheduler.await(finishRequest(wallet, id, outcome, deadlineNs));
+            })
+        .exceptionally(failure -> createUnknown(id, null, failure));
+  }
+
+  private CompletableFuture<RequestResult> finishRequest(
+      Address wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
+    ResultProof proof = outcome.proof();
+    if (!(proof.result() instanceof Result.WalletEntry entry)) {
+      return CompletableFuture.completedFuture(
+          new RequestResult(id, Status.REJECTED, proof, null, ""));
+    }
+    if (entry.type() != EntryType.DEBIT || outcome.credit() != null) {
+      return CompletableFuture.completedFuture(
+          new RequestResult(id, Status.COMPLETED, proof, outcome.credit(), ""));
+    }
+    Call call = new Call.GetCredit(wallet.ledger(), entry.channelSequence());
+    return caller
+        .startCall(
+            OutcomeChecks.getRecipient(entry).ledger(),
+            call,
+            deadlineNs,
+            answer -> {
+              ResultProof decision =
+                  AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
+              OutcomeChecks.verifyDecision(proofs, proof, decision);
+              return decision;
+            })
+        .thenCompose(
+            decision ->
+                decision.result() instanceof Result.Refusal
+                    ? scheduler.runBlocking(
+                        () -> waitForRefund(wallet, entry, proof, decision, deadlineNs))
+                    : CompletableFuture.completedFuture(
+                        new RequestResult(id, Status.COMPLETED, proof, decision, "")))
+        .exceptionally(failure -> createUnknown(id, proof, failure));
+  }
+
+  /** Reports a refund only once it is in the balance, so that the caller can spend it. */
+  private RequestResult waitForRefund(
+      Address wallet,
+      Result.WalletEntry debit,
+      ResultProof proof,
+      ResultProof refusal,
+      long deadlineNs)
+      throws InterruptedException {
+    history.followUntil(
+        wallet,
+        debit.sequence(),
+        deadlineNs,
+        entry -> entry.type() == EntryType.REFUND && entry.id().equals(debit.id()));
+    return new RequestResult(debit.id(), Status.REFUNDED, proof, refusal, "");
+  }
+
+  private Answer.Outcome verifyOutcome(Address wallet, UUID id, Answer answer) {
+    Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
+    OutcomeChecks.verifyOutcome(proofs, wallet, id, outcome);
+    clock.observeHeight(outcome.proof().header().certificate().header().chainHeight());
+    return outcome;
+  }
+
+  private static void requireSameContent(Request request, Answer.Outcome outcome) {
+    if (!OutcomeChecks.hasSameContent(request, outcome.proof().result())) {
+      throw new ConflictException(request.id(), outcome.proof());
+    }
+  }
+
+  private static RequestResult createAbsent(UUID id, @Nullable Request request, WalletView latest) {
+    long chainHeight = latest.header().chainHeight();
+    Status status =
+        request != null && chainHeight > request.expiry() ? Status.EXPIRED : Status.UNKNOWN;
+    return new RequestResult(
+        id,
+        status,
+        null,
+        null,
+        "the verified history as of chainHeight=" + chainHeight + " has no entry for the id");
+  }
+
+  /** Maps a timeout to UNKNOWN, and rethrows every other failure. */
+  static RequestResult createUnknown(UUID id, @Nullable ResultProof outcome, Throwable failure) {
+    Throwable cause = Scheduler.unwrapFailure(failure);
+    if (cause instanceof ClientException exception && exception.getCode() == ProblemCode.TIMEOUT) {
+      return new RequestResult(id, Status.UNKNOWN, outcome, null, "" + exception.getMessage());
+    }
+    throw new java.util.concurrent.CompletionException(cause);
+  }
+
+  /** Handles the answers to Submit, which carries on while a claim of expiry is being checked. */
+  private final class Submission implements AnswerHandler<Answer.Outcome> {
+    private final SignedRequest signed;
+    private final Request request;
+    private final long deadlineNs;
+    private final AtomicBoolean checkingExpiry = new AtomicBoolean();
+    private final CompletableFuture<RequestResult> expiryProof = new CompletableFuture<>();
+
+    Submission(SignedRequest signed, long deadlineNs) {
+      this.signed = signed;
+      this.request = signed.request();
+      this.deadlineNs = deadlineNs;
+    }
+
+    @Override
+    public Answer.Outcome verifyAnswer(Answer answer) {
+      return verifyOutcome(request.wallet(), request.id(), answer);
+    }
+
+    @Override
+    public Disposition classifyProblem(Answer.Problem problem) {
+      if (problem.code() == ProblemCode.BAD_SIGNATURE && !verifier.verify(signed.createCheck())) {
+        return Disposition.FAIL;
+      }
+      boolean mayBeExpired =
+          problem.code() == ProblemCode.EXPIRED || clock.getVerifiedHeight() > request.expiry();
+      if (mayBeExpired && checkingExpiry.compareAndSet(false, true)) {
+        scheduler
+            .runBlocking(this::checkExpiry)
+            .whenComplete((isDecided, _) -> checkingExpiry.set(Boolean.TRUE.equals(isDecided)));
+      }
+      return Disposition.RETRY;
+    }
+
+    /** Returns whether the history decided. If it has the entry, Submit will fetch its proof. */
+    private boolean checkExpiry() throws InterruptedException {
+      WalletView latest = history.readLatest(request.wallet(), deadlineNs);
+      if (latest.header().chainHeight() <= request.expiry()) {
+        TimeUnit.NANOSECONDS.sleep(caller.getTiming().getEscalationDelayNs());
+        return false;
+      }
+      if (!history.containsRequest(request.wallet(), request.id(), latest, deadlineNs)) {
+        expiryProof.complete(createAbsent(request.id(), request, latest));
+      }
+      return true;
+    }
+  }
+}

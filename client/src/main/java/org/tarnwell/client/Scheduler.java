@@ -1,0 +1,109 @@
+package org.tarnwell.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A client's timers, and virtual threads for procedures off the payment path. All times are
+ * monotonic.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Scheduler {
+  /** Every call sets and cancels a timer, so a single queue's lock would serialize the client. */
+  private final List<ScheduledThreadPoolExecutor> timers = new ArrayList<>();
+
+  private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet(4096);
+  private volatile boolean closed;
+
+  Scheduler() {
+    int timerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    for (int index = 0; index < timerCount; index++) {
+      ScheduledThreadPoolExecutor timer =
+          new ScheduledThreadPoolExecutor(
+              1,
+              Thread.ofPlatform().daemon().name("tarnwell-client-timer-" + index).factory(),
+              new ThreadPoolExecutor.DiscardPolicy());
+      timer.setRemoveOnCancelPolicy(true);
+      timers.add(timer);
+    }
+  }
+
+  Future<?> schedule(long delayNs, Runnable task) {
+    return timers
+        .get(ThreadLocalRandom.current().nextInt(timers.size()))
+        .schedule(task, delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns a future that fails when the client closes, so that no caller waits forever. */
+  <T> CompletableFuture<T> createFuture() {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    pendingFutures.add(future);
+    future.whenComplete((_, _) -> pendingFutures.remove(future));
+    if (closed) {
+      failClosed(future);
+    }
+    return future;
+  }
+
+  /** Runs blocking code on a virtual thread, which is interrupted if the future ends first. */
+  <T> CompletableFuture<T> runBlocking(Callable<T> procedure) {
+    CompletableFuture<T> future = createFuture();
+    Thread thread =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                future.complete(procedure.call());
+              } catch (Throwable failure) {
+                future.completeExceptionally(failure);
+              }
+            });
+    future.whenComplete(
+        (_, _) -> {
+          if (!thread.equals(Thread.currentThread())) {
+            thread.interrupt();
+          }
+        });
+    return future;
+  }
+
+  void close() {
+    closed = true;
+    pendingFutures.forEach(Scheduler::failClosed);
+    timers.forEach(ScheduledThreadPoolExecutor::shutdownNow);
+  }
+
+  /** Blocks for a result, and throws a failure as it was thrown. */
+  static <T> T await(CompletableFuture<T> future) throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  /** Removes the wrapper that dependent futures put around a failure. */
+  static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof java.util.concurrent.CompletionException && cause != null
+        ? cause
+        : failure;
+  }
+
+  private static void failClosed(CompletableFuture<?> future) {
+    future.completeExceptionally(new CancellationException("the client is closed"));
+  }
+}

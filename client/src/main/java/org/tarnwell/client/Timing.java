@@ -1,0 +1,42 @@
+package org.tarnwell.client;
+
+import java.time.Duration;
+
+/** The client's intervals, which scale with the block interval. See docs/client.md. */
+record Timing(long blockNs) {
+  private static final long MILLISECOND_NS = 1_000_000;
+
+  long getEscalationDelayNs() {
+    return blockNs / 5;
+  }
+
+  /** Returns the least time between two reads of one route. */
+  long getPollIntervalNs() {
+    return Math.max(blockNs / 20, 20 * MILLISECOND_NS);
+  }
+
+  /** Returns an HTTP timeout that is longer than a node holds a call. */
+  Duration getExchangeTimeout() {
+    return Duration.ofNanos(Math.max(blockNs * 3 / 2, 3000 * MILLISECOND_NS));
+  }
+
+  /**
+   * Returns an exponential delay with jitter. Its bounds grow with waitingCount, the calls that are
+   * retrying on the ledger, so that a backlog does not multiply the load on a recovering node.
+   */
+  long computeBackoffNs(int failureCount, int waitingCount) {
+    long maxNs =
+        Math.max(getPollIntervalNs(), Math.min(waitingCount * MILLISECOND_NS / 2, blockNs / 2));
+    long initialNs = Math.max(10 * MILLISECOND_NS, waitingCount * MILLISECOND_NS / 50);
+    return addJitter(Math.min(maxNs, initialNs << Math.min(failureCount, 16)));
+  }
+
+  static long addJitter(long delayNs) {
+    return java.util.concurrent.ThreadLocalRandom.current().nextLong(delayNs / 2, delayNs + 1);
+  }
+
+  static long computeDeadlineNs(Duration timeout) {
+    return System.nanoTime()
+        + Math.min(java.util.concurrent.TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
+  }
+}

@@ -1,0 +1,174 @@
+package org.tarnwell.client;
+
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** A key on a ledger. Holds no other state, and is thread-safe. See {@link NetworkClient}. */
+public final class Wallet {
+  private final NetworkClient client;
+  private final Address address;
+  private final Signer signer;
+
+  Wallet(NetworkClient client, Address address, Signer signer) {
+    this.client = client;
+    this.address = address;
+    this.signer = signer;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  /** Returns the signer, whose key also names a chain account. */
+  public Signer getSigner() {
+    return signer;
+  }
+
+  /** Signs a request with a chosen expiry. Sends nothing. */
+  public SignedRequest signRequest(UUID id, long expiry, Action action) {
+    Request request = new Request(address, id, expiry, action);
+    return new SignedRequest(request, signer.sign(request));
+  }
+
+  /** Signs a request for {@link NetworkClient#send}. Persist it first to survive a crash. */
+  public CompletableFuture<SignedRequest> prepareRequest(UUID id, Action action) {
+    return client
+        .chooseExpiry(address.ledger())
+        .thenApply(expiry -> signRequest(id, expiry, action));
+  }
+
+  /** Signs a transfer whose maxFee is the ledger's fee. */
+  public CompletableFuture<SignedRequest> preparePayment(
+      UUID id, Address recipient, long amount, String memo) {
+    return client
+        .getRoute(address.ledger())
+        .thenCompose(
+            route ->
+                prepareRequest(
+                    id, new Action.Transfer(recipient, amount, route.ledger().fee(), memo)));
+  }
+
+  public CompletableFuture<RequestResult> submitAction(UUID id, Action action) {
+    return prepareRequest(id, action).thenCompose(client::send);
+  }
+
+  /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
+  public CompletableFuture<RequestResult> open() {
+    return submitAction(UUID.randomUUID(), new Action.Open());
+  }
+
+  /** Pays under a random id. */
+  public CompletableFuture<RequestResult> pay(Address recipient, long amount, String memo) {
+    return preparePayment(UUID.randomUUID(), recipient, amount, memo).thenCompose(client::send);
+  }
+
+  /**
+   * Pays once per id: a repeat returns the first outcome, or fails with {@link ConflictException}.
+   */
+  public CompletableFuture<RequestResult> pay(
+      UUID id, Address recipient, long amount, String memo) {
+    return preparePayment(id, recipient, amount, memo).thenCompose(client::send);
+  }
+
+  public CompletableFuture<RequestResult> getStatus(UUID id) {
+    return client.getStatus(address, id);
+  }
+
+  public CompletableFuture<WalletView> getBalance() {
+    return client.getBalance(address);
+  }
+
+  public CompletableFuture<WalletView> getCachedBalance() {
+    return client.getCachedBalance(address);
+  }
+
+  public CompletableFuture<WalletView> getHistory(long after, int limit) {
+    return client.getHistory(address, after, limit);
+  }
+
+  public CompletableFuture<?> followHistory(long after, Consumer<Result.WalletEntry> consumer) {
+    return client.followHistory(address, after, consumer);
+  }
+
+  /** Moves amount from a chain account into this open wallet, and returns the DEPOSIT entry. */
+  public CompletableFuture<Result.WalletEntry> deposit(Signer account, long amount) {
+    long deadlineNs = client.computeDeadlineNs();
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              long after = Scheduler.await(getBalance()).cursor();
+              long blockHeight =
+                  client
+                      .getChain()
+                      .applyOrder(account, new AccountOrder.Deposit(address, amount), deadlineNs);
+              try {
+                return client
+                    .getHistoryReader()
+                    .followUntil(
+                        address,
+                        after,
+                        deadlineNs,
+                        entry ->
+                            entry.type() == EntryType.DEPOSIT
+                                && entry.chainHeight() >= blockHeight
+                                && entry.amount() == amount
+                                && entry.counterparty() instanceof Address depositor
+                                && depositor.key().equals(account.getPublicKey()));
+              } catch (ClientException exception) {
+                throw new ClientException(
+                    exception.getCode(),
+                    "the deposit is in block="
+                        + blockHeight
+                        + " and will be credited; do not repeat it ("
+                        + exception.getMessage()
+                        + ")");
+              }
+            });
+  }
+
+  /**
+   * Moves amount to a chain account. COMPLETED means that the chain has paid. After UNKNOWN, repeat
+   * the call with the same id, or call {@link #resumeWithdrawal}.
+   */
+  public CompletableFuture<RequestResult> withdraw(UUID id, PublicKey account, long amount) {
+    long deadlineNs = client.computeDeadlineNs();
+    return submitAction(id, new Action.Withdraw(account, amount))
+        .thenCompose(result -> collectPayout(result, deadlineNs));
+  }
+
+  /** Collects the payout of an earlier withdrawal. */
+  public CompletableFuture<RequestResult> resumeWithdrawal(UUID id) {
+    long deadlineNs = client.computeDeadlineNs();
+    return getStatus(id).thenCompose(result -> collectPayout(result, deadlineNs));
+  }
+
+  private CompletableFuture<RequestResult> collectPayout(RequestResult result, long deadlineNs) {
+    ResultProof proof = result.outcome();
+    if (proof == null || !(proof.result() instanceof Result.WalletEntry entry)) {
+      return CompletableFuture.completedFuture(result);
+    }
+    if (entry.type() != EntryType.WITHDRAWAL) {
+      throw new ConflictException(result.id(), proof);
+    }
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              client.getChain().collectPayout(proof, deadlineNs);
+              return result;
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(result.id(), proof, failure));
+  }
+}

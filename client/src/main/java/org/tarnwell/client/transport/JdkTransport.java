@@ -1,0 +1,118 @@
+package org.tarnwell.client.transport;
+
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
+
+/** The default transport: HTTP/1.1 keep-alive connections of the JDK's client. */
+public final class JdkTransport implements Transport {
+  private final HttpClient client;
+
+  public JdkTransport() {
+    this(HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+  }
+
+  /** Takes ownership of a client with, for example, a proxy or a private certificate authority. */
+  public JdkTransport(HttpClient client) {
+    this.client = client;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void send(Exchange exchange, ResponseHandler handler) {
+    ResponseSubscriber subscriber = new ResponseSubscriber(handler);
+    CompletableFuture<?> response;
+    try {
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(exchange.uri()).header("Accept", exchange.mediaType());
+      byte[] body = exchange.body();
+      if (body != null) {
+        request
+            .header("Content-Type", exchange.mediaType())
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+      }
+      response =
+          client.sendAsync(
+              request.build(),
+              info -> {
+                subscriber.deliver(() -> handler.onStatus(info.statusCode()));
+                return HttpResponse.BodySubscribers.fromSubscriber(subscriber);
+              });
+    } catch (RuntimeException exception) {
+      handler.onFailure(exception);
+      return;
+    }
+    response.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            subscriber.onError(failure);
+          }
+        });
+    // The client's own timeout does not cover the response body.
+    subscriber
+        .end
+        .orTimeout(exchange.timeout().toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete(
+            (_, failure) -> {
+              synchronized (subscriber) {
+                if (failure == null) {
+                  handler.onComplete();
+                } else {
+                  handler.onFailure(failure);
+                }
+              }
+              if (failure != null) {
+                response.cancel(true);
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private static final class ResponseSubscriber implements Flow.Subscriber<List<ByteBuffer>> {
+    private final ResponseHandler handler;
+    private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+
+    ResponseSubscriber(ResponseHandler handler) {
+      this.handler = handler;
+    }
+
+    synchronized void deliver(Runnable event) {
+      try {
+        if (!end.isDone()) {
+          event.run();
+        }
+      } catch (RuntimeException exception) {
+        onError(exception);
+      }
+    }
+
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      subscription.request(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onNext(List<ByteBuffer> buffers) {
+      deliver(() -> buffers.forEach(handler::onData));
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      end.completeExceptionally(failure);
+    }
+
+    @Override
+    public void onComplete() {
+      end.complete(true);
+    }
+  }
+}
