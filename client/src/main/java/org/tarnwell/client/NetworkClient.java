@@ -176,6 +176,14 @@ public final class NetworkClient implements AutoCloseable {
     return requests.sendRequest(request, Timing.computeDeadlineNs(timeout));
   }
 
+  /**
+   * As {@link #send}, for an id that may have been signed before with another expiry. The request
+   * leaves this process only if the verified history has no entry for the id.
+   */
+  public CompletableFuture<RequestResult> sendIfAbsent(SignedRequest request) {
+    return requests.sendIfAbsent(request, computeDeadlineNs());
+  }
+
   /** Returns the status of (wallet, id); UNKNOWN if the verified history has no entry for it. */
   public CompletableFuture<RequestResult> getStatus(Address wallet, UUID id) {
     return requests.getStatus(wallet, id, null, computeDeadlineNs());

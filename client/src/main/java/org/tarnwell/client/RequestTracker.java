@@ -68,6 +68,40 @@ final class RequestTracker {
   /** Looks up (wallet, id) without submitting. Only a known request can be proven expired. */
   CompletableFuture<RequestResult> getStatus(
       Address wallet, UUID id, @Nullable Request request, long deadlineNs) {
+    return lookUpRequest(
+        wallet,
+        id,
+        request,
+        deadlineNs,
+        latest -> CompletableFuture.completedFuture(createAbsent(id, request, latest)));
+  }
+
+  /**
+   * Sends signed only if the verified history lacks its id. Members forget an id some time after
+   * its expiry, so a dishonest operator could apply a later signature of the same id a second time.
+   */
+  CompletableFuture<RequestResult> sendIfAbsent(SignedRequest signed, long deadlineNs) {
+    Request request = signed.request();
+    return lookUpRequest(
+            request.wallet(),
+            request.id(),
+            request,
+            deadlineNs,
+            _ -> sendRequest(signed, deadlineNs))
+        .exceptionallyCompose(
+            failure ->
+                Scheduler.unwrapFailure(failure) instanceof ClientException exception
+                        && exception.getCode() == ProblemCode.NOT_FOUND
+                    ? sendRequest(signed, deadlineNs) // A wallet that is not open has no history.
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<RequestResult> lookUpRequest(
+      Address wallet,
+      UUID id,
+      @Nullable Request request,
+      long deadlineNs,
+      Function<WalletView, CompletableFuture<RequestResult>> onAbsent) {
     return scheduler
         .runBlocking(
             () -> {
@@ -89,7 +123,7 @@ final class RequestTracker {
                 }
                 WalletView latest = history.readLatest(wallet, deadlineNs);
                 if (!history.containsRequest(wallet, id, latest, deadlineNs)) {
-                  return createAbsent(id, request, latest);
+                  return Scheduler.await(onAbsent.apply(latest));
                 }
                 outcome =
                     Scheduler.await(caller.startCall(wallet.ledger(), call, deadlineNs, handler));

@@ -59,6 +59,7 @@ public final class Wallet {
                     id, new Action.Transfer(recipient, amount, route.ledger().fee(), memo)));
   }
 
+  /** Signs and sends an action under an id that was never signed before. */
   public CompletableFuture<RequestResult> submitAction(UUID id, Action action) {
     return prepareRequest(id, action).thenCompose(client::send);
   }
@@ -78,7 +79,7 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> pay(
       UUID id, Address recipient, long amount, String memo) {
-    return preparePayment(id, recipient, amount, memo).thenCompose(client::send);
+    return preparePayment(id, recipient, amount, memo).thenCompose(client::sendIfAbsent);
   }
 
   public CompletableFuture<RequestResult> getStatus(UUID id) {
@@ -144,7 +145,8 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> withdraw(UUID id, PublicKey account, long amount) {
     long deadlineNs = client.computeDeadlineNs();
-    return submitAction(id, new Action.Withdraw(account, amount))
+    return prepareRequest(id, new Action.Withdraw(account, amount))
+        .thenCompose(client::sendIfAbsent)
         .thenCompose(result -> collectPayout(result, deadlineNs));
   }
 
