@@ -30,6 +30,7 @@ public sealed interface PeerMessage {
    * start-up handshake that detects a rolled-back disk.
    *
    * @param echo the newest incarnation that the sender has heard from the recipient
+   * @param ready whether the sender is able to propose or vote
    * @param yourAttestation the recipient's newest signature of this epoch that the sender holds
    * @param yourReport the recipient's report of this epoch, if the sender holds it
    */
@@ -42,6 +43,7 @@ public sealed interface PeerMessage {
       long chainHeight,
       UpdateId head,
       long certifiedHeight,
+      boolean ready,
       boolean amnesia,
       boolean resigning,
       @Nullable SignedAttestation yourAttestation,
@@ -73,7 +75,7 @@ public sealed interface PeerMessage {
   record FetchSnapshot(int ledger, long height, int chunkIndex) implements PeerMessage {}
 
   @Tag(8)
-  record SnapshotChunk(int ledger, HeaderProof header, int chunkCount, int chunkIndex, Bytes data)
+  record SnapshotChunk(int ledger, SnapshotManifest manifest, int chunkIndex, Bytes data)
       implements PeerMessage {}
 
   @Tag(9)

@@ -1,0 +1,304 @@
+package org.tarnwell.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.chain.ChainDuties;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.replica.Archive;
+import org.tarnwell.replication.replica.NodeContext;
+import org.tarnwell.replication.replica.Replica;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
+
+/** One operator's state machine: follows the chain, and routes events to its replicas. */
+public final class Node implements NodeEvents {
+  private static final int STORAGE_VERSION = 1;
+
+  /** The amnesia height of a node that has not yet seen the chain's tip since it lost its disk. */
+  private static final long UNKNOWN_HEIGHT = -1;
+
+  /**
+   * The node's own durable record.
+   *
+   * @param amnesiaHeight epochs registered at or below this chain height predate the disk
+   */
+  public record State(int version, PublicKey key, Hash networkId, long amnesiaHeight) {}
+
+  private final NodeSettings settings;
+  private final Store store;
+  private final Rows rows;
+  private final NodeHost host;
+  private final ChainView chain;
+  private final ChainDuties duties;
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private @Nullable NodeContext context;
+  private long amnesiaHeight;
+  private long startedAtMicros;
+  private long lastTickMicros;
+
+  /** Peers whose heartbeats showed a higher chain height, and that height. */
+  private final Map<Integer, Long> peersAhead = new TreeMap<>();
+
+  private boolean wasBehindAtLastTick;
+
+  public Node(NodeSettings settings, Store store, NodeHost host) {
+    this.settings = settings;
+    this.store = store;
+    this.rows = new Rows(store);
+    this.host = host;
+    this.chain = new ChainView(store, settings);
+    this.duties = new ChainDuties(settings, store, host, chain);
+  }
+
+  @Override
+  public void start(List<Update> genesis) {
+    State stored = rows.find(State.class, Table.NODE_STATE.createKey(0));
+    if (stored == null) {
+      Archive.importGenesis(store, chain, genesis);
+      setAmnesiaHeight(genesis.isEmpty() || settings.restored() ? UNKNOWN_HEIGHT : 0);
+    } else if (!stored.equals(createState(stored.amnesiaHeight()))) {
+      throw new IllegalStateException(
+          "the data directory holds " + stored + ", expected " + createState(stored.amnesiaHeight()));
+    } else {
+      setAmnesiaHeight(settings.restored() ? UNKNOWN_HEIGHT : stored.amnesiaHeight());
+    }
+    startedAtMicros = host.getTimeMicros();
+    chain.listOperators().forEach(host::updatePeer);
+    reconcile(List.of());
+    lastTickMicros = host.getTimeMicros();
+    host.schedule(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
+  }
+
+  private State createState(long height) {
+    return new State(
+        STORAGE_VERSION, settings.signer().getPublicKey(), settings.network().networkId(), height);
+  }
+
+  private void setAmnesiaHeight(long height) {
+    amnesiaHeight = height;
+    rows.put(State.class, Table.NODE_STATE.createKey(0), createState(height));
+  }
+
+  private long getTickMicros() {
+    return settings.network().blockIntervalMs() * 1000L / NodeContext.TICKS_PER_BLOCK;
+  }
+
+  @Override
+  public long getChainHeight() {
+    return chain.getHeight();
+  }
+
+  public ChainReader getChainReader() {
+    return chain;
+  }
+
+  /** Returns an independent copy of a ledger's state at this node's head, if it holds one. */
+  public @Nullable Ledger copyLedger(int ledger) {
+    Replica replica = replicas.get(ledger);
+    return replica == null ? null : replica.copyLedger();
+  }
+
+  @Override
+  public void onBlocks(BlockPage page) {
+    long heightBefore = chain.getHeight();
+    List<EpochRecord> changed = applyBlocks(page.blocks());
+    boolean isAtTip = chain.getHeight() >= page.tipHeight() && chain.getHeight() > 0;
+    if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
+      setAmnesiaHeight(chain.getHeight());
+    }
+    if (context == null ? isAtTip : chain.getHeight() > heightBefore) {
+      reconcile(changed);
+    }
+  }
+
+  /** Returns the epochs that the blocks changed. */
+  private List<EpochRecord> applyBlocks(List<SignedBlock> blocks) {
+    List<EpochRecord> changed = new ArrayList<>();
+    for (SignedBlock signed : blocks) {
+      if (chain.apply(signed)) {
+        signed.block().operators().forEach(host::updatePeer);
+        duties.recordStakeEvents(signed.block());
+        changed.addAll(signed.block().epochs());
+      }
+    }
+    return changed;
+  }
+
+  /** Creates, updates and closes replicas to match the chain's records. */
+  private void reconcile(List<EpochRecord> changed) {
+    NodeContext current = findContext();
+    if (current == null) {
+      return;
+    }
+    for (LedgerRecord ledger : chain.listLedgers()) {
+      boolean isParticipant =
+          chain.listOpenEpochs(ledger.id()).stream()
+              .anyMatch(epoch -> Replica.isParticipant(epoch, current.self()));
+      if (isParticipant) {
+        replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
+      } else if (replicas.containsKey(ledger.id())) {
+        replicas.remove(ledger.id()).close();
+      }
+    }
+    for (Replica replica : replicas.values()) {
+      changed.forEach(replica::onEpochChanged);
+    }
+    duties.submitOutstanding(current.self());
+  }
+
+  private @Nullable NodeContext findContext() {
+    if (context == null && amnesiaHeight != UNKNOWN_HEIGHT) {
+      for (OperatorRecord operator : chain.listOperators()) {
+        if (operator.key().equals(settings.signer().getPublicKey())) {
+          context =
+              new NodeContext(
+                  settings, store, host, chain, duties, operator.id(), startedAtMicros, chain.getHeight(), this::onPeerMessage, amnesiaHeight);
+        }
+      }
+    }
+    return context;
+  }
+
+  private void onTick() {
+    long now = host.getTimeMicros();
+    // A late tick means that the process was paused or starved, which no peer is blamed for.
+    long elapsedMicros = Math.min(now - lastTickMicros, getTickMicros() * 5 / 4);
+    lastTickMicros = now;
+    host.schedule(getTickMicros(), this::onTick);
+    peersAhead.values().removeIf(height -> height <= chain.getHeight());
+    if (wasBehindAtLastTick && !peersAhead.isEmpty()) {
+      List<Integer> peers = List.copyOf(peersAhead.keySet());
+      int peer = peers.get(Math.floorMod(now / getTickMicros(), peers.size()));
+      peersAhead.remove(peer);
+      host.send(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
+    }
+    wasBehindAtLastTick = !peersAhead.isEmpty();
+    for (Replica replica : replicas.values()) {
+      replica.onTick(elapsedMicros);
+    }
+  }
+
+  @Override
+  public void onPeerMessage(int peer, PeerMessage message) {
+    NodeContext current = context;
+    if (current == null) {
+      return;
+    }
+    Replica replica = replicas.get(message.ledger());
+    switch (message) {
+      case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
+      case PeerMessage.Blocks blocks -> {
+        long heightBefore = chain.getHeight();
+        List<EpochRecord> changed = applyBlocks(blocks.blocks());
+        if (chain.getHeight() > heightBefore) {
+          reconcile(changed);
+        }
+      }
+      case PeerMessage.FetchUpdates fetch -> new Archive(current).sendUpdates(peer, fetch);
+      case PeerMessage.FetchHistory fetch -> new Archive(current).sendHistory(peer, fetch);
+      case PeerMessage.FetchSnapshot fetch -> {
+        Runnable send = () -> new Archive(current).sendSnapshotChunk(peer, fetch);
+        if (fetch.height() == 0 && replica != null && replica.prepareSnapshot()) {
+          host.schedule(getTickMicros() / 2, send);
+        } else {
+          send.run();
+        }
+      }
+      case PeerMessage.Invite invite -> acceptInvitation(current, peer, invite);
+      default -> {
+        if (message instanceof PeerMessage.Status status) {
+          compareChainHeight(peer, status, replica);
+        }
+        if (replica != null) {
+          replica.onMessage(peer, message);
+        }
+      }
+    }
+  }
+
+  private void compareChainHeight(int peer, PeerMessage.Status status, @Nullable Replica replica) {
+    if (status.chainHeight() > chain.getHeight()) {
+      peersAhead.put(peer, status.chainHeight());
+    } else if (replica == null || !replica.hasSession(status.epoch())) {
+      // The peer is in an epoch that has ended, so it gets no heartbeat that would tell it.
+      sendBlocks(peer, status.chainHeight() + 1);
+    }
+  }
+
+  private void sendBlocks(int peer, long fromHeight) {
+    List<SignedBlock> blocks = chain.listBlocks(fromHeight);
+    if (!blocks.isEmpty()) {
+      host.send(peer, new PeerMessage.Blocks(-1, blocks));
+    }
+  }
+
+  private void acceptInvitation(NodeContext current, int peer, PeerMessage.Invite invite) {
+    LedgerRecord ledger = chain.findLedger(invite.ledger());
+    EpochRecord epoch = chain.findCurrentEpoch(invite.ledger());
+    if (ledger != null
+        && epoch != null
+        && epoch.findSeat(peer) != null
+        && invite.epoch() == ledger.nextEpoch()) {
+      SignedAcceptance acceptance =
+          Lottery.acceptSeat(settings.signer(), current.self(), ledger.id(), invite.epoch());
+      current.send(peer, new PeerMessage.Accept(ledger.id(), List.of(acceptance)));
+    }
+  }
+
+  @Override
+  public void onPeerReset(int peer) {
+    replicas.values().forEach(replica -> replica.onPeerReset(peer));
+  }
+
+  @Override
+  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+    Replica replica = replicas.get(call.ledger());
+    if (context == null) {
+      reply.accept(Answer.Problem.create(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
+    } else if (call.call() instanceof Call.GetUpdates get) {
+      reply.accept(new Archive(context).getUpdates(call.ledger(), get.fromHeight()));
+    } else if (replica == null) {
+      reply.accept(context.createRedirect(call.ledger()));
+    } else {
+      replica.onCall(call, reply);
+    }
+  }
+
+  @Override
+  public boolean resign(int ledger) {
+    Replica replica = replicas.get(ledger);
+    return replica != null && replica.resign();
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return new NodeStatus(
+        context == null ? -1 : context.self(),
+        chain.getHeight(),
+        replicas.values().stream().map(Replica::getStatus).toList());
+  }
+}

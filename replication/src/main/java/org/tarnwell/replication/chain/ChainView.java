@@ -1,0 +1,205 @@
+package org.tarnwell.replication.chain;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
+
+/** A node's durable copy of the chain's records, built from verified blocks. */
+public final class ChainView implements ChainReader {
+  /** How many blocks are kept for peers that cannot reach the chain. */
+  private static final int RELAY_BLOCKS = 128;
+
+  private static final int MAX_CACHED_EPOCHS = 8192;
+
+  /** The newest block. */
+  public record Tip(long height, Hash hash, long poolBalance) {}
+
+  /** One ledger's events in one block. */
+  public record VaultEvents(List<VaultEvent> events) {}
+
+  private final Rows rows;
+  private final NodeSettings settings;
+  private final NavigableMap<Integer, OperatorRecord> operators = new TreeMap<>();
+  private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
+  private final Map<Long, EpochRecord> epochs = new HashMap<>();
+  private Tip tip;
+
+  public ChainView(Store store, NodeSettings settings) {
+    this.rows = new Rows(store);
+    this.settings = settings;
+    Tip stored = rows.find(Tip.class, Table.BLOCK.createKey(1));
+    this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
+    scanTable(OperatorRecord.class, Table.OPERATOR).forEach(row -> operators.put(row.id(), row));
+    scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
+  }
+
+  /** Applies the block if it is the next one and the chain signed it. Returns whether it did. */
+  public boolean apply(SignedBlock signed) {
+    Block block = signed.block();
+    if (block.height() != tip.height() + 1) {
+      return false;
+    }
+    Hash hash = Hashing.hash(block);
+    PublicKey chainKey = settings.network().chainKey();
+    if (!settings.verifier().verify(new SignatureCheck(chainKey, hash, signed.signature()))) {
+      return false;
+    }
+    for (OperatorRecord operator : block.operators()) {
+      operators.put(operator.id(), operator);
+      rows.put(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
+    }
+    for (LedgerRecord ledger : block.ledgers()) {
+      ledgers.put(ledger.id(), ledger);
+      rows.put(LedgerRecord.class, Table.LEDGER.createKey(ledger.id()), ledger);
+    }
+    for (EpochRecord epoch : block.epochs()) {
+      cacheEpoch(epoch);
+      rows.put(EpochRecord.class, Table.EPOCH.createKey(epoch.ledger(), epoch.epoch()), epoch);
+    }
+    block.vaultEvents().stream()
+        .collect(Collectors.groupingBy(VaultEvent::ledger))
+        .forEach(
+            (ledger, events) ->
+                rows.put(
+                    VaultEvents.class,
+                    Table.VAULT_EVENTS.createKey(ledger, block.height()),
+                    new VaultEvents(events)));
+    rows.put(SignedBlock.class, Table.BLOCK.createKey(0, block.height()), signed);
+    if (block.height() > RELAY_BLOCKS) {
+      rows.delete(Table.BLOCK.createKey(0, block.height() - RELAY_BLOCKS));
+    }
+    tip = new Tip(block.height(), hash, block.poolBalance());
+    rows.put(Tip.class, Table.BLOCK.createKey(1), tip);
+    return true;
+  }
+
+  /** Returns a few kept blocks from fromHeight on. */
+  public List<SignedBlock> listBlocks(long fromHeight) {
+    if (fromHeight < 1 || fromHeight > tip.height()) {
+      return List.of();
+    }
+    return rows.scan(
+        SignedBlock.class,
+        Table.BLOCK.createKey(0, fromHeight),
+        Table.BLOCK.createKey(0, fromHeight + 8),
+        8);
+  }
+
+  @Override
+  public long getHeight() {
+    return tip.height();
+  }
+
+  public long getPoolBalance() {
+    return tip.poolBalance();
+  }
+
+  public Collection<OperatorRecord> listOperators() {
+    return operators.values();
+  }
+
+  public Collection<LedgerRecord> listLedgers() {
+    return ledgers.values();
+  }
+
+  @Override
+  public @Nullable LedgerRecord findLedger(int ledger) {
+    return ledgers.get(ledger);
+  }
+
+  @Override
+  public @Nullable OperatorRecord findOperator(int operator) {
+    return operators.get(operator);
+  }
+
+  @Override
+  public @Nullable EpochRecord findEpoch(int ledger, int epoch) {
+    EpochRecord record = epochs.get(createEpochKey(ledger, epoch));
+    if (record == null) {
+      record = rows.find(EpochRecord.class, Table.EPOCH.createKey(ledger, epoch));
+      if (record != null) {
+        cacheEpoch(record);
+      }
+    }
+    return record;
+  }
+
+  public @Nullable EpochRecord findCurrentEpoch(int ledger) {
+    LedgerRecord record = ledgers.get(ledger);
+    return record == null ? null : findEpoch(ledger, record.currentEpoch());
+  }
+
+  /** Returns the ledger's current epoch, then its pending one if any. */
+  public List<EpochRecord> listOpenEpochs(int ledger) {
+    LedgerRecord record = ledgers.get(ledger);
+    if (record == null) {
+      return List.of();
+    }
+    EpochRecord current = Objects.requireNonNull(findEpoch(ledger, record.currentEpoch()));
+    return record.pendingEpoch() == 0
+        ? List.of(current)
+        : List.of(current, Objects.requireNonNull(findEpoch(ledger, record.pendingEpoch())));
+  }
+
+  /** Returns the operator of epoch, then its members. */
+  public static List<Integer> listParticipants(EpochRecord epoch) {
+    List<Integer> participants = new ArrayList<>(epoch.members().size() + 1);
+    participants.add(epoch.operator());
+    epoch.members().forEach(seat -> participants.add(seat.operator()));
+    return participants;
+  }
+
+  @Override
+  public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
+    if (throughHeight <= afterHeight) {
+      return List.of();
+    }
+    return rows
+        .scan(
+            VaultEvents.class,
+            Table.VAULT_EVENTS.createKey(ledger, afterHeight + 1),
+            Table.VAULT_EVENTS.createKey(ledger, throughHeight + 1),
+            Integer.MAX_VALUE)
+        .stream()
+        .flatMap(row -> row.events().stream())
+        .toList();
+  }
+
+  private <T> List<T> scanTable(Class<T> type, Table table) {
+    return rows.scan(
+        type, table.createKey(0), table.createKey(Integer.MAX_VALUE), Integer.MAX_VALUE);
+  }
+
+  private void cacheEpoch(EpochRecord epoch) {
+    if (epochs.size() >= MAX_CACHED_EPOCHS) {
+      epochs.clear();
+    }
+    epochs.put(createEpochKey(epoch.ledger(), epoch.epoch()), epoch);
+  }
+
+  private static long createEpochKey(int ledger, int epoch) {
+    return ((long) ledger << 32) | Integer.toUnsignedLong(epoch);
+  }
+}

@@ -1,0 +1,115 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.SnapshotStore;
+
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+
+/** Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. */
+public final class Archive {
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+  private static final int MAX_HISTORY_UPDATES = 256;
+
+  private final NodeContext context;
+
+  public Archive(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Stores the genesis updates of the ledgers that a new node starts with. */
+  public static void importGenesis(Store store, ChainReader chain, List<Update> updates) {
+    Map<Integer, List<Update>> byLedger =
+        updates.stream().collect(Collectors.groupingBy(update -> update.header().ledger()));
+    byLedger.forEach(
+        (id, genesis) -> {
+          Ledger ledger = Ledger.createEmpty(id);
+          LedgerLog log = new LedgerLog(store, id);
+          for (Update update : genesis) {
+            log.append(new ExecutedUpdate(update, ledger.execute(update, chain).results()));
+          }
+          List<Bytes> chunks = ledger.createSnapshot();
+          new SnapshotStore(store, id)
+              .replace(new SnapshotManifest(genesis.getLast().header(), null, chunks.size()), chunks);
+        });
+  }
+
+  public void sendUpdates(int peer, PeerMessage.FetchUpdates fetch) {
+    LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
+    LedgerLog.State state = log.getState();
+    List<Update> updates =
+        listUpdates(log, fetch.fromHeight(), state.headHeight(), UpdateIngest.WINDOW);
+    // The last certificate within the batch lets the peer skip the entries' signatures.
+    long lastHeight = updates.isEmpty() ? 0 : updates.getLast().header().height();
+    List<Certificate> within =
+        updates.isEmpty()
+            ? List.of()
+            : log.listCertificates(fetch.fromHeight(), lastHeight, UpdateIngest.WINDOW);
+    Certificate certificate =
+        within.isEmpty() ? log.findCertificate(state.certifiedHeight()) : within.getLast();
+    PeerMessage response = new PeerMessage.Updates(fetch.ledger(), updates, certificate);
+    // The batch may hold this node's own proposals, which must be durable before anyone sees them.
+    context.host().sync(() -> context.send(peer, response));
+  }
+
+  private static List<Update> listUpdates(LedgerLog log, long from, long through, int maxCount) {
+    if (from < 1 || from > through) {
+      return List.of();
+    }
+    return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES).stream()
+        .map(ExecutedUpdate::update)
+        .toList();
+  }
+
+  public void sendHistory(int peer, PeerMessage.FetchHistory fetch) {
+    LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
+    long through = fetch.throughHeight();
+    if (through < 1 || through > log.getState().headHeight()) {
+      return;
+    }
+    List<ExecutedUpdate> updates =
+        log.listUpdates(through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES);
+    if (!updates.isEmpty()) {
+      long from = updates.getLast().update().header().height();
+      List<Certificate> certificates = log.listCertificates(from, through, MAX_HISTORY_UPDATES);
+      PeerMessage response = new PeerMessage.History(fetch.ledger(), updates, certificates);
+      context.host().sync(() -> context.send(peer, response));
+    }
+  }
+
+  public void sendSnapshotChunk(int peer, PeerMessage.FetchSnapshot fetch) {
+    SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
+    SnapshotManifest manifest = snapshots.findManifest();
+    int index = fetch.chunkIndex();
+    if (manifest != null
+        && (fetch.height() == 0 || fetch.height() == manifest.header().height())
+        && index >= 0
+        && index < manifest.chunkCount()) {
+      context.send(
+          peer,
+          new PeerMessage.SnapshotChunk(fetch.ledger(), manifest, index, snapshots.getChunk(index)));
+    }
+  }
+
+  public Answer getUpdates(int ledger, long fromHeight) {
+    LedgerLog log = new LedgerLog(context.store(), ledger);
+    long certifiedHeight = log.getState().certifiedHeight();
+    List<Update> updates = listUpdates(log, fromHeight, certifiedHeight, MAX_HISTORY_UPDATES);
+    if (certifiedHeight == 0 || (updates.isEmpty() && fromHeight <= certifiedHeight)) {
+      return Answer.Problem.create(
+          ProblemCode.UNAVAILABLE, "this node lacks ledger=" + ledger + " at height=" + fromHeight);
+    }
+    return new Answer.UpdatePage(updates);
+  }
+}

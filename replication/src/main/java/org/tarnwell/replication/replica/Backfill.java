@@ -1,0 +1,98 @@
+package org.tarnwell.replication.replica;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
+
+/** Fetches, newest first, the history that a snapshot skipped. */
+final class Backfill {
+  /** The pause between batches, which leaves the node time for its live work. */
+  private static final long PAUSE_MICROS = 20_000;
+
+  private final Replica replica;
+  private final NodeContext context;
+  private int attemptCount;
+  private int peer = -1;
+  private long requestedAtMicros;
+
+  Backfill(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  void onTick() {
+    if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros() || peer < 0) {
+      attemptCount++;
+      request();
+    }
+  }
+
+  private void request() {
+    long height = replica.head.getLog().getState().backfillHeight();
+    if (height == 0 || replica.isClosed()) {
+      return;
+    }
+    List<Integer> holders = replica.synchronizer.listHolders();
+    peer = holders.get(attemptCount % holders.size());
+    requestedAtMicros = context.getTimeMicros();
+    context.send(peer, new PeerMessage.FetchHistory(replica.id, height));
+  }
+
+  void onHistory(int sender, PeerMessage.History history) {
+    if (sender != peer) {
+      return;
+    }
+    LedgerLog log = replica.head.getLog();
+    Set<Header> stored = new HashSet<>();
+    for (ExecutedUpdate executed : history.updates()) {
+      if (log.getState().backfillHeight() == 0 || !isExpected(executed, log.getState())) {
+        break;
+      }
+      log.backfill(executed);
+      stored.add(executed.update().header());
+    }
+    boolean progressed = !stored.isEmpty();
+    for (QuorumProof.Certificate certificate : history.certificates()) {
+      if (stored.remove(certificate.header()) && context.verify(certificate)) {
+        if (certificate.header().height() > replica.head.getCertifiedHeight()) {
+          replica.addCertificate(certificate);
+        } else {
+          log.addCertificate(certificate);
+        }
+      }
+    }
+    if (progressed) {
+      requestedAtMicros = context.getTimeMicros();
+      context.host().schedule(PAUSE_MICROS, this::request);
+    }
+  }
+
+  private boolean isExpected(ExecutedUpdate executed, LedgerLog.State state) {
+    Update update = executed.update();
+    UpdateId id = update.header().computeId();
+    if (!id.hash().equals(state.backfillHash())
+        || !Hashing.hash(update.body()).equals(update.header().bodyHash())
+        || !LedgerHead.createResultsTree(executed.results())
+            .getRoot()
+            .equals(update.header().resultsRoot())) {
+      return false;
+    }
+    EpochRecord epoch = context.chain().findEpoch(replica.id, id.epoch());
+    return id.epoch() == 0
+        || (epoch != null
+            && context.verify(
+                epoch.operator(),
+                new Attestation(Attestation.Kind.PROPOSE, id),
+                update.signature()));
+  }
+}

@@ -1,0 +1,120 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Configuration;
+import org.tarnwell.protocol.chain.EndorsedConfiguration;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Submits a configuration that names this node as operator, once a majority has endorsed it. */
+final class Claimant {
+  /** A member's endorsements change as acceptances arrive, so a few of them are kept. */
+  private static final int KEPT_ENDORSEMENTS = 3;
+
+  private record Endorsement(Configuration configuration, Signature signature) {}
+
+  private final EpochSession session;
+  private final Replica replica;
+  private final NodeContext context;
+  private final Map<Integer, Deque<Endorsement>> endorsements = new TreeMap<>();
+  private @Nullable Configuration submitted;
+  private long submittedAtHeight;
+
+  Claimant(EpochSession session) {
+    this.session = session;
+    this.replica = session.replica;
+    this.context = session.context;
+  }
+
+  void onEndorsement(int member, Configuration configuration, Signature signature) {
+    if (configuration.operator() != context.self() || configuration.ledger() != replica.id) {
+      return;
+    }
+    Endorsement endorsement = new Endorsement(configuration, signature);
+    Deque<Endorsement> held = endorsements.computeIfAbsent(member, unused -> new ArrayDeque<>());
+    if (held.remove(endorsement) || context.verify(member, configuration, signature)) {
+      held.addFirst(endorsement);
+      if (held.size() > KEPT_ENDORSEMENTS) {
+        held.removeLast();
+      }
+      submit(configuration);
+    }
+  }
+
+  void onTick() {
+    submit();
+  }
+
+  /** Submits a member's newest endorsed configuration if it has a majority. */
+  void submit() {
+    for (Deque<Endorsement> held : endorsements.values()) {
+      if (!held.isEmpty()) {
+        submit(held.getFirst().configuration());
+      }
+    }
+  }
+
+  private void submit(Configuration configuration) {
+    boolean isSubmitted =
+        submitted != null
+            && submittedAtHeight == context.chain().getHeight()
+            && Objects.equals(submitted.base(), configuration.base());
+    if (isSubmitted || session.isClosed() || configuration.epoch() != replica.getRecord().nextEpoch()) {
+      return;
+    }
+    List<NodeSignature> signatures = new ArrayList<>();
+    endorsements.forEach(
+        (member, held) ->
+            held.stream()
+                .filter(endorsement -> endorsement.configuration().equals(configuration))
+                .findFirst()
+                .ifPresent(found -> signatures.add(new NodeSignature(member, found.signature()))));
+    if (signatures.size() < session.thresholds.majority() || !isDue(configuration)) {
+      return;
+    }
+    submitted = configuration;
+    submittedAtHeight = context.chain().getHeight();
+    EndorsedConfiguration endorsed =
+        new EndorsedConfiguration(
+            configuration,
+            List.copyOf(signatures.subList(0, session.thresholds.majority())),
+            context.sign(configuration));
+    boolean isRotation = configuration.base() == null;
+    context.host().log(isRotation ? "rotation" : "claim", replica.id, "epoch=" + configuration.epoch());
+    if (isRotation) {
+      context.host().submit(new Transaction.Rotation(endorsed));
+    } else if (session.getRecord().state() == EpochRecord.State.FROZEN) {
+      context.host().submit(new Transaction.Claim(List.of(), endorsed));
+    } else {
+      context.host().submit(new Transaction.Claim(session.freezer.listReports(), endorsed));
+      context.broadcast(session.participants, new PeerMessage.Claimed(replica.id, session.epoch));
+      session.freezer.onClaimed(context.self());
+    }
+  }
+
+  private boolean isDue(Configuration configuration) {
+    UpdateId base = configuration.base();
+    if (base == null) {
+      return !session.isFrozen() && replica.getRecord().pendingEpoch() == 0;
+    }
+    TakeoverOutcome outcome = session.freezer.findOutcome();
+    int rank = outcome == null ? -1 : outcome.ranking().indexOf(context.self());
+    return outcome != null
+        && rank >= 0
+        && session.freezer.isTurnOpen(outcome, rank)
+        && outcome.base().equals(base)
+        && replica.head.contains(base);
+  }
+}

@@ -1,0 +1,325 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Configuration;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
+
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+
+/** A node's part, as operator or member, in one epoch of a ledger. */
+final class EpochSession {
+  final Replica replica;
+  final NodeContext context;
+  final int epoch;
+  final int operator;
+  final List<Integer> members;
+  final List<Integer> participants;
+  final Thresholds thresholds;
+  final Roster roster;
+  final FraudMonitor fraud;
+  final Freezer freezer;
+  final SignatureCollector collector;
+  final @Nullable Proposer proposer;
+  final @Nullable Voter voter;
+  final @Nullable FaultDetector detector;
+  final Reconfigurer reconfigurer;
+  private final Claimant claimant;
+  private final Rows rows;
+  private EpochRecord record;
+  private EpochState state;
+  private long certifiedHeight;
+  private boolean announced;
+  private boolean hasAttested;
+  private boolean closed;
+  private int tickCount;
+
+  EpochSession(Replica replica, EpochRecord record) {
+    this.replica = replica;
+    this.context = replica.context;
+    this.record = record;
+    epoch = record.epoch();
+    operator = record.operator();
+    members = record.members().stream().map(Seat::operator).toList();
+    participants = ChainView.listParticipants(record);
+    thresholds = record.getThresholds();
+    rows = new Rows(context.store());
+    EpochState stored = rows.find(EpochState.class, createKey());
+    state = stored == null ? new EpochState(false, false, null, null, null) : stored;
+    if (record.registeredAt() <= context.amnesiaHeight()) {
+      state = state.withAmnesia();
+    }
+    certifiedHeight = replica.head.getCertifiedHeight();
+    boolean isOperator = operator == context.self();
+    roster = new Roster(this);
+    fraud = new FraudMonitor(this);
+    collector = new SignatureCollector(this);
+    freezer = new Freezer(this);
+    proposer = isOperator ? new Proposer(this) : null;
+    voter = isOperator ? null : new Voter(this);
+    detector = isOperator ? null : new FaultDetector(this);
+    reconfigurer = new Reconfigurer(this);
+    claimant = new Claimant(this);
+  }
+
+  private byte[] createKey() {
+    return Table.EPOCH_STATE.createKey(replica.id, epoch);
+  }
+
+  EpochRecord getRecord() {
+    return record;
+  }
+
+  EpochState getState() {
+    return state;
+  }
+
+  /** Writes the state. It is durable after the next sync. */
+  void setState(EpochState next) {
+    state = next;
+    rows.put(EpochState.class, createKey(), next);
+  }
+
+  boolean isMember() {
+    return voter != null;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  boolean isFrozen() {
+    return state.freeze() != null || record.state() == EpochRecord.State.FROZEN;
+  }
+
+  /** Returns whether this node may propose, vote or co-sign. */
+  boolean canAttest() {
+    return !closed
+        && !state.amnesia()
+        && !isFrozen()
+        && roster.countAnswers() >= thresholds.voteThreshold();
+  }
+
+  /** Returns whether it may attest and holds the state that the epoch needs. */
+  boolean isReady() {
+    return canAttest()
+        && (record.start() == null
+            ? replica.head.findLedger() != null
+            : replica.head.contains(record.start()));
+  }
+
+  /** Returns whether updates are due in this epoch, which a pending epoch's are not yet. */
+  boolean hasStarted() {
+    return record.state() != EpochRecord.State.REGISTERED
+        || replica.head.getId().epoch() == epoch
+        || replica.isNextIn(record);
+  }
+
+  /** Returns whether the epoch's handover is saved, so that no more updates are due. */
+  boolean hasHandedOver() {
+    return state.proof() instanceof Certificate certificate
+        && certificate.header().handoverEpoch() != 0;
+  }
+
+  @Nullable QuorumProof findProof() {
+    return state.proof();
+  }
+
+  /** Returns the height of the highest lock or certificate; the epoch's start counts as one. */
+  long getProofHeight() {
+    QuorumProof proof = state.proof();
+    return proof != null ? proof.header().height() : getStartHeight();
+  }
+
+  /** Returns the height of the highest certificate; the epoch's start counts as one. */
+  long getCertifiedHeight() {
+    return Math.max(certifiedHeight, getStartHeight());
+  }
+
+  private long getStartHeight() {
+    UpdateId start = record.start();
+    return start != null ? start.height() : replica.head.getCertifiedHeight();
+  }
+
+  SignedAttestation attest(Attestation.Kind kind, UpdateId update) {
+    hasAttested = true;
+    Attestation attestation = new Attestation(kind, update);
+    return new SignedAttestation(attestation, context.self(), context.sign(attestation));
+  }
+
+  /** Returns whether this process has signed an attestation in this epoch. */
+  boolean hasAttested() {
+    return hasAttested;
+  }
+
+  void enterAmnesia(String reason) {
+    if (!state.amnesia()) {
+      context.host().log("amnesia", replica.id, "epoch=" + epoch + " reason=" + reason);
+      setState(state.withAmnesia());
+      roster.broadcastStatus();
+    }
+  }
+
+  boolean resign() {
+    if (proposer == null) {
+      return false;
+    }
+    setState(state.withResigning());
+    roster.broadcastStatus();
+    return true;
+  }
+
+  void onChainAdvanced(EpochRecord next) {
+    record = next;
+    if (!announced) {
+      announced = true;
+      roster.broadcastStatus();
+    }
+    freezer.onChainAdvanced();
+    claimant.submit();
+    if (proposer != null) {
+      proposer.onChainAdvanced();
+    }
+    resume();
+    reconfigurer.advance();
+  }
+
+  /** Does whatever a changed precondition may have made possible. */
+  void resume() {
+    if (voter != null) {
+      voter.vote();
+    }
+    if (proposer != null) {
+      proposer.wake();
+    }
+  }
+
+  void onAppended(Execution execution) {
+    fraud.onAppended(execution.id());
+    if (voter != null && detector != null) {
+      detector.onProgress(execution.header());
+      voter.vote();
+    }
+    collector.evaluate(execution.id().height());
+  }
+
+  /** Applies a verified lock or certificate of this epoch. */
+  void onProof(QuorumProof proof) {
+    long height = proof.header().height();
+    boolean isCertificate = proof instanceof Certificate;
+    boolean isHigher = state.proof() == null || height > getProofHeight();
+    if (isHigher || (height == getProofHeight() && isCertificate)) {
+      setState(state.withProof(proof));
+    }
+    if (isCertificate && height > certifiedHeight) {
+      certifiedHeight = height;
+      collector.discardThrough(height);
+      if (detector != null) {
+        detector.onSaved();
+      }
+    }
+    if (detector != null && isHigher) {
+      detector.onProgress(proof.header());
+    }
+    resume();
+  }
+
+  void onMessage(int peer, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Accept accept -> reconfigurer.onAcceptances(accept.acceptances());
+      case PeerMessage.Endorse endorse -> {
+        if (members.contains(peer) && endorse.configuration().previousEpoch() == epoch) {
+          claimant.onEndorsement(peer, endorse.configuration(), endorse.signature());
+          reconfigurer.onAcceptances(endorse.configuration().members());
+        }
+      }
+      default -> {
+        if (participants.contains(peer)) {
+          onParticipantMessage(peer, message);
+        }
+      }
+    }
+  }
+
+  private void onParticipantMessage(int peer, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Status status when status.epoch() == epoch -> roster.onStatus(peer, status);
+      case PeerMessage.Attest attest -> onAttestation(peer, attest.attestation());
+      case PeerMessage.Forward forward when proposer != null -> proposer.onForward(peer, forward);
+      case PeerMessage.Accuse accuse -> freezer.onAccusations(accuse.accusations());
+      case PeerMessage.Reports reports -> freezer.onReports(reports.reports());
+      case PeerMessage.Claimed claimed when claimed.epoch() == epoch -> freezer.onClaimed(peer);
+      case PeerMessage.Conflict conflict -> fraud.onEvidence(conflict.evidence());
+      case PeerMessage.Invalid invalid -> fraud.onVerdict(peer, invalid);
+      default -> {}
+    }
+  }
+
+  private void onAttestation(int peer, SignedAttestation signed) {
+    UpdateId update = signed.attestation().update();
+    if (update.ledger() != replica.id || update.epoch() != epoch) {
+      return;
+    }
+    if (signed.attestation().kind() != Attestation.Kind.PROPOSE
+        && signed.signer() == peer
+        && peer != operator) {
+      roster.onAttestation(signed);
+      replica.synchronizer.recordClaim(peer, update.height());
+      collector.add(signed);
+    }
+    fraud.inspect(peer, signed);
+  }
+
+  /** Handles an endorsement by this node itself. */
+  void onOwnEndorsement(Configuration configuration, Signature signature) {
+    claimant.onEndorsement(context.self(), configuration, signature);
+  }
+
+  void onTick(long elapsedMicros) {
+    boolean isHeartbeat = ++tickCount % 2 == 0;
+    if (isHeartbeat) {
+      roster.broadcastStatus();
+      fraud.repeatEvidence();
+    }
+    if (voter != null && detector != null) {
+      voter.repair();
+      detector.onTick(elapsedMicros, isHeartbeat);
+    }
+    if (proposer != null) {
+      proposer.onTick();
+    }
+    freezer.onTick(isHeartbeat);
+    reconfigurer.onTick(isHeartbeat);
+    claimant.onTick();
+  }
+
+  NodeStatus.Phase getPhase() {
+    if (isFrozen()) {
+      return NodeStatus.Phase.FROZEN;
+    }
+    if (state.amnesia()) {
+      return NodeStatus.Phase.AMNESIA;
+    }
+    return isReady() ? NodeStatus.Phase.SERVING : NodeStatus.Phase.SYNCING;
+  }
+
+  void close() {
+    closed = true;
+    rows.delete(createKey());
+    if (proposer != null) {
+      proposer.close();
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
+
+/**
+ * What a node must remember about an epoch across restarts.
+ *
+ * @param proof its highest verified lock or certificate
+ * @param freeze non-null once it has stopped voting for good
+ */
+public record EpochState(
+    boolean amnesia,
+    boolean resigning,
+    @Nullable QuorumProof proof,
+    @Nullable Freeze freeze,
+    @Nullable SignedReport report) {
+  /** What the member had observed when it froze. */
+  public record Freeze(Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
+
+  EpochState withAmnesia() {
+    return new EpochState(true, resigning, proof, freeze, report);
+  }
+
+  EpochState withResigning() {
+    return new EpochState(amnesia, true, proof, freeze, report);
+  }
+
+  EpochState withProof(QuorumProof next) {
+    return new EpochState(amnesia, resigning, next, freeze, report);
+  }
+
+  EpochState withFreeze(Freeze next) {
+    return new EpochState(amnesia, resigning, proof, next, report);
+  }
+
+  EpochState withReport(SignedReport next) {
+    return new EpochState(amnesia, resigning, proof, freeze, next);
+  }
+}

@@ -1,0 +1,79 @@
+package org.tarnwell.replication.replica;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** The requests and reads that wallets escalated to this member, and how long each has waited. */
+final class Escalations {
+  /** The rate limit: how many escalations of one ledger a member watches at a time. */
+  static final int MAX_OPEN = 64;
+
+  private final Replica replica;
+  private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
+  private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
+  private int operator = -1;
+
+  Escalations(Replica replica) {
+    this.replica = replica;
+  }
+
+  boolean isFull() {
+    return requests.size() + nonces.size() >= MAX_OPEN;
+  }
+
+  void addRequest(int currentOperator, SignedRequest request) {
+    if (requests.putIfAbsent(request, 0L) == null) {
+      replica.context.send(
+          currentOperator, new PeerMessage.Forward(replica.id, List.of(request), List.of()));
+    }
+  }
+
+  void addNonce(int currentOperator, ReadNonce nonce) {
+    if (nonces.putIfAbsent(nonce, 0L) == null) {
+      replica.context.send(
+          currentOperator, new PeerMessage.Forward(replica.id, List.of(), List.of(nonce)));
+    }
+  }
+
+  void onExecuted(Execution execution) {
+    if (!nonces.isEmpty()) {
+      execution.body().nonces().forEach(nonces::remove);
+    }
+  }
+
+  /** Forwards everything again, since a message may be lost and the operator may have changed. */
+  void forwardAll(int currentOperator) {
+    if (currentOperator != operator) {
+      operator = currentOperator;
+      requests.replaceAll((request, micros) -> 0L);
+      nonces.replaceAll((nonce, micros) -> 0L);
+    }
+    if (!requests.isEmpty() || !nonces.isEmpty()) {
+      replica.context.send(
+          operator,
+          new PeerMessage.Forward(
+              replica.id, List.copyOf(requests.keySet()), List.copyOf(nonces.keySet())));
+    }
+  }
+
+  /** Adds to the waiting times, channel messages included, and returns the longest. */
+  long advanceTimers(long watchedMicros) {
+    Ledger ledger = replica.head.findLedger();
+    requests
+        .keySet()
+        .removeIf(
+            signed ->
+                ledger == null
+                    || ledger.checkRequest(signed.request(), replica.context.chain())
+                        != Admission.APPLIED);
+    requests.replaceAll((request, micros) -> micros + watchedMicros);
+    nonces.replaceAll((nonce, micros) -> micros + watchedMicros);
+    return Stream.concat(requests.values().stream(), nonces.values().stream())
+        .reduce(replica.inbound.advanceTimers(watchedMicros), Math::max);
+  }
+}

@@ -1,0 +1,181 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.Accusation;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * A member's timers for silence, censorship, stalls and dead members. They count only time in which
+ * the member ran and heard a majority of the quorum.
+ */
+final class FaultDetector {
+  /** After its own start a member waits this long for peers that it has not heard from yet. */
+  private static final long MIN_START_GRACE_MICROS = 45_000_000;
+
+  private static final int START_GRACE_BLOCKS = 4;
+
+  /** A new epoch's newcomers get this many more blocks to sync before a stall is declared. */
+  private static final int NEW_EPOCH_GRACE_BLOCKS = 2;
+
+  private static final int HANDOVER_BLOCKS = 3;
+  private static final int DEAD_MEMBER_BLOCKS = 3;
+  private static final int SYNCING_MEMBER_BLOCKS = 12;
+
+  /** A member is not voting if it lacks a vote for this node's head of this many ticks ago. */
+  private static final int VOTE_SLACK_TICKS = 5;
+
+  private final EpochSession session;
+  private final Replica replica;
+  private final NodeContext context;
+  private final Map<Integer, Long> notVotingMicros = new TreeMap<>();
+  private final Deque<Long> recentHeadHeights = new ArrayDeque<>();
+  private long silentMicros;
+  private long unsavedMicros;
+  private long handoverMicros;
+  private long chainHeightAtProgress;
+  private long chainHeightAtSave;
+  private boolean hasSaved;
+  private Accusation.@Nullable Kind observed;
+
+  FaultDetector(EpochSession session) {
+    this.session = session;
+    this.replica = session.replica;
+    this.context = session.context;
+    chainHeightAtProgress = context.chain().getHeight();
+    chainHeightAtSave = chainHeightAtProgress;
+  }
+
+  /** Handles a new valid update, lock or certificate. */
+  void onProgress(Header header) {
+    if (header.chainHeight() + 1 >= context.chain().getHeight()) {
+      silentMicros = 0;
+      chainHeightAtProgress = context.chain().getHeight();
+    }
+  }
+
+  void onSaved() {
+    hasSaved = true;
+    unsavedMicros = 0;
+    chainHeightAtSave = context.chain().getHeight();
+  }
+
+  void onTick(long elapsedMicros, boolean isHeartbeat) {
+    if (session.isFrozen()) {
+      return;
+    }
+    Accusation.Kind previous = observed;
+    observed = null;
+    if (!session.roster.isConnected() || !session.hasStarted() || session.hasHandedOver()) {
+      silentMicros = 0;
+      unsavedMicros = 0;
+      handoverMicros = 0;
+      notVotingMicros.clear();
+      recentHeadHeights.clear();
+      return;
+    }
+    timeMembers(elapsedMicros);
+    observed = observe(elapsedMicros);
+    if (isHeartbeat && session == replica.findLiveSession()) {
+      replica.escalations.forwardAll(session.operator);
+    }
+    if (observed != null && (isHeartbeat || observed != previous)) {
+      session.freezer.accuse(observed);
+    }
+  }
+
+  private Accusation.@Nullable Kind observe(long elapsedMicros) {
+    long blockMicros = context.getBlockMicros();
+    PeerMessage.Status operator = session.roster.findRecentStatus(session.operator);
+    // An operator that is alive and waits for votes, answers or a freeze could not have proposed.
+    long certifiedHeight = session.getCertifiedHeight();
+    boolean isOperatorBlocked =
+        operator != null
+            && (!operator.ready()
+                || operator.head().height() > certifiedHeight
+                || replica.head.getHeight() > certifiedHeight);
+    unsavedMicros += elapsedMicros;
+    boolean isSaving = unsavedMicros < blockMicros / 2;
+    if ((isSaving || !isOperatorBlocked) && !isInStartGrace(session.operator)) {
+      silentMicros += elapsedMicros;
+    }
+    boolean isCaughtUp = replica.head.getHeight() >= certifiedHeight;
+    long watchedMicros = isSaving && isCaughtUp && operator != null ? elapsedMicros : 0;
+    boolean isHandoverPending = replica.getRecord().pendingEpoch() > session.epoch;
+    handoverMicros = isHandoverPending ? handoverMicros + watchedMicros : 0;
+    long escalatedMicros = replica.escalations.advanceTimers(watchedMicros);
+
+    long chainHeight = context.chain().getHeight();
+    if (silentMicros >= Limits.SILENCE_BLOCKS * blockMicros && chainHeight > chainHeightAtProgress) {
+      return Accusation.Kind.SILENCE;
+    }
+    if (watchedMicros > 0
+        && (escalatedMicros > blockMicros || handoverMicros > HANDOVER_BLOCKS * blockMicros)) {
+      return Accusation.Kind.CENSORSHIP;
+    }
+    boolean isStalled =
+        isOperatorBlocked
+            && unsavedMicros >= (hasSaved ? 1 : 1 + NEW_EPOCH_GRACE_BLOCKS) * blockMicros
+            && chainHeight > chainHeightAtSave
+            && session.members.stream().noneMatch(this::isInStartGrace);
+    return isStalled || (operator != null && operator.amnesia()) ? Accusation.Kind.STALL : null;
+  }
+
+  private boolean isInStartGrace(int peer) {
+    long graceMicros =
+        Math.max(MIN_START_GRACE_MICROS, START_GRACE_BLOCKS * context.getBlockMicros());
+    return peer != context.self()
+        && session.roster.findStatus(peer) == null
+        && context.getTimeMicros() - context.startedAtMicros() < graceMicros
+        // An epoch that began well after this node's start is no part of a whole-network restart.
+        && session.getRecord().registeredAt() <= context.startChainHeight() + 1;
+  }
+
+  private void timeMembers(long elapsedMicros) {
+    UpdateId head = replica.head.getId();
+    recentHeadHeights.addLast(head.epoch() == session.epoch ? head.height() : 0);
+    long expectedHeight =
+        recentHeadHeights.size() > VOTE_SLACK_TICKS ? recentHeadHeights.removeFirst() : 0;
+    for (int member : session.members) {
+      PeerMessage.Status status = session.roster.findRecentStatus(member);
+      boolean isVoting =
+          member == context.self()
+              || isInStartGrace(member)
+              || (status != null
+                  && !status.amnesia()
+                  && session.roster.getVotedHeight(member) >= expectedHeight);
+      if (isVoting) {
+        notVotingMicros.remove(member);
+      } else {
+        notVotingMicros.merge(member, elapsedMicros, Long::sum);
+      }
+    }
+  }
+
+  /** Returns the members that are not voting now. */
+  List<Integer> listNotVoting() {
+    return List.copyOf(notVotingMicros.keySet());
+  }
+
+  /** Returns whether a member has not voted for so long that its seat should be rotated. */
+  boolean isDead(int member) {
+    PeerMessage.Status status = session.roster.findRecentStatus(member);
+    if (member == context.self() ? session.getState().amnesia() : status != null && status.amnesia()) {
+      return true;
+    }
+    int limitBlocks = status != null && !status.ready() ? SYNCING_MEMBER_BLOCKS : DEAD_MEMBER_BLOCKS;
+    return notVotingMicros.getOrDefault(member, 0L) >= limitBlocks * context.getBlockMicros();
+  }
+
+  /** Returns whether this member itself observes silence or censorship now. */
+  boolean isOperatorUnresponsive() {
+    return observed == Accusation.Kind.SILENCE || observed == Accusation.Kind.CENSORSHIP;
+  }
+}

@@ -1,0 +1,179 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.FraudVerdict;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Finds, verifies and spreads evidence of conflicting signatures and invalid updates. */
+final class FraudMonitor {
+  private final EpochSession session;
+  private final Replica replica;
+  private final NodeContext context;
+
+  /** The peers that were sent this node's side of a disagreement since the last heartbeat. */
+  private final Set<Integer> answeredPeers = new HashSet<>();
+
+  /** Each member's unverified signature on the verdict that it last sent. */
+  private final Map<Integer, PeerMessage.Invalid> verdicts = new TreeMap<>();
+
+  private @Nullable PeerMessage evidence;
+  private @Nullable SignedAttestation invalidProposal;
+
+  FraudMonitor(EpochSession session) {
+    this.session = session;
+    this.replica = session.replica;
+    this.context = session.context;
+  }
+
+  /** Compares an unverified attestation from peer with the log. */
+  void inspect(int peer, SignedAttestation signed) {
+    UpdateId update = signed.attestation().update();
+    if (signed.attestation().kind() != Attestation.Kind.PROPOSE) {
+      compareHead(peer, update);
+      if (invalidProposal != null && invalidProposal.attestation().update().equals(update)) {
+        prosecuteInvalidUpdate();
+      }
+      return;
+    }
+    SignedAttestation own = findConflictingProposal(update);
+    if (own != null) {
+      onEvidence(new Transaction.Equivocation(own, signed));
+    } else if (invalidProposal != null) {
+      onEvidence(new Transaction.Equivocation(invalidProposal, signed));
+    }
+  }
+
+  /** Sends peer the operator's signature on this node's update if the peer holds another one. */
+  void compareHead(int peer, UpdateId update) {
+    SignedAttestation own = findConflictingProposal(update);
+    if (own != null && session.isMember() && answeredPeers.add(peer)) {
+      context.send(peer, new PeerMessage.Attest(replica.id, own));
+    }
+  }
+
+  private @Nullable SignedAttestation findConflictingProposal(UpdateId update) {
+    UpdateId own = update.epoch() == session.epoch ? replica.head.findId(update.height()) : null;
+    return own != null && own.conflictsWith(update)
+        ? replica.head.findProposal(update.height())
+        : null;
+  }
+
+  /** Handles unverified evidence of two conflicting attestations. */
+  void onEvidence(Transaction.Equivocation equivocation) {
+    SignedAttestation first = equivocation.first();
+    SignedAttestation second = equivocation.second();
+    UpdateId update = first.attestation().update();
+    if (first.signer() == second.signer()
+        && update.ledger() == replica.id
+        && update.epoch() == session.epoch
+        && update.conflictsWith(second.attestation().update())
+        && !(first.signer() == session.operator && evidence instanceof PeerMessage.Conflict)
+        && context.verify(first)
+        && context.verify(second)) {
+      onConflict(first, second);
+    }
+  }
+
+  /** Handles two verified, conflicting attestations of one signer. */
+  void onConflict(SignedAttestation first, SignedAttestation second) {
+    int signer = first.signer();
+    if (signer == context.self()) {
+      session.enterAmnesia("a peer holds a signature that conflicts with its log");
+      return;
+    }
+    Transaction.Equivocation equivocation = new Transaction.Equivocation(first, second);
+    context.duties().prosecute(signer, equivocation);
+    if (signer == session.operator && !(evidence instanceof PeerMessage.Conflict)) {
+      context.host().log("equivocation", replica.id, "operator=" + signer);
+      evidence = new PeerMessage.Conflict(replica.id, equivocation);
+      context.broadcast(session.members, evidence);
+      session.freezer.freeze(Verdict.FRAUD, null);
+    }
+  }
+
+  /** Handles an operator-signed update that this node found invalid. */
+  void onInvalidUpdate(Update update, SignedAttestation proposal) {
+    if (!session.isMember()) {
+      return;
+    }
+    UpdateId id = proposal.attestation().update();
+    if (invalidProposal != null) {
+      onEvidence(new Transaction.Equivocation(invalidProposal, proposal));
+      return;
+    }
+    invalidProposal = proposal;
+    PeerMessage.Invalid verdict =
+        new PeerMessage.Invalid(replica.id, update, context.sign(new FraudVerdict(id)));
+    verdicts.put(context.self(), verdict);
+    if (evidence == null) {
+      evidence = verdict;
+    }
+    context.broadcast(session.members, verdict);
+    session.freezer.freeze(Verdict.FRAUD, id);
+    prosecuteInvalidUpdate();
+  }
+
+  /** Executes an update that a member calls invalid; its verdict alone proves nothing. */
+  void onVerdict(int peer, PeerMessage.Invalid verdict) {
+    if (peer != session.operator && verdict.update().header().epoch() == session.epoch) {
+      verdicts.put(peer, verdict);
+      replica.ingest.offer(peer, verdict.update(), false);
+      prosecuteInvalidUpdate();
+    }
+  }
+
+  /** Notices a valid update at the position of an invalid one. */
+  void onAppended(UpdateId update) {
+    if (invalidProposal != null && invalidProposal.attestation().update().conflictsWith(update)) {
+      onConflict(invalidProposal, Objects.requireNonNull(replica.head.findProposal(update.height())));
+    }
+  }
+
+  private void prosecuteInvalidUpdate() {
+    if (invalidProposal == null || verdicts.size() < session.thresholds.majority()) {
+      return;
+    }
+    FraudVerdict verdict = new FraudVerdict(invalidProposal.attestation().update());
+    List<SignedAttestation> accused = new ArrayList<>(List.of(invalidProposal));
+    accused.addAll(session.collector.listAttestations(verdict.invalidUpdate()));
+    accused.removeIf(
+        signed -> context.duties().isProsecuted(signed.signer()) || !context.verify(signed));
+    if (accused.isEmpty()) {
+      return;
+    }
+    List<NodeSignature> signatures = new ArrayList<>();
+    verdicts.forEach(
+        (member, message) -> {
+          if (context.verify(member, verdict, message.verdictSignature())) {
+            signatures.add(new NodeSignature(member, message.verdictSignature()));
+          }
+        });
+    if (signatures.size() >= session.thresholds.majority()) {
+      List<NodeSignature> majority = signatures.subList(0, session.thresholds.majority());
+      Transaction transaction =
+          new Transaction.InvalidUpdate(verdict, List.copyOf(majority), List.copyOf(accused));
+      accused.forEach(signed -> context.duties().prosecute(signed.signer(), transaction));
+    }
+  }
+
+  void repeatEvidence() {
+    answeredPeers.clear();
+    if (evidence != null && !context.duties().isConvicted(session.operator)) {
+      context.broadcast(session.members, evidence);
+    }
+  }
+}

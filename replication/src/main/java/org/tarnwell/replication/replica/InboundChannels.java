@@ -1,0 +1,253 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.replication.message.PeerMessage;
+
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+
+/** Holds verified channel messages until an update includes them, and pulls the missing ones. */
+final class InboundChannels {
+  /** An expectation that no source satisfies is dropped after this many ticks. */
+  private static final int EXPECTATION_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
+
+  /** The unverified belief that a source has saved messages up to sequence. */
+  private static final class Expectation {
+    long sequence;
+    int preferredPeer;
+    int tickCount;
+    int remainingTickCount;
+  }
+
+  /** A verified delivery, and for how long a member has watched the operator omit it. */
+  private static final class Held {
+    Entry.Delivery delivery;
+    final long firstSequence;
+    long watchedMicros;
+    int tickCount;
+
+    Held(Entry.Delivery delivery) {
+      this.delivery = delivery;
+      this.firstSequence = getLastSequence(delivery);
+    }
+  }
+
+  private final Replica replica;
+  private final NodeContext context;
+  private final Map<Integer, Held> held = new LinkedHashMap<>();
+  private final Map<Integer, Expectation> expectations = new TreeMap<>();
+
+  /** Each source's newest certificate, which a takeover of that source must not fall behind. */
+  private final Map<Integer, Certificate> sourceCertificates = new HashMap<>();
+
+  InboundChannels(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  private static long getLastSequence(Entry.Delivery delivery) {
+    return delivery.messages().getLast().sequence();
+  }
+
+  void onDelivery(int peer, Entry.Delivery received) {
+    Ledger ledger = replica.head.findLedger();
+    if (ledger == null || received.messages().isEmpty()) {
+      return;
+    }
+    int source = received.getSource();
+    if (context.chain().findLedger(source) == null) {
+      return;
+    }
+    Held earlier = held.get(source);
+    List<ChannelMessage> messages = new ArrayList<>();
+    long sequence = ledger.getInboundSequence(source);
+    if (earlier != null) {
+      if (getLastSequence(received) <= getLastSequence(earlier.delivery) && isLive(earlier.delivery)) {
+        return;
+      }
+      sequence = appendAfter(messages, earlier.delivery.messages(), sequence, getLastSequence(received));
+    }
+    if (received.messages().getFirst().sequence() > sequence + 1) {
+      pull(peer, source);
+      expect(source, getLastSequence(received), peer);
+      return;
+    }
+    appendAfter(messages, received.messages(), sequence, Long.MAX_VALUE);
+    if (messages.isEmpty()) {
+      return;
+    }
+    Entry.Delivery delivery = new Entry.Delivery(messages, received.proof());
+    if (!isLive(delivery)) {
+      expect(source, getLastSequence(received), peer);
+      return;
+    }
+    Certificate certificate = delivery.proof().header().certificate();
+    if (!ledger.isDeliverable(delivery, context.chain()) || !context.verify(certificate)) {
+      return;
+    }
+    sourceCertificates.put(source, certificate);
+    if (earlier == null) {
+      held.put(source, new Held(delivery));
+    } else {
+      earlier.delivery = delivery;
+    }
+    EpochSession session = replica.findLiveSession();
+    if (session != null && session.proposer != null) {
+      session.proposer.wake();
+    } else if (session != null) {
+      context.send(session.operator, new PeerMessage.Deliver(replica.id, delivery));
+    }
+  }
+
+  /** Appends the messages in (afterSequence, throughSequence], and returns the last sequence. */
+  private static long appendAfter(
+      List<ChannelMessage> target, List<ChannelMessage> messages, long afterSequence, long throughSequence) {
+    long last = afterSequence;
+    for (ChannelMessage message : messages) {
+      if (message.sequence() > afterSequence && message.sequence() <= throughSequence) {
+        target.add(message);
+        last = message.sequence();
+      }
+    }
+    return last;
+  }
+
+  private boolean isLive(Entry.Delivery delivery) {
+    return isLiveAt(delivery, context.chain().getHeight());
+  }
+
+  private boolean isLiveAt(Entry.Delivery delivery, long chainHeight) {
+    Header header = delivery.proof().header().certificate().header();
+    EpochRecord epoch = context.chain().findEpoch(header.ledger(), header.epoch());
+    return epoch != null && epoch.isLiveAt(chainHeight);
+  }
+
+  /** Returns whether an update at chainHeight could include a held delivery. */
+  boolean hasDeliveries(long chainHeight) {
+    for (Held entry : held.values()) {
+      if (isLiveAt(entry.delivery, chainHeight)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void addDeliveries(UpdateBuilder builder, long chainHeight) {
+    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+    Iterator<Held> iterator = held.values().iterator();
+    while (iterator.hasNext()) {
+      Entry.Delivery delivery = iterator.next().delivery;
+      if (!isLiveAt(delivery, chainHeight)) {
+        continue;
+      }
+      List<ChannelMessage> messages = new ArrayList<>();
+      appendAfter(messages, delivery.messages(), ledger.getInboundSequence(delivery.getSource()), Long.MAX_VALUE);
+      if (!messages.isEmpty()
+          && builder.add(new Entry.Delivery(messages, delivery.proof())) == Admission.UPDATE_FULL) {
+        return;
+      }
+      iterator.remove();
+    }
+  }
+
+  /** Notes that source should have messages up to sequence. preferredPeer may be -1. */
+  void expect(int source, long sequence, int preferredPeer) {
+    Ledger ledger = replica.head.findLedger();
+    if (ledger == null
+        || source == replica.id
+        || context.chain().findLedger(source) == null
+        || sequence <= ledger.getInboundSequence(source)) {
+      return;
+    }
+    Expectation expectation = expectations.get(source);
+    if (expectation == null) {
+      expectation = new Expectation();
+      expectation.preferredPeer = preferredPeer;
+      expectations.put(source, expectation);
+    }
+    expectation.sequence = Math.max(expectation.sequence, sequence);
+    expectation.remainingTickCount = EXPECTATION_TICKS;
+  }
+
+  private void pull(int peer, int source) {
+    long sequence = Objects.requireNonNull(replica.head.findLedger()).getInboundSequence(source);
+    context.send(peer, new PeerMessage.ChannelPull(source, replica.id, sequence));
+  }
+
+  void onTick() {
+    Ledger ledger = replica.head.findLedger();
+    EpochSession session = replica.findLiveSession();
+    if (ledger == null || session == null) {
+      return;
+    }
+    expectations.entrySet().removeIf(entry -> !pursue(entry.getKey(), entry.getValue(), ledger));
+    for (Map.Entry<Integer, Held> entry : List.copyOf(held.entrySet())) {
+      int source = entry.getKey();
+      Held waiting = entry.getValue();
+      long sequence = ledger.getInboundSequence(source);
+      if (sequence >= getLastSequence(waiting.delivery) || !isLive(waiting.delivery)) {
+        held.remove(source);
+        expect(source, getLastSequence(waiting.delivery), -1);
+      } else if (sequence >= waiting.firstSequence) {
+        held.put(source, new Held(waiting.delivery));
+      } else if (session.isMember() && !session.isFrozen() && ++waiting.tickCount % 3 == 2) {
+        // The other members must time the operator too, since only a majority can depose it.
+        context.broadcast(session.participants, new PeerMessage.Deliver(replica.id, waiting.delivery));
+      }
+    }
+  }
+
+  /** Pulls for an expectation that has waited a whole tick. Returns whether it is still open. */
+  private boolean pursue(int source, Expectation expectation, Ledger ledger) {
+    Held waiting = held.get(source);
+    long sequence =
+        waiting == null ? ledger.getInboundSequence(source) : getLastSequence(waiting.delivery);
+    EpochRecord epoch = context.chain().findCurrentEpoch(source);
+    if (epoch == null || sequence >= expectation.sequence || --expectation.remainingTickCount < 0) {
+      return false;
+    }
+    int attempt = expectation.tickCount++;
+    if (attempt == 1 && expectation.preferredPeer >= 0) {
+      pull(expectation.preferredPeer, source);
+    } else if (attempt >= 1 && epoch.state() == EpochRecord.State.ACTIVE) {
+      pull(epoch.members().get((attempt + context.self()) % epoch.members().size()).operator(), source);
+    }
+    return true;
+  }
+
+  /** Adds to the time that each held delivery has waited, and returns the longest. */
+  long advanceTimers(long watchedMicros) {
+    Ledger ledger = replica.head.findLedger();
+    long longest = 0;
+    for (Map.Entry<Integer, Held> entry : held.entrySet()) {
+      Held waiting = entry.getValue();
+      if (ledger != null
+          && ledger.getInboundSequence(entry.getKey()) < waiting.firstSequence
+          && isLive(waiting.delivery)) {
+        waiting.watchedMicros += watchedMicros;
+        longest = Math.max(longest, waiting.watchedMicros);
+      }
+    }
+    return longest;
+  }
+
+  void onEpochChanged(EpochRecord epoch) {
+    if (epoch.ledger() == replica.id && epoch.state() == EpochRecord.State.ACTIVE) {
+      held.values().forEach(waiting -> waiting.watchedMicros = 0);
+    }
+    Certificate certificate = sourceCertificates.get(epoch.ledger());
+    if (certificate != null) {
+      Anchorer.addToReportWindow(context, certificate);
+    }
+  }
+}

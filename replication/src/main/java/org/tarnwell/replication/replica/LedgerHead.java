@@ -1,0 +1,256 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.SnapshotStore;
+
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+
+/** A ledger's log, the state at its head, and the proofs that they yield. */
+final class LedgerHead {
+  private static final int MAX_RECENT_UPDATES = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
+
+  private final NodeContext context;
+  private final int ledgerId;
+  private final LedgerLog log;
+  private final SnapshotStore snapshots;
+
+  /** The uncertified executions and the newest certified one. */
+  private final NavigableMap<Long, Execution> recent = new TreeMap<>();
+
+  private @Nullable Ledger ledger;
+  private @Nullable Certificate certificate;
+  private @Nullable LoadedResults loaded;
+
+  private record LoadedResults(long height, List<Result> results, MerkleTree tree) {}
+
+  LedgerHead(NodeContext context, int ledgerId) {
+    this.context = context;
+    this.ledgerId = ledgerId;
+    this.log = new LedgerLog(context.store(), ledgerId);
+    this.snapshots = new SnapshotStore(context.store(), ledgerId);
+  }
+
+  /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
+  void load(Consumer<Execution> listener) {
+    recent.clear();
+    loaded = null;
+    ledger = null;
+    certificate = log.findCertificate(getCertifiedHeight());
+    SnapshotManifest manifest = snapshots.findManifest();
+    Ledger restored;
+    if (manifest != null) {
+      restored = Ledger.restore(manifest.header(), snapshots.listChunks(manifest));
+    } else if (canStartEmpty()) {
+      restored = Ledger.createEmpty(ledgerId);
+    } else {
+      return;
+    }
+    ledger = restored;
+    for (long height = restored.getHeadId().height() + 1; height <= getHeight(); height++) {
+      ExecutedUpdate stored = log.findUpdate(height);
+      if (stored == null) {
+        throw new IllegalStateException("ledger=" + ledgerId + " lacks stored height=" + height);
+      }
+      Execution execution = restored.execute(stored.update(), context.chain());
+      remember(execution);
+      listener.accept(execution);
+    }
+  }
+
+  private boolean canStartEmpty() {
+    EpochRecord first = context.chain().findEpoch(ledgerId, 1);
+    return first != null
+        && UpdateId.createOrigin(ledgerId).equals(first.start())
+        && log.getState().backfillHeight() == 0;
+  }
+
+  void append(Execution execution, Signature signature) {
+    Update update = new Update(execution.header(), signature, execution.body());
+    log.append(new ExecutedUpdate(update, execution.results()));
+    remember(execution);
+  }
+
+  private void remember(Execution execution) {
+    recent.put(execution.id().height(), execution);
+    while (recent.size() > MAX_RECENT_UPDATES || recent.firstKey() < getCertifiedHeight()) {
+      recent.pollFirstEntry();
+      if (recent.isEmpty()) {
+        break;
+      }
+    }
+  }
+
+  /** Stores a certificate above the certified height. Returns the executions that it saves. */
+  List<Execution> certify(Certificate next) {
+    long height = next.header().height();
+    List<Execution> saved =
+        List.copyOf(recent.subMap(getCertifiedHeight(), false, height, true).values());
+    log.addCertificate(next);
+    certificate = next;
+    return saved;
+  }
+
+  /** Removes the updates above height. The caller must {@link #load} afterwards. */
+  void truncate(long height) {
+    SnapshotManifest manifest = snapshots.findManifest();
+    if (manifest != null && manifest.header().height() > height) {
+      snapshots.delete();
+      log.truncate(0);
+    } else {
+      log.truncate(height);
+    }
+  }
+
+  /** Replaces the state with a verified snapshot above the head. */
+  void install(SnapshotManifest manifest, List<Bytes> chunks, Ledger restored) {
+    log.skipTo(manifest.header());
+    snapshots.replace(manifest, chunks);
+    recent.clear();
+    loaded = null;
+    ledger = restored;
+  }
+
+  LedgerLog getLog() {
+    return log;
+  }
+
+  SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  /** Returns the state at the head, or null until a snapshot has been fetched. */
+  @Nullable Ledger findLedger() {
+    return ledger;
+  }
+
+  UpdateId getId() {
+    return ledger == null ? UpdateId.createOrigin(ledgerId) : ledger.getHeadId();
+  }
+
+  long getHeight() {
+    return log.getState().headHeight();
+  }
+
+  long getCertifiedHeight() {
+    return log.getState().certifiedHeight();
+  }
+
+  /** Returns the height up to which the log is known to be saved. */
+  long getFinalHeight() {
+    SnapshotManifest manifest = snapshots.findManifest();
+    return Math.max(getCertifiedHeight(), manifest == null ? 0 : manifest.header().height());
+  }
+
+  @Nullable Certificate findCertificate() {
+    return certificate;
+  }
+
+  @Nullable UpdateId findId(long height) {
+    Execution execution = recent.get(height);
+    if (execution != null) {
+      return execution.id();
+    }
+    if (height == 0) {
+      return UpdateId.createOrigin(ledgerId);
+    }
+    Header header = findHeader(height);
+    return header == null ? null : header.computeId();
+  }
+
+  @Nullable Header findHeader(long height) {
+    Execution execution = recent.get(height);
+    if (execution != null) {
+      return execution.header();
+    }
+    LedgerLog.SignedHeader signed = height < 1 || height > getHeight() ? null : log.findHeader(height);
+    return signed == null ? null : signed.header();
+  }
+
+  /** Returns whether the state is at update or a descendant of it. */
+  boolean contains(UpdateId update) {
+    if (ledger == null || update.height() > getHeight()) {
+      return false;
+    }
+    UpdateId own = findId(update.height());
+    // A missing header lies below a snapshot, whose header is saved.
+    return own == null || own.equals(update);
+  }
+
+  /** Returns the operator's attestation of the stored update at height. */
+  @Nullable SignedAttestation findProposal(long height) {
+    LedgerLog.SignedHeader signed = height < 1 ? null : log.findHeader(height);
+    EpochRecord epoch =
+        signed == null ? null : context.chain().findEpoch(ledgerId, signed.header().epoch());
+    if (signed == null || epoch == null) {
+      return null;
+    }
+    return new SignedAttestation(
+        new Attestation(Attestation.Kind.PROPOSE, signed.header().computeId()),
+        epoch.operator(),
+        signed.signature());
+  }
+
+  @Nullable HeaderProof findHeaderProof(long height) {
+    if (certificate == null || height > certificate.header().height()) {
+      return null;
+    }
+    if (!recent.containsKey(height)) {
+      return log.findHeaderProof(height);
+    }
+    List<Header> ancestors = new ArrayList<>();
+    for (Execution execution : recent.subMap(height, certificate.header().height()).values()) {
+      ancestors.add(execution.header());
+    }
+    return new HeaderProof(ancestors, certificate);
+  }
+
+  /** Returns the proof of a saved result, or null if it is not saved or not yet backfilled. */
+  @Nullable ResultProof findProof(long height, int index) {
+    HeaderProof header = findHeaderProof(height);
+    LoadedResults results = header == null ? null : findResults(height);
+    if (header == null || results == null || index >= results.results().size()) {
+      return null;
+    }
+    return new ResultProof(results.results().get(index), results.tree().getPath(index), header);
+  }
+
+  private @Nullable LoadedResults findResults(long height) {
+    Execution execution = recent.get(height);
+    if (execution != null) {
+      return new LoadedResults(height, execution.results(), execution.resultsTree());
+    }
+    if (loaded == null || loaded.height() != height) {
+      ExecutedUpdate stored = log.findUpdate(height);
+      if (stored == null) {
+        return null;
+      }
+      loaded = new LoadedResults(height, stored.results(), createResultsTree(stored.results()));
+    }
+    return loaded;
+  }
+
+  static MerkleTree createResultsTree(List<Result> results) {
+    return new MerkleTree(results.stream().map(Result::computeHash).toList());
+  }
+}

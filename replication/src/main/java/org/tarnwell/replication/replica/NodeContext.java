@@ -1,0 +1,105 @@
+package org.tarnwell.replication.replica;
+
+import java.util.Collection;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.chain.ChainDuties;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * What the replicas of one node share.
+ *
+ * @param self the node's operator id
+ * @param receiver the node's own handler of peer messages
+ * @param amnesiaHeight epochs registered at or below this chain height predate the node's disk
+ */
+public record NodeContext(
+    NodeSettings settings,
+    Store store,
+    NodeHost host,
+    ChainView chain,
+    ChainDuties duties,
+    int self,
+    long startedAtMicros,
+    long startChainHeight,
+    BiConsumer<Integer, PeerMessage> receiver,
+    long amnesiaHeight) {
+  public static final int TICKS_PER_BLOCK = 10;
+
+  long getTimeMicros() {
+    return host.getTimeMicros();
+  }
+
+  long getBlockMicros() {
+    return settings.network().blockIntervalMs() * 1000L;
+  }
+
+  long getTickMicros() {
+    return getBlockMicros() / TICKS_PER_BLOCK;
+  }
+
+  Signature sign(Record value) {
+    return settings.signer().sign(value);
+  }
+
+  /** Returns whether a registered operator signed value. */
+  boolean verify(int signer, Record value, Signature signature) {
+    OperatorRecord operator = chain.findOperator(signer);
+    return operator != null && settings.verifier().verify(operator.key(), value, signature);
+  }
+
+  boolean verify(SignedAttestation signed) {
+    return verify(signed.signer(), signed.attestation(), signed.signature());
+  }
+
+  /** Returns whether proof is valid for its epoch as the chain shows it now. */
+  boolean verify(QuorumProof proof) {
+    EpochRecord epoch = chain.findEpoch(proof.header().ledger(), proof.header().epoch());
+    return epoch != null && QuorumChecks.isValid(proof, epoch, settings.verifier());
+  }
+
+  /** Sends message to peer. That may be this node, which can serve both ends of a channel. */
+  public void send(int peer, PeerMessage message) {
+    if (peer == self) {
+      host.schedule(0, () -> receiver.accept(self, message));
+    } else {
+      host.send(peer, message);
+    }
+  }
+
+  /** Sends message to each of peers but this node. */
+  void broadcast(Collection<Integer> peers, PeerMessage message) {
+    for (int peer : peers) {
+      if (peer != self) {
+        host.send(peer, message);
+      }
+    }
+  }
+
+  /** Returns the problem that names a ledger's operator. */
+  public Answer.Problem createRedirect(int ledger) {
+    EpochRecord epoch = chain.findCurrentEpoch(ledger);
+    OperatorRecord operator = epoch == null ? null : chain.findOperator(epoch.operator());
+    if (operator == null) {
+      return Answer.Problem.create(ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
+    }
+    if (operator.id() == self) {
+      return Answer.Problem.create(ProblemCode.UNAVAILABLE, "ledger=" + ledger + " is changing its operator or quorum");
+    }
+    return new Answer.Problem(
+        ProblemCode.NOT_OPERATOR,
+        "ledger=" + ledger + " is operated by operator=" + operator.id(),
+        operator.apiUrl());
+  }
+
+}

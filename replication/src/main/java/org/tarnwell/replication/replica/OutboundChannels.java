@@ -1,0 +1,195 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * Gets a ledger's saved channel messages to their destinations. The operator pushes each once. Each
+ * block the members tell the destination's members how far the channel has got, and every replica
+ * answers pulls, so a lost or withheld push needs no acknowledgements to be noticed.
+ */
+final class OutboundChannels {
+  /** Notices for a channel that stays unacknowledged are repeated after this many blocks. */
+  private static final int NOTICE_REPEAT_BLOCKS = 16;
+
+  /** The location of a {@link Result.ChannelHead}. */
+  private record Head(int destination, long sequence, long height, int index, int epoch) {}
+
+  private static final class Channel {
+    @Nullable Head saved;
+    long pushedSequence;
+    long noticedSequence;
+    long noticedAtHeight;
+  }
+
+  private final Replica replica;
+  private final NodeContext context;
+  private final Deque<Head> unsaved = new ArrayDeque<>();
+  private final Map<Integer, Channel> channels = new TreeMap<>();
+  private int tickCount;
+
+  OutboundChannels(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  void reset() {
+    unsaved.clear();
+    channels.clear();
+  }
+
+  void onExecuted(Execution execution) {
+    List<Result> results = execution.results();
+    Header header = execution.header();
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof Result.ChannelHead head) {
+        unsaved.add(
+            new Head(head.destination(), head.sequence(), header.height(), index, header.epoch()));
+      }
+    }
+  }
+
+  void onCertified() {
+    Set<Channel> changed = new LinkedHashSet<>();
+    while (!unsaved.isEmpty() && unsaved.getFirst().height() <= replica.head.getCertifiedHeight()) {
+      Head head = unsaved.removeFirst();
+      Channel channel = channels.computeIfAbsent(head.destination(), unused -> new Channel());
+      if (channel.saved != null && channel.saved.epoch() != head.epoch()) {
+        // The earlier epoch's certificates no longer count, so the backlog is proven again.
+        channel.pushedSequence = 0;
+        channel.noticedSequence = 0;
+      }
+      channel.saved = head;
+      changed.add(channel);
+    }
+    if (replica.findProposer() != null) {
+      changed.forEach(this::push);
+    }
+  }
+
+  private void push(Channel channel) {
+    Head head = channel.saved;
+    if (head == null || head.sequence() <= channel.pushedSequence) {
+      return;
+    }
+    EpochRecord destination = context.chain().findCurrentEpoch(head.destination());
+    if (destination != null) {
+      deliver(destination.operator(), head, channel.pushedSequence);
+      channel.pushedSequence = head.sequence();
+    }
+  }
+
+  void onPull(int peer, PeerMessage.ChannelPull pull) {
+    Channel channel = channels.get(pull.destination());
+    if (channel != null
+        && channel.saved != null
+        && pull.afterSequence() >= 0
+        && pull.afterSequence() < channel.saved.sequence()) {
+      deliver(peer, channel.saved, pull.afterSequence());
+    }
+  }
+
+  private void deliver(int peer, Head head, long afterSequence) {
+    Ledger ledger = replica.head.findLedger();
+    List<ChannelMessage> messages =
+        ledger == null
+            ? List.of()
+            : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
+    ResultProof proof = messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
+    if (proof != null) {
+      context.send(
+          peer, new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof)));
+    }
+  }
+
+  /** Sends the notices of a tenth of the destinations, so that each is visited once a block. */
+  void onTick() {
+    EpochSession session = replica.findLiveSession();
+    Ledger ledger = replica.head.findLedger();
+    if (session == null || ledger == null) {
+      return;
+    }
+    tickCount++;
+    long chainHeight = context.chain().getHeight();
+    channels.forEach(
+        (destination, channel) -> {
+          Head head = channel.saved;
+          if (head == null
+              || (destination + tickCount) % NodeContext.TICKS_PER_BLOCK != 0
+              || head.sequence() <= ledger.getAcknowledgedSequence(destination)) {
+            return;
+          }
+          if (!session.isMember()) {
+            push(channel);
+          } else if (head.sequence() > channel.noticedSequence
+              || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS) {
+            channel.noticedSequence = head.sequence();
+            channel.noticedAtHeight = chainHeight;
+            PeerMessage notice = new PeerMessage.ChannelNotice(destination, replica.id, head.sequence());
+            listPartners(session, destination).forEach(partner -> context.send(partner, notice));
+          }
+        });
+  }
+
+  /**
+   * Returns the destination's members that this member notifies. Each member of the smaller quorum
+   * is paired with a run of members of the larger one, long enough that the two dishonest
+   * minorities cannot cover every pair.
+   */
+  private List<Integer> listPartners(EpochSession session, int destination) {
+    EpochRecord epoch = context.chain().findCurrentEpoch(destination);
+    if (epoch == null) {
+      return List.of();
+    }
+    int ownIndex = session.members.indexOf(context.self());
+    int ownCount = session.members.size();
+    int otherCount = epoch.members().size();
+    int runLength = Math.abs(otherCount - ownCount) + 1;
+    List<Integer> partners = new ArrayList<>();
+    for (int index = 0; index < otherCount; index++) {
+      int offset = ownCount <= otherCount ? index - ownIndex : ownIndex - index;
+      if (offset >= 0 && offset < runLength) {
+        partners.add(epoch.members().get(index).operator());
+      }
+    }
+    return partners;
+  }
+
+  void onPeerReset(int peer) {
+    channels.forEach(
+        (destination, channel) -> {
+          EpochRecord epoch = context.chain().findCurrentEpoch(destination);
+          if (epoch != null && Replica.isParticipant(epoch, peer)) {
+            channel.noticedSequence = 0;
+            if (epoch.operator() == peer) {
+              channel.pushedSequence = 0;
+            }
+          }
+        });
+  }
+
+  void onEpochChanged(EpochRecord epoch) {
+    Channel channel = channels.get(epoch.ledger());
+    if (channel != null && epoch.state() == EpochRecord.State.ACTIVE) {
+      channel.noticedSequence = 0;
+      channel.pushedSequence = 0;
+      if (replica.findProposer() != null) {
+        push(channel);
+      }
+    }
+  }
+}

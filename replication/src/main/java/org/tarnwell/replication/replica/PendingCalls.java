@@ -1,0 +1,229 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.WalletState;
+
+import org.tarnwell.replication.replica.Waiters.Waiter;
+import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
+import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
+import org.tarnwell.replication.storage.HistoryIndex.Location;
+import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+
+/** Answers calls, with proofs, when the update that they wait for is saved. */
+final class PendingCalls {
+  private static final int WATCH_PAGE_ENTRIES = 100;
+
+  /** A wallet's state, captured when an update was the head. */
+  private record CapturedRead(
+      Call.Read read, WalletState state, MerklePath statePath, @Nullable MerklePath noncePath) {}
+
+  private final Replica replica;
+  private final Waiters<RequestKey, RequestKey> requests = new Waiters<>();
+  private final Waiters<CreditKey, CreditKey> credits = new Waiters<>();
+  private final Waiters<ReadNonce, Call.Read> nonces = new Waiters<>();
+  private final Waiters<PublicKey, Call.Watch> watches = new Waiters<>();
+  private final Waiters<Long, CapturedRead> captured = new Waiters<>();
+  private final List<Waiters<?, ?>> tables = List.of(requests, credits, nonces, watches, captured);
+
+  PendingCalls(Replica replica) {
+    this.replica = replica;
+  }
+
+  private <V> Waiter<V> createWaiter(V value, Consumer<Answer> reply) {
+    return new Waiter<>(
+        value, reply, replica.context.getTimeMicros() + replica.context.getBlockMicros());
+  }
+
+  int getCount() {
+    int count = 0;
+    for (Waiters<?, ?> table : tables) {
+      count += table.getCount();
+    }
+    return count;
+  }
+
+  void awaitRequest(RequestKey key, Consumer<Answer> reply) {
+    requests.add(key, createWaiter(key, reply));
+  }
+
+  void awaitCredit(CreditKey key, Consumer<Answer> reply) {
+    credits.add(key, createWaiter(key, reply));
+  }
+
+  void awaitNonce(ReadNonce nonce, Call.Read read, Consumer<Answer> reply) {
+    nonces.add(nonce, createWaiter(read, reply));
+  }
+
+  void watch(Call.Watch watch, Consumer<Answer> reply) {
+    watch(createWaiter(watch, reply));
+  }
+
+  private void watch(Waiter<Call.Watch> waiter) {
+    Call.Watch watch = waiter.value();
+    WalletState state = Objects.requireNonNull(replica.head.findLedger()).findWallet(watch.wallet());
+    if (state != null && state.sequence() > watch.after()) {
+      readAtHead(
+          new Call.Read(watch.wallet(), null, watch.after(), WATCH_PAGE_ENTRIES), waiter.reply(), null);
+    } else {
+      watches.add(watch.wallet(), waiter);
+    }
+  }
+
+  /** Captures an open wallet's state at the head, and answers once the head is saved. */
+  void readAtHead(Call.Read read, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
+    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+    CapturedRead capture =
+        new CapturedRead(
+            read,
+            Objects.requireNonNull(ledger.findWallet(read.wallet())),
+            ledger.getWalletPath(read.wallet()),
+            noncePath);
+    long height = replica.head.getHeight();
+    if (height <= replica.head.getCertifiedHeight()) {
+      reply.accept(createPage(height, capture));
+    } else {
+      captured.add(height, createWaiter(capture, reply));
+    }
+  }
+
+  void onExecuted(Execution execution) {
+    replica.escalations.onExecuted(execution);
+    List<ReadNonce> included = execution.body().nonces();
+    for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
+      for (Waiter<Call.Read> waiter : nonces.take(included.get(index))) {
+        readAtHead(waiter.value(), waiter.reply(), execution.readsTree().getPath(index));
+      }
+    }
+    if (watches.getCount() > 0) {
+      for (Result result : execution.results()) {
+        if (result instanceof Result.WalletEntry entry) {
+          watches.take(entry.wallet()).forEach(this::watch);
+        }
+      }
+    }
+  }
+
+  void onCertified(List<Execution> saved) {
+    for (Execution execution : saved) {
+      List<Result> results = execution.results();
+      for (int index = 0; index < results.size() && requests.getCount() + credits.getCount() > 0; index++) {
+        Result result = results.get(index);
+        answer(requests.take(RequestKey.findForResult(result)), execution, index);
+        answer(credits.take(CreditKey.findForResult(result)), execution, index);
+      }
+    }
+    for (long height : captured.listKeys()) {
+      if (height <= replica.head.getCertifiedHeight()) {
+        captured
+            .take(height)
+            .forEach(waiter -> waiter.reply().accept(createPage(height, waiter.value())));
+      }
+    }
+  }
+
+  private <V> void answer(List<Waiter<V>> waiters, Execution execution, int index) {
+    if (!waiters.isEmpty()) {
+      Answer outcome = Objects.requireNonNull(findOutcome(new Location(execution.id().height(), index)));
+      waiters.forEach(waiter -> waiter.reply().accept(outcome));
+    }
+  }
+
+  /** Returns the outcome at location, or null if it is not saved yet. */
+  @Nullable Answer findOutcome(Location location) {
+    ResultProof proof = replica.head.findProof(location.height(), location.index());
+    if (proof == null) {
+      return null;
+    }
+    boolean isLocalTransfer =
+        proof.result() instanceof Result.WalletEntry entry
+            && entry.type() == EntryType.DEBIT
+            && entry.channelSequence() == 0;
+    return new Answer.Outcome(
+        proof, isLocalTransfer ? replica.head.findProof(location.height(), location.index() + 1) : null);
+  }
+
+  private Answer createPage(long height, CapturedRead capture) {
+    Call.Read read = capture.read();
+    long sequence = capture.state().sequence();
+    long after =
+        read.after() == Call.Read.LATEST
+            ? Math.max(0, sequence - read.limit())
+            : Math.min(read.after(), sequence);
+    long through = Math.min(sequence, after + read.limit());
+    List<HistoryRow> rows =
+        through == after
+            ? List.of()
+            : replica.head.getLog().getIndex().listHistory(read.wallet(), after, through);
+    HeaderProof header = replica.head.findHeaderProof(height);
+    boolean needsAnchor = !rows.isEmpty() && through < sequence;
+    ResultProof anchor =
+        needsAnchor
+            ? replica.head.findProof(rows.getLast().location().height(), rows.getLast().location().index())
+            : null;
+    if (header == null || rows.size() != through - after || (needsAnchor && anchor == null)) {
+      return Answer.Problem.create(
+          ProblemCode.UNAVAILABLE, "this node is fetching the history of ledger=" + replica.id);
+    }
+    return new Answer.WalletPage(
+        capture.state(),
+        capture.statePath(),
+        header,
+        capture.noncePath(),
+        rows.stream().map(HistoryRow::entry).toList(),
+        anchor);
+  }
+
+  /** Answers the calls for a request that an update did not admit. */
+  void refuse(Request request, Admission admission) {
+    // A duplicate's calls are answered by the first copy's result.
+    if (admission != Admission.DUPLICATE) {
+      Answer problem = createProblem(request, admission);
+      requests.take(RequestKey.create(request)).forEach(waiter -> waiter.reply().accept(problem));
+    }
+  }
+
+  static Answer.Problem createProblem(Request request, Admission admission) {
+    return switch (admission) {
+      case EXPIRED ->
+          Answer.Problem.create(ProblemCode.EXPIRED, "expiry=" + request.expiry() + " has passed");
+      case EXPIRY_TOO_FAR ->
+          Answer.Problem.create(
+              ProblemCode.EXPIRY_TOO_FAR,
+              "expiry=%d is over %d blocks ahead".formatted(request.expiry(), Limits.MAX_EXPIRY_BLOCKS));
+      case DESTINATION_UNAVAILABLE ->
+          Answer.Problem.create(
+              ProblemCode.DESTINATION_UNAVAILABLE, "the recipient's ledger is frozen or too far behind");
+      case INVALID -> Answer.Problem.create(ProblemCode.MALFORMED, "the request is not valid on this ledger");
+      case APPLIED, DUPLICATE, UPDATE_FULL ->
+          Answer.Problem.create(ProblemCode.UNAVAILABLE, "the result is not available here yet");
+    };
+  }
+
+  void expire() {
+    if (getCount() > 0) {
+      Answer.Problem problem =
+          Answer.Problem.create(ProblemCode.TIMEOUT, "no result was saved within one block interval");
+      tables.forEach(table -> table.fail(replica.context.getTimeMicros(), problem));
+    }
+  }
+
+  void failAll(String detail) {
+    Answer.Problem problem = Answer.Problem.create(ProblemCode.UNAVAILABLE, detail);
+    tables.forEach(table -> table.fail(Long.MAX_VALUE, problem));
+  }
+}

@@ -1,0 +1,258 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.HistoryIndex;
+
+/** The operator's role: turns waiting work into signed updates. */
+final class Proposer {
+  private static final int MAX_UPDATES_IN_FLIGHT = 4;
+
+  /** An idle ledger saves an empty update after this many ticks. */
+  private static final int IDLE_TICKS = 3;
+
+  private static final int MAX_ACKNOWLEDGEMENTS_PER_TICK = 64;
+
+  /** How long a handover waits for the slowest newcomer. Members allow twice as long. */
+  private static final int HANDOVER_WAIT_TICKS = 15;
+
+  private final EpochSession session;
+  private final Replica replica;
+  private final NodeContext context;
+
+  /** Escalated requests go first, so that overload never looks like censorship. */
+  private final Map<HistoryIndex.RequestKey, SignedRequest> escalated = new LinkedHashMap<>();
+
+  private final Map<Integer, Integer> forwardedCounts = new HashMap<>();
+  private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
+  private final Deque<SignedRequest> requests = new ArrayDeque<>();
+  private final Deque<ReadNonce> nonces = new ArrayDeque<>();
+  private long chainHeight;
+  private boolean scheduled;
+  private boolean isHeartbeatDue = true;
+  private boolean areAcknowledgementsDue;
+  private int idleTickCount;
+  private int pendingTickCount;
+  private long heightAtRegistration;
+
+  Proposer(EpochSession session) {
+    this.session = session;
+    this.replica = session.replica;
+    this.context = session.context;
+    chainHeight = context.chain().getHeight();
+  }
+
+  /** Returns whether this node can make the ledger's next update, or is handing over to itself. */
+  boolean isServing() {
+    return session.isReady();
+  }
+
+  int getQueueLength() {
+    return requests.size() + nonces.size();
+  }
+
+  /** Queues a request whose signature has been verified. */
+  void addRequest(SignedRequest request) {
+    requests.add(request);
+    wake();
+  }
+
+  void addNonce(ReadNonce nonce) {
+    nonces.add(nonce);
+    wake();
+  }
+
+  void onForward(int member, PeerMessage.Forward forward) {
+    int count = forward.requests().size() + forward.nonces().size();
+    if (forwardedCounts.merge(member, count, Integer::sum) > 4 * Escalations.MAX_OPEN) {
+      return;
+    }
+    Ledger ledger = replica.head.findLedger();
+    for (SignedRequest signed : forward.requests()) {
+      HistoryIndex.RequestKey key = HistoryIndex.RequestKey.create(signed.request());
+      if (ledger != null
+          && !signed.equals(escalated.get(key))
+          && ledger.checkRequest(signed.request(), context.chain()) == Admission.APPLIED
+          && replica.head.getLog().getIndex().findRequest(key) == null
+          && context.settings().verifier().verify(signed.createCheck())) {
+        escalated.put(key, signed);
+      }
+    }
+    if (escalatedNonces.size() < Limits.MAX_UPDATE_ENTRIES / 2) {
+      escalatedNonces.addAll(forward.nonces());
+    }
+    wake();
+  }
+
+  void onChainAdvanced() {
+    // Members cannot execute an update before they hold its block, so they get a head start.
+    long height = context.chain().getHeight();
+    context
+        .host()
+        .schedule(
+            context.getTickMicros() / 2,
+            () -> {
+              isHeartbeatDue |= height > chainHeight;
+              chainHeight = Math.max(chainHeight, height);
+              wake();
+            });
+  }
+
+  void onTick() {
+    forwardedCounts.clear();
+    isHeartbeatDue |= ++idleTickCount >= IDLE_TICKS;
+    areAcknowledgementsDue = true;
+    if (replica.getRecord().pendingEpoch() <= session.epoch) {
+      pendingTickCount = 0;
+    } else if (pendingTickCount++ == 0) {
+      heightAtRegistration = replica.head.getCertifiedHeight();
+    }
+    if (session.isFrozen() || session.getState().amnesia()) {
+      dropQueues();
+    }
+    wake();
+  }
+
+  /** Proposes after the events that are already queued, so that they share one update. */
+  void wake() {
+    if (!scheduled && canPropose() && hasWork()) {
+      scheduled = true;
+      context.host().schedule(0, this::propose);
+    }
+  }
+
+  private boolean canPropose() {
+    return session.canAttest()
+        && replica.head.getHeight() - session.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
+        && replica.isNextIn(session.getRecord());
+  }
+
+  private boolean hasWork() {
+    return isHeartbeatDue
+        || !requests.isEmpty()
+        || !nonces.isEmpty()
+        || !escalated.isEmpty()
+        || !escalatedNonces.isEmpty()
+        || replica.inbound.hasDeliveries(chainHeight)
+        || isHandoverDue();
+  }
+
+  private boolean isHandoverDue() {
+    if (pendingTickCount == 0) {
+      return false;
+    }
+    EpochRecord next = context.chain().findEpoch(replica.id, replica.getRecord().pendingEpoch());
+    if (next == null || next.registeredAt() > chainHeight) {
+      return false;
+    }
+    EpochSession successor = replica.findSession(next.epoch());
+    if (successor == null) {
+      // A resigning operator does not hear the newcomers, so it gives them a fixed time.
+      return pendingTickCount >= NodeContext.TICKS_PER_BLOCK;
+    }
+    return pendingTickCount >= HANDOVER_WAIT_TICKS
+        || (successor.canAttest()
+            && successor.members.stream()
+                .map(successor.roster::findRecentStatus)
+                .allMatch(
+                    status ->
+                        status != null
+                            && status.ready()
+                            && status.head().height() >= heightAtRegistration));
+  }
+
+  private void propose() {
+    scheduled = false;
+    Ledger ledger = replica.head.findLedger();
+    if (ledger == null || !canPropose() || !hasWork()) {
+      return;
+    }
+    chainHeight = Math.max(chainHeight, ledger.getChainHeight());
+    int handoverEpoch = isHandoverDue() ? replica.getRecord().pendingEpoch() : 0;
+    List<Integer> acknowledgements =
+        areAcknowledgementsDue
+            ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
+            : List.of();
+    UpdateBuilder builder = ledger.beginUpdate(session.epoch, chainHeight, context.chain());
+    escalated.values().removeIf(request -> addRequest(builder, request));
+    replica.inbound.addDeliveries(builder, chainHeight);
+    acknowledgements.forEach(source -> builder.add(new Entry.Acknowledge(source)));
+    while (!requests.isEmpty() && addRequest(builder, requests.getFirst())) {
+      requests.removeFirst();
+    }
+    List<ReadNonce> included = new ArrayList<>(escalatedNonces);
+    escalatedNonces.clear();
+    while (!nonces.isEmpty() && included.size() < Limits.MAX_UPDATE_ENTRIES) {
+      included.add(nonces.removeFirst());
+    }
+    Execution execution = builder.finish(included, handoverEpoch);
+    isHeartbeatDue = false;
+    areAcknowledgementsDue = false;
+    idleTickCount = 0;
+    Signature signature = session.attest(Attestation.Kind.PROPOSE, execution.id()).signature();
+    replica.append(execution, signature);
+    Update update = new Update(execution.header(), signature, execution.body());
+    context
+        .host()
+        .sync(
+            () ->
+                context.broadcast(
+                    replica.listParticipants(), new PeerMessage.Propose(replica.id, update, null)));
+    wake();
+  }
+
+  /** Returns false if the update has no room for the request, which then stays queued. */
+  private boolean addRequest(UpdateBuilder builder, SignedRequest request) {
+    Admission admission = builder.add(new Entry.Submission(request));
+    if (admission != Admission.APPLIED && admission != Admission.UPDATE_FULL) {
+      replica.pendingCalls.refuse(request.request(), admission);
+    }
+    return admission != Admission.UPDATE_FULL;
+  }
+
+  void onCertified(QuorumProof.Certificate certificate) {
+    context.broadcast(replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
+    if (certificate.header().handoverEpoch() != 0) {
+      close();
+    }
+  }
+
+  /** Passes the queued work to this node's proposer of the next epoch, or else refuses it. */
+  void close() {
+    EpochSession next = replica.findSession(replica.getRecord().nextEpoch() - 1);
+    Proposer successor = next == null || next.epoch <= session.epoch ? null : next.proposer;
+    if (successor == null) {
+      dropQueues();
+      return;
+    }
+    requests.forEach(successor::addRequest);
+    nonces.forEach(successor::addNonce);
+    requests.clear();
+    nonces.clear();
+  }
+
+  private void dropQueues() {
+    requests.clear();
+    nonces.clear();
+    escalated.clear();
+    escalatedNonces.clear();
+    replica.pendingCalls.failAll("this node stopped operating the ledger");
+  }
+}

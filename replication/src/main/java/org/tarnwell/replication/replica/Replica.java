@@ -1,0 +1,385 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.PeerMessage;
+
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+
+/** A node's copy of one ledger. It connects the parts that outlive an epoch to the epochs. */
+public final class Replica {
+  private static final int MAX_CERTIFICATES_AHEAD = 64;
+
+  final NodeContext context;
+  final int id;
+  final LedgerHead head;
+  final UpdateIngest ingest;
+  final Synchronizer synchronizer;
+  final Snapshotter snapshotter;
+  final OutboundChannels outbound;
+  final InboundChannels inbound;
+  final PendingCalls pendingCalls;
+  final Escalations escalations;
+  private final CallHandler calls;
+  private final SnapshotDownload download;
+  private final Backfill backfill;
+  private final Anchorer anchorer;
+  private final NavigableMap<Integer, EpochSession> sessions = new TreeMap<>();
+  private final NavigableMap<Long, Certificate> certificatesAhead = new TreeMap<>();
+  private List<Integer> participants = List.of();
+  private long provenHeight;
+  private boolean closed;
+
+  public Replica(NodeContext context, int id) {
+    this.context = context;
+    this.id = id;
+    head = new LedgerHead(context, id);
+    ingest = new UpdateIngest(this);
+    synchronizer = new Synchronizer(this);
+    snapshotter = new Snapshotter(this);
+    outbound = new OutboundChannels(this);
+    inbound = new InboundChannels(this);
+    pendingCalls = new PendingCalls(this);
+    escalations = new Escalations(this);
+    calls = new CallHandler(this);
+    download = new SnapshotDownload(this);
+    backfill = new Backfill(this);
+    anchorer = new Anchorer(this);
+    reload();
+  }
+
+  /** Applies the chain's current records of this ledger. Called at start and after blocks. */
+  public void onChainAdvanced() {
+    List<EpochRecord> open = context.chain().listOpenEpochs(id);
+    participants =
+        open.stream().flatMap(epoch -> ChainView.listParticipants(epoch).stream()).distinct().toList();
+    for (EpochSession session : List.copyOf(sessions.values())) {
+      if (open.stream().noneMatch(epoch -> epoch.epoch() == session.epoch)) {
+        session.close();
+        sessions.remove(session.epoch);
+      }
+    }
+    discardVoidUpdates();
+    for (EpochRecord epoch : open) {
+      if (isParticipant(epoch, context.self())) {
+        sessions.computeIfAbsent(epoch.epoch(), unused -> new EpochSession(this, epoch));
+      }
+    }
+    for (EpochRecord epoch : open) {
+      EpochSession session = sessions.get(epoch.epoch());
+      if (session != null) {
+        session.onChainAdvanced(epoch);
+      }
+    }
+    ingest.drain();
+    synchronizer.fetchIfBehindChain();
+    download.startIfStateless();
+    anchorer.onChainAdvanced();
+  }
+
+  public static boolean isParticipant(EpochRecord epoch, int operator) {
+    return epoch.state() != EpochRecord.State.FORMING
+        && (epoch.operator() == operator || epoch.findSeat(operator) != null);
+  }
+
+  /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
+  private void discardVoidUpdates() {
+    while (true) {
+      UpdateId own = head.getId();
+      EpochRecord epoch = context.chain().findEpoch(id, own.epoch());
+      UpdateId end = epoch == null ? null : findFinalUpdate(epoch);
+      if (epoch != null && epoch.state() == EpochRecord.State.CANCELLED) {
+        rollBack(Math.min(own.height() - 1, head.getFinalHeight()));
+      } else if (end == null || own.height() < end.height() || own.equals(end)) {
+        return;
+      } else if (head.contains(end)) {
+        rollBack(end.height());
+      } else {
+        rollBack(Math.min(end.height() - 1, head.getFinalHeight()));
+      }
+    }
+  }
+
+  /** Returns the last update of an epoch once the chain has decided it. */
+  @Nullable UpdateId findFinalUpdate(EpochRecord epoch) {
+    if (epoch.state() == EpochRecord.State.FROZEN) {
+      Takeover takeover = getRecord().takeover();
+      return takeover == null || takeover.outcome() == null ? null : takeover.outcome().base();
+    }
+    return epoch.end();
+  }
+
+  void rollBack(long height) {
+    context.host().log("rollback", id, "from=" + head.getHeight() + " to=" + height);
+    head.truncate(height);
+    certificatesAhead.clear();
+    pendingCalls.failAll("the node rolled back unsaved updates");
+    reload();
+  }
+
+  /** Rebuilds the state from storage. */
+  void reload() {
+    snapshotter.reset();
+    outbound.reset();
+    head.load(
+        execution -> {
+          snapshotter.countUpdate(execution);
+          outbound.onExecuted(execution);
+        });
+    outbound.onCertified();
+    provenHeight = Math.max(provenHeight, head.getCertifiedHeight());
+  }
+
+  /** Records an update that the state has just executed. */
+  void append(Execution execution, Signature signature) {
+    head.append(execution, signature);
+    snapshotter.onAppended(execution);
+    outbound.onExecuted(execution);
+    pendingCalls.onExecuted(execution);
+    EpochSession session = sessions.get(execution.header().epoch());
+    if (session != null) {
+      session.onAppended(execution);
+    }
+    Certificate certificate = certificatesAhead.remove(execution.id().height());
+    if (certificate != null) {
+      addCertificate(certificate);
+    }
+  }
+
+  /** Verifies and applies a peer's lock or certificate if it is news. */
+  void offerProof(QuorumProof proof) {
+    Header header = proof.header();
+    EpochSession session = sessions.get(header.epoch());
+    boolean isNew =
+        proof instanceof Certificate
+            ? header.height() > head.getCertifiedHeight()
+                && !certificatesAhead.containsKey(header.height())
+            : session != null && header.height() > session.getProofHeight();
+    if (header.ledger() != id || !isNew || !context.verify(proof)) {
+      return;
+    }
+    if (proof instanceof Certificate certificate) {
+      addCertificate(certificate);
+      ingest.drain();
+    } else if (session != null) {
+      session.onProof(proof);
+    }
+  }
+
+  /** Applies a verified certificate. */
+  void addCertificate(Certificate certificate) {
+    Header header = certificate.header();
+    provenHeight = Math.max(provenHeight, header.height());
+    if (header.height() > head.getHeight()) {
+      certificatesAhead.put(header.height(), certificate);
+      if (certificatesAhead.size() > MAX_CERTIFICATES_AHEAD) {
+        certificatesAhead.remove(certificatesAhead.higherKey(certificatesAhead.firstKey()));
+      }
+    } else if (header.height() > head.getCertifiedHeight()
+        && header.equals(head.findHeader(header.height()))) {
+      List<Execution> saved = head.certify(certificate);
+      certificatesAhead.headMap(header.height(), true).clear();
+      outbound.onCertified();
+      pendingCalls.onCertified(saved);
+      snapshotter.commitIfSaved();
+    }
+    EpochSession session = sessions.get(header.epoch());
+    if (session != null) {
+      session.onProof(certificate);
+    }
+    if (header.handoverEpoch() != 0) {
+      anchorer.onHandover(certificate);
+      EpochSession successor = sessions.get(header.handoverEpoch());
+      if (successor != null) {
+        successor.resume();
+      }
+    }
+  }
+
+  /** Returns whether a verified certificate above the head names update. */
+  boolean isKnownSaved(UpdateId update) {
+    Certificate certificate = certificatesAhead.get(update.height());
+    return certificate != null && certificate.header().computeId().equals(update);
+  }
+
+  /** Returns whether the update after the head belongs to epoch. */
+  boolean isNextIn(EpochRecord epoch) {
+    Ledger ledger = head.findLedger();
+    if (ledger == null) {
+      return false;
+    }
+    UpdateId own = ledger.getHeadId();
+    Header header = ledger.getHead();
+    int handoverEpoch = header == null ? 0 : header.handoverEpoch();
+    UpdateId end = findFinalUpdate(epoch);
+    if (end != null && own.height() >= end.height()) {
+      return false;
+    }
+    if (own.epoch() == epoch.epoch()) {
+      return handoverEpoch == 0;
+    }
+    if (epoch.state() == EpochRecord.State.REGISTERED) {
+      return handoverEpoch == epoch.epoch() && head.getCertifiedHeight() == own.height();
+    }
+    return epoch.state() != EpochRecord.State.CANCELLED && own.equals(epoch.start());
+  }
+
+  public void onMessage(int peer, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Propose propose -> {
+        if (propose.certificate() != null) {
+          offerProof(propose.certificate());
+        }
+        ingest.offer(peer, propose.update(), false);
+      }
+      case PeerMessage.Certified certified -> offerProof(certified.proof());
+      case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
+      case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);
+      case PeerMessage.History history -> backfill.onHistory(peer, history);
+      case PeerMessage.Deliver deliver -> inbound.onDelivery(peer, deliver.delivery());
+      case PeerMessage.ChannelNotice notice ->
+          inbound.expect(notice.source(), notice.sequence(), peer);
+      case PeerMessage.ChannelPull pull -> outbound.onPull(peer, pull);
+      default -> {
+        for (EpochSession session : List.copyOf(sessions.values())) {
+          session.onMessage(peer, message);
+        }
+      }
+    }
+  }
+
+  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+    calls.handle(call, reply);
+  }
+
+  public void onPeerReset(int peer) {
+    outbound.onPeerReset(peer);
+  }
+
+  /** Reacts to a change of any ledger's epoch. */
+  public void onEpochChanged(EpochRecord epoch) {
+    outbound.onEpochChanged(epoch);
+    inbound.onEpochChanged(epoch);
+  }
+
+  /** Runs the timers. elapsedMicros excludes time in which the process did not run. */
+  public void onTick(long elapsedMicros) {
+    for (EpochSession session : List.copyOf(sessions.values())) {
+      session.onTick(elapsedMicros);
+    }
+    synchronizer.onTick();
+    download.onTick();
+    backfill.onTick();
+    inbound.onTick();
+    outbound.onTick();
+    pendingCalls.expire();
+    anchorer.onTick();
+  }
+
+  /** Returns whether a fresher snapshot is about to be stored, so that a request should wait. */
+  public boolean prepareSnapshot() {
+    return snapshotter.refresh();
+  }
+
+  public boolean resign() {
+    EpochSession session = sessions.get(getRecord().currentEpoch());
+    return session != null && session.resign();
+  }
+
+  public void close() {
+    closed = true;
+    sessions.values().forEach(EpochSession::close);
+    sessions.clear();
+    pendingCalls.failAll("the node left the ledger");
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  public boolean hasSession(int epoch) {
+    return sessions.containsKey(epoch);
+  }
+
+  @Nullable EpochSession findSession(int epoch) {
+    return sessions.get(epoch);
+  }
+
+  /** Returns the session that the next update belongs to, or else the oldest one. */
+  @Nullable EpochSession findLiveSession() {
+    if (sessions.size() > 1 && isNextIn(sessions.lastEntry().getValue().getRecord())) {
+      return sessions.lastEntry().getValue();
+    }
+    return sessions.isEmpty() ? null : sessions.firstEntry().getValue();
+  }
+
+  /** Returns the proposer if this node is the operator that makes the next update. */
+  @Nullable Proposer findProposer() {
+    EpochSession session = findLiveSession();
+    return session == null ? null : session.proposer;
+  }
+
+  LedgerRecord getRecord() {
+    return Objects.requireNonNull(context.chain().findLedger(id));
+  }
+
+  /** Returns the operators and members of the current and the pending epoch. */
+  List<Integer> listParticipants() {
+    return participants;
+  }
+
+  /** Returns the height of the highest verified certificate, in the log or ahead of it. */
+  long getProvenHeight() {
+    return provenHeight;
+  }
+
+  /** Returns an independent copy of the state at the head. */
+  public @Nullable Ledger copyLedger() {
+    Ledger ledger = head.findLedger();
+    Header header = ledger == null ? null : ledger.getHead();
+    if (ledger == null || header == null) {
+      return ledger == null ? null : Ledger.createEmpty(id);
+    }
+    return Ledger.restore(header, ledger.createSnapshot());
+  }
+
+  public NodeStatus.ReplicaStatus getStatus() {
+    EpochSession session = Objects.requireNonNull(findLiveSession());
+    Ledger ledger = head.findLedger();
+    NodeStatus.Role role = NodeStatus.Role.MEMBER;
+    if (session.proposer != null) {
+      role = NodeStatus.Role.OPERATOR;
+    } else if (session.getRecord().state() == EpochRecord.State.REGISTERED) {
+      role = NodeStatus.Role.NEWCOMER;
+    }
+    return new NodeStatus.ReplicaStatus(
+        id,
+        session.epoch,
+        role,
+        session.getPhase(),
+        head.getHeight(),
+        head.getCertifiedHeight(),
+        Math.max(0, provenHeight - head.getHeight()),
+        ledger == null ? 0 : ledger.getWalletCount(),
+        ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(),
+        ledger == null ? 0 : ledger.getMaxChannelBacklog(),
+        session.freezer.countAccusers(),
+        head.getLog().getState().backfillHeight());
+  }
+}

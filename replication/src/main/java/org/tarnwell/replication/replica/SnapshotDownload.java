@@ -1,0 +1,135 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.SnapshotManifest;
+
+/** Fetches and verifies a snapshot for a replica that has no state or is far behind. */
+final class SnapshotDownload {
+  /** A replica that is further behind than this fetches a snapshot instead of updates. */
+  private static final int MAX_CATCH_UP_UPDATES = 4096;
+
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final int MAX_CHUNK_COUNT = 2048;
+  private static final int ATTEMPTS_PER_PEER = 3;
+
+  private final Replica replica;
+  private final NodeContext context;
+  private final List<Bytes> chunks = new ArrayList<>();
+  private @Nullable SnapshotManifest manifest;
+  private int peer = -1;
+  private int peerIndex;
+  private int idleTickCount;
+
+  SnapshotDownload(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  private boolean isNeeded() {
+    return replica.head.findLedger() == null
+        || replica.getProvenHeight() - replica.head.getHeight() > MAX_CATCH_UP_UPDATES;
+  }
+
+  void startIfStateless() {
+    if (peer < 0 && replica.head.findLedger() == null) {
+      switchPeer();
+    }
+  }
+
+  void onTick() {
+    if (!isNeeded()) {
+      stop();
+    } else if (peer < 0 || ++idleTickCount >= (manifest == null ? 2 : ATTEMPTS_PER_PEER)) {
+      switchPeer();
+    } else {
+      requestChunk();
+    }
+  }
+
+  private void stop() {
+    peer = -1;
+    manifest = null;
+    chunks.clear();
+  }
+
+  private void switchPeer() {
+    stop();
+    List<Integer> holders = replica.synchronizer.listHolders();
+    if (!holders.isEmpty()) {
+      // The operator is first in the list and the busiest, so the members are tried before it.
+      peer = holders.get(++peerIndex % holders.size());
+      idleTickCount = 0;
+      requestChunk();
+    }
+  }
+
+  private void requestChunk() {
+    long height = manifest == null ? 0 : manifest.header().height();
+    context.send(peer, new PeerMessage.FetchSnapshot(replica.id, height, chunks.size()));
+  }
+
+  void onChunk(int sender, PeerMessage.SnapshotChunk chunk) {
+    if (sender != peer
+        || chunk.chunkIndex() != chunks.size()
+        || chunk.data().getLength() > MAX_CHUNK_BYTES
+        || (manifest == null ? !isAcceptable(chunk.manifest()) : !manifest.equals(chunk.manifest()))) {
+      return;
+    }
+    SnapshotManifest accepted = chunk.manifest();
+    manifest = accepted;
+    idleTickCount = 0;
+    chunks.add(chunk.data());
+    if (chunks.size() < accepted.chunkCount()) {
+      requestChunk();
+      return;
+    }
+    try {
+      install(accepted, Ledger.restore(accepted.header(), chunks));
+    } catch (MalformedException exception) {
+      context.host().log("invalid_snapshot", replica.id, "peer=" + sender);
+    }
+    stop();
+  }
+
+  private boolean isAcceptable(SnapshotManifest offered) {
+    Header header = offered.header();
+    HeaderProof proof = offered.proof();
+    if (header.ledger() != replica.id
+        || header.height() <= replica.head.getHeight()
+        || header.chainHeight() > context.chain().getHeight()
+        || offered.chunkCount() > MAX_CHUNK_COUNT) {
+      return false;
+    }
+    if (proof == null) {
+      EpochRecord first = context.chain().findEpoch(replica.id, 1);
+      return first != null && header.computeId().equals(first.start());
+    }
+    return proof.getHeader().equals(header)
+        && QuorumChecks.isLinked(proof)
+        && context.verify(proof.certificate());
+  }
+
+  private void install(SnapshotManifest accepted, Ledger restored) {
+    if (accepted.header().height() <= replica.head.getHeight()) {
+      return;
+    }
+    context.host().log("snapshot_installed", replica.id, "height=" + accepted.header().height());
+    replica.head.install(accepted, List.copyOf(chunks), restored);
+    replica.snapshotter.reset();
+    replica.outbound.reset();
+    if (accepted.proof() != null) {
+      replica.addCertificate(accepted.proof().certificate());
+    }
+    replica.synchronizer.fetchNow(peer, Long.MAX_VALUE);
+    replica.onChainAdvanced();
+  }
+}

@@ -1,0 +1,180 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Fetches the updates that a replica lacks. */
+final class Synchronizer {
+  /** How many ended epochs' participants are asked for data that the current ones lack. */
+  private static final int EPOCH_LOOKBACK = 4;
+
+  private static final int NO_PEER = -1;
+
+  private final Replica replica;
+  private final NodeContext context;
+
+  /** Unverified heights that peers claim. Each is dropped when used, and renewed by heartbeats. */
+  private final NavigableMap<Integer, Long> claimedHeights = new TreeMap<>();
+
+  private Map<Integer, Long> claimedAtLastTick = Map.of();
+  private int awaitedPeer = NO_PEER;
+  private long requestedAtMicros;
+  private int continuationPeer = NO_PEER;
+  private int attemptCount;
+
+  Synchronizer(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  /** Notes a peer's height. It is fetched if the head is still below it a tick later. */
+  void recordClaim(int peer, long height) {
+    if (height > replica.head.getHeight()) {
+      claimedHeights.merge(peer, height, Math::max);
+    }
+  }
+
+  /** Fetches from peer now if it claims more than the head and no fetch is outstanding. */
+  void fetchNow(int peer, long height) {
+    recordClaim(peer, height);
+    if (height > replica.head.getHeight() && !isAwaiting() && !replica.ingest.isBusy()) {
+      fetch(peer);
+    }
+  }
+
+  /** Fetches towards a base or epoch start that the chain has decided and the head lacks. */
+  void fetchIfBehindChain() {
+    if (!isAwaiting() && isBehindChain() && !replica.ingest.isBusy()) {
+      List<Integer> holders = listHolders();
+      if (!holders.isEmpty()) {
+        fetch(holders.get(Math.floorMod(attemptCount, holders.size())));
+      }
+    }
+  }
+
+  private boolean isBehindChain() {
+    EpochRecord epoch = Objects.requireNonNull(context.chain().findCurrentEpoch(replica.id));
+    UpdateId end = replica.findFinalUpdate(epoch);
+    UpdateId target = end == null ? epoch.start() : end;
+    long height = Math.max(replica.getProvenHeight(), target == null ? 0 : target.height());
+    return height > replica.head.getHeight();
+  }
+
+  /** Returns the peers that may hold the ledger's data, newest epochs first. */
+  List<Integer> listHolders() {
+    Set<Integer> holders = new LinkedHashSet<>(replica.listParticipants());
+    int current = replica.getRecord().currentEpoch();
+    for (int number = current - 1; number >= Math.max(1, current - EPOCH_LOOKBACK); number--) {
+      EpochRecord epoch = context.chain().findEpoch(replica.id, number);
+      if (epoch != null) {
+        holders.addAll(ChainView.listParticipants(epoch));
+      }
+    }
+    holders.remove(context.self());
+    return new ArrayList<>(holders);
+  }
+
+  void onTick() {
+    long headHeight = replica.head.getHeight();
+    claimedHeights.values().removeIf(height -> height <= headHeight);
+    List<Integer> ahead = new ArrayList<>();
+    claimedAtLastTick.forEach(
+        (peer, height) -> {
+          if (height > headHeight) {
+            ahead.add(peer);
+          }
+        });
+    claimedAtLastTick = new TreeMap<>(claimedHeights);
+    if (isAwaiting() || replica.ingest.isBusy()) {
+      return;
+    }
+    // Alternating keeps a peer that only claims to be ahead from blocking the other sources.
+    if (!ahead.isEmpty() && (attemptCount % 3 != 2 || !isBehindChain())) {
+      fetch(ahead.get(Math.floorMod(attemptCount / 3 + attemptCount % 3, ahead.size())));
+    } else {
+      fetchIfBehindChain();
+    }
+  }
+
+  private boolean isAwaiting() {
+    return awaitedPeer != NO_PEER
+        && context.getTimeMicros() - requestedAtMicros < context.getTickMicros() * 9 / 10;
+  }
+
+  private void fetch(int peer) {
+    if (replica.head.findLedger() == null) {
+      return;
+    }
+    attemptCount++;
+    awaitedPeer = peer;
+    requestedAtMicros = context.getTimeMicros();
+    claimedHeights.remove(peer);
+    context.send(peer, new PeerMessage.FetchUpdates(replica.id, replica.head.getHeight() + 1));
+  }
+
+  void onUpdates(int peer, PeerMessage.Updates response) {
+    List<Update> updates = response.updates();
+    if (updates.size() > UpdateIngest.WINDOW) {
+      return;
+    }
+    if (response.certificate() != null) {
+      replica.offerProof(response.certificate());
+    }
+    boolean[] saved = new boolean[updates.size()];
+    for (int index = updates.size() - 1; index >= 0; index--) {
+      UpdateId id = updates.get(index).header().computeId();
+      saved[index] =
+          replica.isKnownSaved(id)
+              || (index + 1 < saved.length
+                  && saved[index + 1]
+                  && updates.get(index + 1).header().parent().equals(id.hash()));
+    }
+    long heightBefore = replica.head.getHeight();
+    for (int index = 0; index < updates.size(); index++) {
+      replica.ingest.offer(peer, updates.get(index), saved[index]);
+    }
+    if (peer == awaitedPeer && (replica.head.getHeight() > heightBefore || replica.ingest.isBusy())) {
+      awaitedPeer = NO_PEER;
+      continuationPeer = peer;
+      onAdvanced();
+    }
+  }
+
+  /** Continues with the peer whose last response advanced the head, until it has no more. */
+  void onAdvanced() {
+    if (continuationPeer != NO_PEER && !replica.ingest.isBusy()) {
+      int peer = continuationPeer;
+      continuationPeer = NO_PEER;
+      fetch(peer);
+    }
+  }
+
+  /**
+   * Handles an operator's update that does not link to the head. If the head is an uncertified
+   * update short of its epoch's decided end, it may be on a fork, which is then fetched anew. A head
+   * that has reached the end is never discarded, so the base always keeps a holder.
+   */
+  void onUnlinked(UpdateId update) {
+    UpdateId own = replica.head.getId();
+    EpochRecord epoch = context.chain().findEpoch(replica.id, own.epoch());
+    UpdateId end = epoch == null ? null : replica.findFinalUpdate(epoch);
+    if (end != null
+        && own.height() < end.height()
+        && update.height() == own.height() + 1
+        && replica.head.getFinalHeight() < own.height()) {
+      replica.rollBack(replica.head.getFinalHeight());
+      awaitedPeer = NO_PEER;
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+
+/** Verifies updates from peers, several at a time, and executes them in order. */
+final class UpdateIngest {
+  /** How far the head may pass the highest proof, and how far a candidate may pass the head. */
+  static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
+
+  private enum Stage {
+    WAITING_FOR_CHAIN,
+    VERIFYING,
+    VERIFIED,
+    BAD_SIGNATURE
+  }
+
+  /** An update that its operator signed, whose body matches its header. */
+  private static final class Candidate {
+    final Update update;
+    final SignedAttestation proposal;
+    Stage stage;
+
+    Candidate(Update update, SignedAttestation proposal, Stage stage) {
+      this.update = update;
+      this.proposal = proposal;
+      this.stage = stage;
+    }
+  }
+
+  private final Replica replica;
+  private final NodeContext context;
+  private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
+  private final Set<Hash> invalidHashes = new HashSet<>();
+  private boolean draining;
+
+  UpdateIngest(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  /**
+   * Accepts an update from any peer.
+   *
+   * @param saved whether a verified certificate covers it, so that its entries need no checks
+   */
+  void offer(int peer, Update update, boolean saved) {
+    Header header = update.header();
+    EpochRecord epoch = context.chain().findEpoch(replica.id, header.epoch());
+    if (header.ledger() != replica.id || epoch == null || header.height() < 1) {
+      return;
+    }
+    UpdateId id = header.computeId();
+    SignedAttestation proposal =
+        new SignedAttestation(
+            new Attestation(Attestation.Kind.PROPOSE, id), epoch.operator(), update.signature());
+    EpochSession session = replica.findSession(epoch.epoch());
+    long headHeight = replica.head.getHeight();
+    if (header.height() <= headHeight) {
+      if (session != null) {
+        session.fraud.inspect(peer, proposal);
+      }
+      return;
+    }
+    if (header.height() > headHeight + WINDOW || replica.head.findLedger() == null) {
+      replica.synchronizer.fetchNow(peer, header.height());
+      return;
+    }
+    UpdateId end = replica.findFinalUpdate(epoch);
+    Candidate rival = byParent.get(header.parent());
+    if (epoch.state() == EpochRecord.State.CANCELLED
+        || (end != null && (id.height() > end.height() || id.conflictsWith(end)))
+        || invalidHashes.contains(id.hash())
+        || (rival != null && !saved && rival.update.header().equals(header))
+        || (rival != null && !saved && rival.update.header().epoch() > header.epoch())
+        || !context.verify(proposal)
+        || !Hashing.hash(update.body()).equals(header.bodyHash())) {
+      return;
+    }
+    if (session != null) {
+      if (epoch.operator() == context.self()) {
+        session.enterAmnesia("a peer holds its proposal at height=" + id.height());
+      } else if (rival != null && rival.proposal.attestation().update().conflictsWith(id)) {
+        session.fraud.onConflict(rival.proposal, proposal);
+      }
+    }
+    if (byParent.size() >= 2 * WINDOW) {
+      byParent.clear();
+    }
+    Candidate candidate =
+        new Candidate(update, proposal, saved ? Stage.VERIFIED : Stage.WAITING_FOR_CHAIN);
+    byParent.put(header.parent(), candidate);
+    beginChecks(candidate);
+    if (!header.parent().equals(replica.head.getId().hash()) && !holdsCandidate(header.parent())) {
+      replica.synchronizer.onUnlinked(id);
+      replica.synchronizer.fetchNow(peer, header.height());
+    }
+    drain();
+  }
+
+  private boolean holdsCandidate(Hash hash) {
+    for (Candidate candidate : byParent.values()) {
+      if (candidate.proposal.attestation().update().hash().equals(hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void beginChecks(Candidate candidate) {
+    if (candidate.stage != Stage.WAITING_FOR_CHAIN
+        || candidate.update.header().chainHeight() > context.chain().getHeight()) {
+      return;
+    }
+    List<SignatureCheck> checks = new ArrayList<>();
+    for (Entry entry : candidate.update.body().entries()) {
+      List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, context.chain());
+      if (entryChecks == null) {
+        candidate.stage = Stage.BAD_SIGNATURE;
+        return;
+      }
+      checks.addAll(entryChecks);
+    }
+    if (checks.isEmpty()) {
+      candidate.stage = Stage.VERIFIED;
+      return;
+    }
+    candidate.stage = Stage.VERIFYING;
+    context
+        .host()
+        .verify(
+            checks,
+            passed -> {
+              candidate.stage =
+                  passed.cardinality() == checks.size() ? Stage.VERIFIED : Stage.BAD_SIGNATURE;
+              drain();
+            });
+  }
+
+  /** Executes every candidate that is ready and extends the head. */
+  void drain() {
+    if (draining || replica.isClosed()) {
+      return;
+    }
+    draining = true;
+    boolean advanced = false;
+    while (executeNext()) {
+      advanced = true;
+    }
+    draining = false;
+    if (advanced) {
+      long headHeight = replica.head.getHeight();
+      byParent.values().removeIf(candidate -> candidate.update.header().height() <= headHeight);
+      replica.synchronizer.onAdvanced();
+    }
+  }
+
+  private boolean executeNext() {
+    Ledger ledger = replica.head.findLedger();
+    Candidate candidate = byParent.get(replica.head.getId().hash());
+    if (ledger == null || candidate == null) {
+      return false;
+    }
+    beginChecks(candidate);
+    Header header = candidate.update.header();
+    EpochRecord epoch = Objects.requireNonNull(context.chain().findEpoch(replica.id, header.epoch()));
+    UpdateId end = replica.findFinalUpdate(epoch);
+    if (end != null
+        && (header.height() > end.height()
+            || end.conflictsWith(candidate.proposal.attestation().update()))) {
+      byParent.remove(header.parent());
+      return false;
+    }
+    if (candidate.stage == Stage.VERIFYING
+        || header.chainHeight() > context.chain().getHeight()
+        || !replica.isNextIn(epoch)
+        || (end == null && header.height() > getAppendLimit(epoch))) {
+      return false;
+    }
+    byParent.remove(header.parent());
+    if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
+      reject(candidate, "an entry's signature or the handover is invalid");
+      return false;
+    }
+    Execution execution;
+    try {
+      execution = ledger.execute(candidate.update, context.chain());
+    } catch (InvalidUpdateException exception) {
+      replica.reload();
+      reject(candidate, String.valueOf(exception.getMessage()));
+      return false;
+    }
+    replica.append(execution, candidate.update.signature());
+    return true;
+  }
+
+  /** Bounds what a dishonest operator can make this node store. */
+  private long getAppendLimit(EpochRecord epoch) {
+    EpochSession session = replica.findSession(epoch.epoch());
+    long startHeight = epoch.start() == null ? 0 : epoch.start().height();
+    long proofHeight = session == null ? startHeight : session.getProofHeight();
+    return Math.max(proofHeight, replica.getProvenHeight()) + WINDOW;
+  }
+
+  private boolean hasValidHandover(Header header) {
+    if (header.handoverEpoch() == 0) {
+      return true;
+    }
+    EpochRecord successor = context.chain().findEpoch(replica.id, header.handoverEpoch());
+    return successor != null
+        && successor.epoch() > header.epoch()
+        && successor.registeredAt() <= header.chainHeight();
+  }
+
+  private void reject(Candidate candidate, String reason) {
+    UpdateId id = candidate.proposal.attestation().update();
+    context.host().log("invalid_update", replica.id, "height=" + id.height() + " reason=" + reason);
+    if (invalidHashes.size() >= WINDOW) {
+      invalidHashes.clear();
+    }
+    invalidHashes.add(id.hash());
+    EpochSession session = replica.findSession(id.epoch());
+    if (session != null) {
+      session.fraud.onInvalidUpdate(candidate.update, candidate.proposal);
+    }
+  }
+
+  /** Returns whether the update after the head has arrived and is being verified. */
+  boolean isBusy() {
+    Candidate next = byParent.get(replica.head.getId().hash());
+    return next != null && next.stage == Stage.VERIFYING;
+  }
+}

@@ -1,0 +1,36 @@
+package org.tarnwell.replication.storage;
+
+import java.nio.ByteBuffer;
+
+/** The tables of a node's {@link Store}. A key is the table's ordinal byte, then its columns. */
+public enum Table {
+  NODE_STATE,
+  BLOCK,
+  OPERATOR,
+  LEDGER,
+  EPOCH,
+  VAULT_EVENTS,
+  LOG_STATE,
+  HEADER,
+  CONTENT,
+  CERTIFICATE,
+  HISTORY_INDEX,
+  REQUEST_INDEX,
+  CHANNEL_INDEX,
+  SNAPSHOT_MANIFEST,
+  SNAPSHOT_CHUNK,
+  EPOCH_STATE;
+
+  /** Returns a buffer for a key of this table with columnBytes bytes after the id. */
+  public ByteBuffer beginKey(int id, int columnBytes) {
+    return ByteBuffer.allocate(5 + columnBytes).put((byte) ordinal()).putInt(id);
+  }
+
+  public byte[] createKey(int id) {
+    return beginKey(id, 0).array();
+  }
+
+  public byte[] createKey(int id, long column) {
+    return beginKey(id, 8).putLong(column).array();
+  }
+}
