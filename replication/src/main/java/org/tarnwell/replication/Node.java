@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.Call;
@@ -33,6 +34,7 @@ import org.tarnwell.replication.replica.NodeContext;
 import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.settlement.Lottery;
 
 /** One operator's state machine: follows the chain, and routes events to its replicas. */
 public final class Node implements NodeEvents {
@@ -82,7 +84,10 @@ public final class Node implements NodeEvents {
       setAmnesiaHeight(genesis.isEmpty() || settings.restored() ? UNKNOWN_HEIGHT : 0);
     } else if (!stored.equals(createState(stored.amnesiaHeight()))) {
       throw new IllegalStateException(
-          "the data directory holds " + stored + ", expected " + createState(stored.amnesiaHeight()));
+          "the data directory holds "
+              + stored
+              + ", expected "
+              + createState(stored.amnesiaHeight()));
     } else {
       setAmnesiaHeight(settings.restored() ? UNKNOWN_HEIGHT : stored.amnesiaHeight());
     }
@@ -176,7 +181,16 @@ public final class Node implements NodeEvents {
         if (operator.key().equals(settings.signer().getPublicKey())) {
           context =
               new NodeContext(
-                  settings, store, host, chain, duties, operator.id(), startedAtMicros, chain.getHeight(), this::onPeerMessage, amnesiaHeight);
+                  settings,
+                  store,
+                  host,
+                  chain,
+                  duties,
+                  operator.id(),
+                  startedAtMicros,
+                  chain.getHeight(),
+                  this::onPeerMessage,
+                  amnesiaHeight);
         }
       }
     }
@@ -278,7 +292,8 @@ public final class Node implements NodeEvents {
   public void onCall(LedgerCall call, Consumer<Answer> reply) {
     Replica replica = replicas.get(call.ledger());
     if (context == null) {
-      reply.accept(Answer.Problem.create(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
+      reply.accept(
+          Answer.Problem.create(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
     } else if (call.call() instanceof Call.GetUpdates get) {
       reply.accept(new Archive(context).getUpdates(call.ledger(), get.fromHeight()));
     } else if (replica == null) {

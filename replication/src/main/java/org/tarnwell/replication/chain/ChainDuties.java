@@ -19,6 +19,7 @@ import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.settlement.Lottery;
 
 /** The transactions that a node submits on its own behalf, each repeated until it takes effect. */
 public final class ChainDuties {
@@ -88,7 +89,8 @@ public final class ChainDuties {
         .removeIf(
             entry ->
                 isConvicted(entry.getKey())
-                    || chain.getHeight() > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
+                    || chain.getHeight()
+                        > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
     convictions.values().forEach(conviction -> host.submit(conviction.evidence()));
     for (Presence presence : escrows) {
       host.submit(new Transaction.Redeem(presence, settings.signer().sign(presence)));

@@ -31,7 +31,9 @@ public interface NodeHost {
   /** Runs callback once all earlier writes are durable. Callbacks run in order. */
   void sync(Runnable callback);
 
-  /** Checks signatures, on any cores. Bit i is set if check i passed. Callbacks run in any order. */
+  /**
+   * Checks signatures, on any cores. Bit i is set if check i passed. Callbacks run in any order.
+   */
   void verify(List<SignatureCheck> checks, Consumer<BitSet> callback);
 
   /** Announces a registry row: every known one at start, then each change. */

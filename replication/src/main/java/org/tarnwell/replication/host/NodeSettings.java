@@ -11,4 +11,8 @@ import org.tarnwell.protocol.crypto.Verifier;
  * @param restored whether the data directory came from a backup, which implies amnesia
  */
 public record NodeSettings(
-    NetworkDescriptor network, Signer signer, Verifier verifier, long incarnation, boolean restored) {}
+    NetworkDescriptor network,
+    Signer signer,
+    Verifier verifier,
+    long incarnation,
+    boolean restored) {}

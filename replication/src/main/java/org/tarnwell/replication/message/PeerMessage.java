@@ -12,7 +12,6 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
-import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.SignedAttestation;

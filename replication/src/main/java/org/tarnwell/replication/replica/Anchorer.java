@@ -4,9 +4,8 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
-import org.tarnwell.protocol.update.Totals;
-
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.Totals;
 
 /** Brings a ledger's certificates to the chain: anchors, handovers, and evidence for a takeover. */
 final class Anchorer {
@@ -76,7 +75,8 @@ final class Anchorer {
     anchoredHeight = vault.anchoredHeight();
     if (isDue
         && (replica.findProposer() != null
-            || (dueBlockCount > 0 && (dueBlockCount + context.self()) % MEMBER_DELAY_BLOCKS == 0))) {
+            || (dueBlockCount > 0
+                && (dueBlockCount + context.self()) % MEMBER_DELAY_BLOCKS == 0))) {
       context.host().submit(new Transaction.Anchor(certificate));
     }
   }

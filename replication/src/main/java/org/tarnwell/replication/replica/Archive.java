@@ -3,19 +3,19 @@ package org.tarnwell.replication.replica;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.SnapshotStore;
-
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 
 /** Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. */
 public final class Archive {
@@ -41,7 +41,8 @@ public final class Archive {
           }
           List<Bytes> chunks = ledger.createSnapshot();
           new SnapshotStore(store, id)
-              .replace(new SnapshotManifest(genesis.getLast().header(), null, chunks.size()), chunks);
+              .replace(
+                  new SnapshotManifest(genesis.getLast().header(), null, chunks.size()), chunks);
         });
   }
 
@@ -98,7 +99,8 @@ public final class Archive {
         && index < manifest.chunkCount()) {
       context.send(
           peer,
-          new PeerMessage.SnapshotChunk(fetch.ledger(), manifest, index, snapshots.getChunk(index)));
+          new PeerMessage.SnapshotChunk(
+              fetch.ledger(), manifest, index, snapshots.getChunk(index)));
     }
   }
 

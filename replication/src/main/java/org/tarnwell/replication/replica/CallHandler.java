@@ -5,19 +5,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.storage.HistoryIndex;
-
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.Location;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
@@ -106,11 +105,11 @@ final class CallHandler {
             ? replica.escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
             : proposer.getQueueLength() + verifyingCount >= MAX_QUEUED_CALLS;
     if ((isNewWork && isFull) || replica.pendingCalls.getCount() >= MAX_PENDING_CALLS) {
-      return Answer.Problem.create(ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
+      return Answer.Problem.create(
+          ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
     }
     return null;
   }
-
 
   private static Answer.Problem createUnavailable(String detail) {
     return Answer.Problem.create(ProblemCode.UNAVAILABLE, detail);

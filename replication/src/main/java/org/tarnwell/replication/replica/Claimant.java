@@ -71,7 +71,9 @@ final class Claimant {
         submitted != null
             && submittedAtHeight == context.chain().getHeight()
             && Objects.equals(submitted.base(), configuration.base());
-    if (isSubmitted || session.isClosed() || configuration.epoch() != replica.getRecord().nextEpoch()) {
+    if (isSubmitted
+        || session.isClosed()
+        || configuration.epoch() != replica.getRecord().nextEpoch()) {
       return;
     }
     List<NodeSignature> signatures = new ArrayList<>();
@@ -92,7 +94,9 @@ final class Claimant {
             List.copyOf(signatures.subList(0, session.thresholds.majority())),
             context.sign(configuration));
     boolean isRotation = configuration.base() == null;
-    context.host().log(isRotation ? "rotation" : "claim", replica.id, "epoch=" + configuration.epoch());
+    context
+        .host()
+        .log(isRotation ? "rotation" : "claim", replica.id, "epoch=" + configuration.epoch());
     if (isRotation) {
       context.host().submit(new Transaction.Rotation(endorsed));
     } else if (session.getRecord().state() == EpochRecord.State.FROZEN) {

@@ -2,12 +2,14 @@ package org.tarnwell.replication.replica;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.chain.Configuration;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
@@ -16,8 +18,6 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
-
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 
 /** A node's part, as operator or member, in one epoch of a ledger. */
 final class EpochSession {

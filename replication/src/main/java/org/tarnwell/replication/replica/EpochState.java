@@ -20,7 +20,8 @@ public record EpochState(
     @Nullable Freeze freeze,
     @Nullable SignedReport report) {
   /** What the member had observed when it froze. */
-  public record Freeze(Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
+  public record Freeze(
+      Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
 
   EpochState withAmnesia() {
     return new EpochState(true, resigning, proof, freeze, report);

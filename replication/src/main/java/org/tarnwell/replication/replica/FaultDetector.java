@@ -113,7 +113,8 @@ final class FaultDetector {
     long escalatedMicros = replica.escalations.advanceTimers(watchedMicros);
 
     long chainHeight = context.chain().getHeight();
-    if (silentMicros >= Limits.SILENCE_BLOCKS * blockMicros && chainHeight > chainHeightAtProgress) {
+    if (silentMicros >= Limits.SILENCE_BLOCKS * blockMicros
+        && chainHeight > chainHeightAtProgress) {
       return Accusation.Kind.SILENCE;
     }
     if (watchedMicros > 0
@@ -167,10 +168,13 @@ final class FaultDetector {
   /** Returns whether a member has not voted for so long that its seat should be rotated. */
   boolean isDead(int member) {
     PeerMessage.Status status = session.roster.findRecentStatus(member);
-    if (member == context.self() ? session.getState().amnesia() : status != null && status.amnesia()) {
+    if (member == context.self()
+        ? session.getState().amnesia()
+        : status != null && status.amnesia()) {
       return true;
     }
-    int limitBlocks = status != null && !status.ready() ? SYNCING_MEMBER_BLOCKS : DEAD_MEMBER_BLOCKS;
+    int limitBlocks =
+        status != null && !status.ready() ? SYNCING_MEMBER_BLOCKS : DEAD_MEMBER_BLOCKS;
     return notVotingMicros.getOrDefault(member, 0L) >= limitBlocks * context.getBlockMicros();
   }
 

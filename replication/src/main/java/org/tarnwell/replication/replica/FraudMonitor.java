@@ -139,7 +139,8 @@ final class FraudMonitor {
   /** Notices a valid update at the position of an invalid one. */
   void onAppended(UpdateId update) {
     if (invalidProposal != null && invalidProposal.attestation().update().conflictsWith(update)) {
-      onConflict(invalidProposal, Objects.requireNonNull(replica.head.findProposal(update.height())));
+      onConflict(
+          invalidProposal, Objects.requireNonNull(replica.head.findProposal(update.height())));
     }
   }
 

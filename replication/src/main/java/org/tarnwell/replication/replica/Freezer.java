@@ -22,6 +22,9 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.settlement.Lottery;
+import org.tarnwell.settlement.ReportChecks;
+import org.tarnwell.settlement.TakeoverRules;
 
 /** Turns accusations and evidence into a freeze, and brings the members' reports to the chain. */
 final class Freezer {
@@ -105,7 +108,8 @@ final class Freezer {
     if (session.isClosed() || (earlier != null && earlier.verdict().compareTo(verdict) >= 0)) {
       return;
     }
-    List<Integer> notVoting = session.detector == null ? List.of() : session.detector.listNotVoting();
+    List<Integer> notVoting =
+        session.detector == null ? List.of() : session.detector.listNotVoting();
     session.setState(
         session
             .getState()
@@ -173,7 +177,8 @@ final class Freezer {
             () -> {
               isReportSyncing = false;
               context.host().log("report", replica.id, "verdict=" + report.verdict());
-              context.broadcast(session.participants, new PeerMessage.Reports(replica.id, List.of(signed)));
+              context.broadcast(
+                  session.participants, new PeerMessage.Reports(replica.id, List.of(signed)));
               addReport(signed);
             });
   }

@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.message.PeerMessage;
-
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.message.PeerMessage;
 
 /** Holds verified channel messages until an update includes them, and pulls the missing ones. */
 final class InboundChannels {
@@ -72,10 +74,12 @@ final class InboundChannels {
     List<ChannelMessage> messages = new ArrayList<>();
     long sequence = ledger.getInboundSequence(source);
     if (earlier != null) {
-      if (getLastSequence(received) <= getLastSequence(earlier.delivery) && isLive(earlier.delivery)) {
+      if (getLastSequence(received) <= getLastSequence(earlier.delivery)
+          && isLive(earlier.delivery)) {
         return;
       }
-      sequence = appendAfter(messages, earlier.delivery.messages(), sequence, getLastSequence(received));
+      sequence =
+          appendAfter(messages, earlier.delivery.messages(), sequence, getLastSequence(received));
     }
     if (received.messages().getFirst().sequence() > sequence + 1) {
       pull(peer, source);
@@ -111,7 +115,10 @@ final class InboundChannels {
 
   /** Appends the messages in (afterSequence, throughSequence], and returns the last sequence. */
   private static long appendAfter(
-      List<ChannelMessage> target, List<ChannelMessage> messages, long afterSequence, long throughSequence) {
+      List<ChannelMessage> target,
+      List<ChannelMessage> messages,
+      long afterSequence,
+      long throughSequence) {
     long last = afterSequence;
     for (ChannelMessage message : messages) {
       if (message.sequence() > afterSequence && message.sequence() <= throughSequence) {
@@ -151,7 +158,11 @@ final class InboundChannels {
         continue;
       }
       List<ChannelMessage> messages = new ArrayList<>();
-      appendAfter(messages, delivery.messages(), ledger.getInboundSequence(delivery.getSource()), Long.MAX_VALUE);
+      appendAfter(
+          messages,
+          delivery.messages(),
+          ledger.getInboundSequence(delivery.getSource()),
+          Long.MAX_VALUE);
       if (!messages.isEmpty()
           && builder.add(new Entry.Delivery(messages, delivery.proof())) == Admission.UPDATE_FULL) {
         return;
@@ -202,7 +213,8 @@ final class InboundChannels {
         held.put(source, new Held(waiting.delivery));
       } else if (session.isMember() && !session.isFrozen() && ++waiting.tickCount % 3 == 2) {
         // The other members must time the operator too, since only a majority can depose it.
-        context.broadcast(session.participants, new PeerMessage.Deliver(replica.id, waiting.delivery));
+        context.broadcast(
+            session.participants, new PeerMessage.Deliver(replica.id, waiting.delivery));
       }
     }
   }
@@ -220,7 +232,9 @@ final class InboundChannels {
     if (attempt == 1 && expectation.preferredPeer >= 0) {
       pull(expectation.preferredPeer, source);
     } else if (attempt >= 1 && epoch.state() == EpochRecord.State.ACTIVE) {
-      pull(epoch.members().get((attempt + context.self()) % epoch.members().size()).operator(), source);
+      pull(
+          epoch.members().get((attempt + context.self()) % epoch.members().size()).operator(),
+          source);
     }
     return true;
   }

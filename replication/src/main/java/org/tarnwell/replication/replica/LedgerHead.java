@@ -6,6 +6,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.MerkleTree;
@@ -15,6 +17,7 @@ import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -23,8 +26,6 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.SnapshotStore;
-
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 
 /** A ledger's log, the state at its head, and the proofs that they yield. */
 final class LedgerHead {
@@ -183,7 +184,8 @@ final class LedgerHead {
     if (execution != null) {
       return execution.header();
     }
-    LedgerLog.SignedHeader signed = height < 1 || height > getHeight() ? null : log.findHeader(height);
+    LedgerLog.SignedHeader signed =
+        height < 1 || height > getHeight() ? null : log.findHeader(height);
     return signed == null ? null : signed.header();
   }
 

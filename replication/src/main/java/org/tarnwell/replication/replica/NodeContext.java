@@ -1,13 +1,14 @@
 package org.tarnwell.replication.replica;
 
 import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.Signature;
-import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
@@ -94,12 +95,12 @@ public record NodeContext(
       return Answer.Problem.create(ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
     }
     if (operator.id() == self) {
-      return Answer.Problem.create(ProblemCode.UNAVAILABLE, "ledger=" + ledger + " is changing its operator or quorum");
+      return Answer.Problem.create(
+          ProblemCode.UNAVAILABLE, "ledger=" + ledger + " is changing its operator or quorum");
     }
     return new Answer.Problem(
         ProblemCode.NOT_OPERATOR,
         "ledger=" + ledger + " is operated by operator=" + operator.id(),
         operator.apiUrl());
   }
-
 }

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -109,7 +111,8 @@ final class OutboundChannels {
         ledger == null
             ? List.of()
             : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
-    ResultProof proof = messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
+    ResultProof proof =
+        messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
     if (proof != null) {
       context.send(
           peer, new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof)));
@@ -139,7 +142,8 @@ final class OutboundChannels {
               || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS) {
             channel.noticedSequence = head.sequence();
             channel.noticedAtHeight = chainHeight;
-            PeerMessage notice = new PeerMessage.ChannelNotice(destination, replica.id, head.sequence());
+            PeerMessage notice =
+                new PeerMessage.ChannelNotice(destination, replica.id, head.sequence());
             listPartners(session, destination).forEach(partner -> context.send(partner, notice));
           }
         });
@@ -158,7 +162,7 @@ final class OutboundChannels {
     int ownIndex = session.members.indexOf(context.self());
     int ownCount = session.members.size();
     int otherCount = epoch.members().size();
-    int runLength = Math.abs(otherCount - ownCount) + 1;
+    int runLength = Math.abs(otherCount - ownCount) / 2 + 1;
     List<Integer> partners = new ArrayList<>();
     for (int index = 0; index < otherCount; index++) {
       int offset = ownCount <= otherCount ? index - ownIndex : ownIndex - index;

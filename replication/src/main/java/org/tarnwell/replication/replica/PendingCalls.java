@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -17,7 +20,6 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.WalletState;
-
 import org.tarnwell.replication.replica.Waiters.Waiter;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
@@ -75,10 +77,13 @@ final class PendingCalls {
 
   private void watch(Waiter<Call.Watch> waiter) {
     Call.Watch watch = waiter.value();
-    WalletState state = Objects.requireNonNull(replica.head.findLedger()).findWallet(watch.wallet());
+    WalletState state =
+        Objects.requireNonNull(replica.head.findLedger()).findWallet(watch.wallet());
     if (state != null && state.sequence() > watch.after()) {
       readAtHead(
-          new Call.Read(watch.wallet(), null, watch.after(), WATCH_PAGE_ENTRIES), waiter.reply(), null);
+          new Call.Read(watch.wallet(), null, watch.after(), WATCH_PAGE_ENTRIES),
+          waiter.reply(),
+          null);
     } else {
       watches.add(watch.wallet(), waiter);
     }
@@ -121,7 +126,9 @@ final class PendingCalls {
   void onCertified(List<Execution> saved) {
     for (Execution execution : saved) {
       List<Result> results = execution.results();
-      for (int index = 0; index < results.size() && requests.getCount() + credits.getCount() > 0; index++) {
+      for (int index = 0;
+          index < results.size() && requests.getCount() + credits.getCount() > 0;
+          index++) {
         Result result = results.get(index);
         answer(requests.take(RequestKey.findForResult(result)), execution, index);
         answer(credits.take(CreditKey.findForResult(result)), execution, index);
@@ -138,7 +145,8 @@ final class PendingCalls {
 
   private <V> void answer(List<Waiter<V>> waiters, Execution execution, int index) {
     if (!waiters.isEmpty()) {
-      Answer outcome = Objects.requireNonNull(findOutcome(new Location(execution.id().height(), index)));
+      Answer outcome =
+          Objects.requireNonNull(findOutcome(new Location(execution.id().height(), index)));
       waiters.forEach(waiter -> waiter.reply().accept(outcome));
     }
   }
@@ -154,7 +162,8 @@ final class PendingCalls {
             && entry.type() == EntryType.DEBIT
             && entry.channelSequence() == 0;
     return new Answer.Outcome(
-        proof, isLocalTransfer ? replica.head.findProof(location.height(), location.index() + 1) : null);
+        proof,
+        isLocalTransfer ? replica.head.findProof(location.height(), location.index() + 1) : null);
   }
 
   private Answer createPage(long height, CapturedRead capture) {
@@ -173,7 +182,8 @@ final class PendingCalls {
     boolean needsAnchor = !rows.isEmpty() && through < sequence;
     ResultProof anchor =
         needsAnchor
-            ? replica.head.findProof(rows.getLast().location().height(), rows.getLast().location().index())
+            ? replica.head.findProof(
+                rows.getLast().location().height(), rows.getLast().location().index())
             : null;
     if (header == null || rows.size() != through - after || (needsAnchor && anchor == null)) {
       return Answer.Problem.create(
@@ -204,11 +214,14 @@ final class PendingCalls {
       case EXPIRY_TOO_FAR ->
           Answer.Problem.create(
               ProblemCode.EXPIRY_TOO_FAR,
-              "expiry=%d is over %d blocks ahead".formatted(request.expiry(), Limits.MAX_EXPIRY_BLOCKS));
+              "expiry=%d is over %d blocks ahead"
+                  .formatted(request.expiry(), Limits.MAX_EXPIRY_BLOCKS));
       case DESTINATION_UNAVAILABLE ->
           Answer.Problem.create(
-              ProblemCode.DESTINATION_UNAVAILABLE, "the recipient's ledger is frozen or too far behind");
-      case INVALID -> Answer.Problem.create(ProblemCode.MALFORMED, "the request is not valid on this ledger");
+              ProblemCode.DESTINATION_UNAVAILABLE,
+              "the recipient's ledger is frozen or too far behind");
+      case INVALID ->
+          Answer.Problem.create(ProblemCode.MALFORMED, "the request is not valid on this ledger");
       case APPLIED, DUPLICATE, UPDATE_FULL ->
           Answer.Problem.create(ProblemCode.UNAVAILABLE, "the result is not available here yet");
     };
@@ -217,7 +230,8 @@ final class PendingCalls {
   void expire() {
     if (getCount() > 0) {
       Answer.Problem problem =
-          Answer.Problem.create(ProblemCode.TIMEOUT, "no result was saved within one block interval");
+          Answer.Problem.create(
+              ProblemCode.TIMEOUT, "no result was saved within one block interval");
       tables.forEach(table -> table.fail(replica.context.getTimeMicros(), problem));
     }
   }

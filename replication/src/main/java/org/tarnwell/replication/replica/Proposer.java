@@ -9,6 +9,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signature;
@@ -228,7 +232,8 @@ final class Proposer {
   }
 
   void onCertified(QuorumProof.Certificate certificate) {
-    context.broadcast(replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
+    context.broadcast(
+        replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
     if (certificate.header().handoverEpoch() != 0) {
       close();
     }

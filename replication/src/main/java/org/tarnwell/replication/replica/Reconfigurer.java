@@ -20,6 +20,8 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.settlement.Lottery;
+import org.tarnwell.settlement.SeatDraw;
 
 /**
  * A member's choice of the next configuration, for a takeover or a rotation. Every member draws and
@@ -98,7 +100,8 @@ final class Reconfigurer {
           acceptances.put(acceptance.operator(), signed);
         } else {
           excluded.add(acceptance.operator());
-          context.broadcast(session.members, new PeerMessage.Accept(replica.id, List.of(held, signed)));
+          context.broadcast(
+              session.members, new PeerMessage.Accept(replica.id, List.of(held, signed)));
         }
       }
     }
@@ -138,7 +141,8 @@ final class Reconfigurer {
     List<Plan> plans = new ArrayList<>();
     for (int rank = 0; rank < outcome.ranking().size(); rank++) {
       if (session.freezer.isTurnOpen(outcome, rank)) {
-        plans.add(createPlan(outcome.ranking().get(rank), retained, outcome.seed(), outcome.base()));
+        plans.add(
+            createPlan(outcome.ranking().get(rank), retained, outcome.seed(), outcome.base()));
       }
     }
     return plans;
@@ -168,7 +172,8 @@ final class Reconfigurer {
     return createPlan(operator, retained, seed, null);
   }
 
-  private Plan createPlan(int operator, List<Integer> retained, Hash seed, @Nullable UpdateId base) {
+  private Plan createPlan(
+      int operator, List<Integer> retained, Hash seed, @Nullable UpdateId base) {
     List<Integer> preferred = new ArrayList<>(retained);
     preferred.addAll(
         SeatDraw.rankCandidates(
@@ -207,7 +212,8 @@ final class Reconfigurer {
       return;
     }
     Configuration configuration =
-        new Configuration(replica.id, session.epoch, nextEpoch, plan.operator(), seats, plan.base());
+        new Configuration(
+            replica.id, session.epoch, nextEpoch, plan.operator(), seats, plan.base());
     if (!configuration.equals(endorsed.put(plan.operator(), configuration))) {
       Signature signature = context.sign(configuration);
       context.broadcast(

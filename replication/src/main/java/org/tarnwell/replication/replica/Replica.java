@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -14,13 +16,12 @@ import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
-
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 
 /** A node's copy of one ledger. It connects the parts that outlive an epoch to the epochs. */
 public final class Replica {
@@ -68,7 +69,10 @@ public final class Replica {
   public void onChainAdvanced() {
     List<EpochRecord> open = context.chain().listOpenEpochs(id);
     participants =
-        open.stream().flatMap(epoch -> ChainView.listParticipants(epoch).stream()).distinct().toList();
+        open.stream()
+            .flatMap(epoch -> ChainView.listParticipants(epoch).stream())
+            .distinct()
+            .toList();
     for (EpochSession session : List.copyOf(sessions.values())) {
       if (open.stream().noneMatch(epoch -> epoch.epoch() == session.epoch)) {
         session.close();

@@ -17,7 +17,9 @@ import org.tarnwell.replication.message.PeerMessage;
  * signature of this node that its disk lacks.
  */
 final class Roster {
-  /** A peer counts as alive for this many ticks after a heartbeat, which comes every second tick. */
+  /**
+   * A peer counts as alive for this many ticks after a heartbeat, which comes every second tick.
+   */
   private static final int ALIVE_TICKS = 7;
 
   private static final class Peer {

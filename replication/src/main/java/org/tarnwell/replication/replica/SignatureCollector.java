@@ -10,13 +10,12 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.Attestation.Kind;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
-
-import org.tarnwell.protocol.update.Attestation.Kind;
 
 /** Assembles members' votes into locks and their co-signatures into certificates. */
 final class SignatureCollector {

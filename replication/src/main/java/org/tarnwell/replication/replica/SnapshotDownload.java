@@ -3,6 +3,7 @@ package org.tarnwell.replication.replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -81,7 +82,9 @@ final class SnapshotDownload {
     if (sender != peer
         || chunk.chunkIndex() != chunks.size()
         || chunk.data().getLength() > MAX_CHUNK_BYTES
-        || (manifest == null ? !isAcceptable(chunk.manifest()) : !manifest.equals(chunk.manifest()))) {
+        || (manifest == null
+            ? !isAcceptable(chunk.manifest())
+            : !manifest.equals(chunk.manifest()))) {
       return;
     }
     SnapshotManifest accepted = chunk.manifest();

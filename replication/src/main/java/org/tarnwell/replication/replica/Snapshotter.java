@@ -3,6 +3,8 @@ package org.tarnwell.replication.replica;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -48,7 +50,8 @@ final class Snapshotter {
     }
     // The replicas of a ledger use different thresholds, so that they do not all pause at once.
     long threshold = Math.max(MIN_REPLAY_WORK, snapshotBytes / BYTES_PER_WORK);
-    if (pending == null && replayWork >= threshold + threshold * (replica.context.self() % 17) / 32) {
+    if (pending == null
+        && replayWork >= threshold + threshold * (replica.context.self() % 17) / 32) {
       create();
     }
   }

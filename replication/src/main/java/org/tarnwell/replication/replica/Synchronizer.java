@@ -144,7 +144,8 @@ final class Synchronizer {
     for (int index = 0; index < updates.size(); index++) {
       replica.ingest.offer(peer, updates.get(index), saved[index]);
     }
-    if (peer == awaitedPeer && (replica.head.getHeight() > heightBefore || replica.ingest.isBusy())) {
+    if (peer == awaitedPeer
+        && (replica.head.getHeight() > heightBefore || replica.ingest.isBusy())) {
       awaitedPeer = NO_PEER;
       continuationPeer = peer;
       onAdvanced();
@@ -162,8 +163,8 @@ final class Synchronizer {
 
   /**
    * Handles an operator's update that does not link to the head. If the head is an uncertified
-   * update short of its epoch's decided end, it may be on a fork, which is then fetched anew. A head
-   * that has reached the end is never discarded, so the base always keeps a holder.
+   * update short of its epoch's decided end, it may be on a fork, which is then fetched anew. A
+   * head that has reached the end is never discarded, so the base always keeps a holder.
    */
   void onUnlinked(UpdateId update) {
     UpdateId own = replica.head.getId();

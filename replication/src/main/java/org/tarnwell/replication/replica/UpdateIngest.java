@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.InvalidUpdateException;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
@@ -179,7 +183,8 @@ final class UpdateIngest {
     }
     beginChecks(candidate);
     Header header = candidate.update.header();
-    EpochRecord epoch = Objects.requireNonNull(context.chain().findEpoch(replica.id, header.epoch()));
+    EpochRecord epoch =
+        Objects.requireNonNull(context.chain().findEpoch(replica.id, header.epoch()));
     UpdateId end = replica.findFinalUpdate(epoch);
     if (end != null
         && (header.height() > end.height()

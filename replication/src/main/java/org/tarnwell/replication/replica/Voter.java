@@ -3,13 +3,12 @@ package org.tarnwell.replication.replica;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Attestation.Kind;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
-
-import org.tarnwell.protocol.update.Attestation.Kind;
 
 /** A member's votes and co-signatures. Each is signed only after what it depends on is durable. */
 final class Voter {
@@ -36,8 +35,10 @@ final class Voter {
     long lockedHeight = getLockedHeight();
     // A proof of another fork opens no window.
     long proofHeight = lockedHeight < 0 ? session.getCertifiedHeight() : session.getProofHeight();
-    long voteHeight = Math.min(replica.head.getHeight(), proofHeight + Limits.MAX_UNCERTIFIED_UPDATES);
-    boolean isCosignDue = lockedHeight > Math.max(cosignRequestedHeight, session.getCertifiedHeight());
+    long voteHeight =
+        Math.min(replica.head.getHeight(), proofHeight + Limits.MAX_UNCERTIFIED_UPDATES);
+    boolean isCosignDue =
+        lockedHeight > Math.max(cosignRequestedHeight, session.getCertifiedHeight());
     if (voteHeight <= voteRequestedHeight && !isCosignDue) {
       return;
     }

@@ -116,7 +116,11 @@ public final class HistoryIndex {
   }
 
   private byte[] createHistoryKey(PublicKey wallet, long sequence) {
-    return Table.HISTORY_INDEX.beginKey(ledger, 40).put(wallet.getArray()).putLong(sequence).array();
+    return Table.HISTORY_INDEX
+        .beginKey(ledger, 40)
+        .put(wallet.getArray())
+        .putLong(sequence)
+        .array();
   }
 
   private byte[] createRequestKey(RequestKey request) {

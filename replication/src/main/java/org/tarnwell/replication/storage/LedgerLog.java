@@ -10,12 +10,11 @@ import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.host.Store;
-
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 
 /** One ledger's stored chain of updates, with their results and some of their certificates. */
 public final class LedgerLog {
@@ -109,7 +108,11 @@ public final class LedgerLog {
         new SignedHeader(header, Signature.wrap(new byte[64])));
     setState(
         new State(
-            header.height(), state.certifiedHeight(), header.height(), Hashing.hash(header), floor));
+            header.height(),
+            state.certifiedHeight(),
+            header.height(),
+            Hashing.hash(header),
+            floor));
   }
 
   /** Stores the verified update at backfillHeight. */
@@ -147,7 +150,9 @@ public final class LedgerLog {
     List<ExecutedUpdate> updates = new ArrayList<>();
     int step = toHeight < fromHeight ? -1 : 1;
     long byteCount = 0;
-    for (long height = fromHeight; height != toHeight + step && byteCount < maxBytes; height += step) {
+    for (long height = fromHeight;
+        height != toHeight + step && byteCount < maxBytes;
+        height += step) {
       SignedHeader header = findHeader(height);
       byte[] bytes = store.get(Table.CONTENT.createKey(ledger, height));
       if (header == null || bytes == null) {
