@@ -1,0 +1,171 @@
+package org.tarnwell.lab.byzantine;
+
+import org.tarnwell.replication.Node;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * A production {@link Node} whose inputs and effects pass through attacks. While no behavior is
+ * enabled it changes nothing. All methods must be called on the node's thread.
+ */
+public final class ByzantineNode implements NodeEvents {
+  private final Node node;
+  private final AttackContext context;
+  private final List<Attack> attacks;
+  private boolean started;
+
+  /** exit ends the process, for the behaviors that crash. */
+  public ByzantineNode(NodeSettings settings, Store store, NodeHost host, Runnable exit) {
+    node = new Node(settings, store, new FilteringHost(host));
+    context = new AttackContext(settings, host, node);
+    attacks =
+        List.of(
+            new ForkAttack(context),
+            new TheftAttack(context),
+            new ServiceAttack(context),
+            new VoteAttack(context),
+            new ReportAttack(context),
+            new ClaimCrash(context, exit));
+  }
+
+  public void setBehavior(Behavior behavior, boolean enabled) {
+    if (!enabled) {
+      context.behaviors.remove(behavior);
+    } else if (context.behaviors.add(behavior) && started) {
+      attacks.forEach(Attack::advance);
+    }
+  }
+
+  public void setCollusion(Collusion collusion) {
+    context.collusion = collusion;
+  }
+
+  @Override
+  public void start(List<Update> genesis) {
+    node.start(genesis);
+    started = true;
+  }
+
+  @Override
+  public long getChainHeight() {
+    return node.getChainHeight();
+  }
+
+  @Override
+  public void onBlocks(BlockPage page) {
+    node.onBlocks(page);
+    if (!context.behaviors.isEmpty() && !page.blocks().isEmpty()) {
+      attacks.forEach(Attack::advance);
+    }
+  }
+
+  @Override
+  public void onPeerMessage(int peer, PeerMessage message) {
+    PeerMessage filtered = applyFilters(message, (attack, value) -> attack.filterInbound(peer, value));
+    if (filtered != null) {
+      node.onPeerMessage(peer, filtered);
+    }
+  }
+
+  @Override
+  public void onPeerReset(int peer) {
+    node.onPeerReset(peer);
+  }
+
+  @Override
+  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+    if (context.behaviors.isEmpty() || attacks.stream().noneMatch(attack -> attack.interceptCall(call, reply))) {
+      node.onCall(call, reply);
+    }
+  }
+
+  @Override
+  public boolean resign(int ledger) {
+    return node.resign(ledger);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return node.getStatus();
+  }
+
+  private <T> @Nullable T applyFilters(T value, BiFunction<Attack, T, @Nullable T> filter) {
+    T filtered = value;
+    if (started && !context.behaviors.isEmpty()) {
+      for (int index = 0; index < attacks.size() && filtered != null; index++) {
+        filtered = filter.apply(attacks.get(index), filtered);
+      }
+    }
+    return filtered;
+  }
+
+  private final class FilteringHost implements NodeHost {
+    private final NodeHost host;
+
+    FilteringHost(NodeHost host) {
+      this.host = host;
+    }
+
+    @Override
+    public long getTimeMicros() {
+      return host.getTimeMicros();
+    }
+
+    @Override
+    public void schedule(long delayMicros, Runnable task) {
+      host.schedule(delayMicros, task);
+    }
+
+    @Override
+    public void send(int peer, PeerMessage message) {
+      PeerMessage filtered = applyFilters(message, (attack, value) -> attack.filterOutbound(peer, value));
+      if (filtered != null) {
+        host.send(peer, filtered);
+      }
+    }
+
+    @Override
+    public void submit(Transaction transaction) {
+      Transaction filtered = applyFilters(transaction, Attack::filterTransaction);
+      if (filtered != null) {
+        host.submit(filtered);
+      }
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+      host.sync(callback);
+    }
+
+    @Override
+    public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+      host.verify(checks, callback);
+    }
+
+    @Override
+    public void updatePeer(OperatorRecord operator) {
+      host.updatePeer(operator);
+    }
+
+    @Override
+    public void log(String event, int ledger, String detail) {
+      host.log(event, ledger, detail);
+    }
+  }
+}

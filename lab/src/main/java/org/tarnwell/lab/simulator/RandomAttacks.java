@@ -1,0 +1,201 @@
+package org.tarnwell.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Combinations of faults, each steered toward one hard case of the takeover rules. */
+final class RandomAttacks {
+  private static final List<Behavior> OPERATOR_BEHAVIORS =
+      List.of(Behavior.EQUIVOCATE, Behavior.FORGE_TRANSFER, Behavior.INFLATE_BALANCE, Behavior.STEAL_RESERVES, Behavior.CENSOR, Behavior.WITHHOLD_OUTBOUND, Behavior.SERVE_STALE);
+  private static final List<Behavior> MEMBER_BEHAVIORS =
+      List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL, Behavior.WITHHOLD_VOTES);
+
+  /** An operator and three members must remain for the network to staff any quorum. */
+  private static final int MIN_HONEST_OPERATORS = 4;
+
+  private final Simulation simulation;
+  private final World world;
+  private final SplittableRandom random;
+  private final FaultInjector faults;
+
+  RandomAttacks(Simulation simulation) {
+    this.simulation = simulation;
+    world = simulation.getWorld();
+    random = world.getRandom();
+    faults = simulation.getFaults();
+  }
+
+  void startAttack(int ledger) {
+    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    faults.setEvidenceHidden(random.nextBoolean());
+    switch (random.nextInt(12)) {
+      case 0, 1 -> removeOperatorAndMembers(epoch);
+      case 2, 3 -> equivocate(epoch);
+      case 4, 5 -> misbehave(epoch);
+      case 6, 7 -> hideHead(epoch);
+      case 8, 9 -> raceHandover(epoch);
+      case 10 -> crashCandidates(epoch);
+      default -> loseDiskInTakeover(epoch);
+    }
+    simulation.getTraffic().scheduleBurst(ledger);
+  }
+
+  boolean canLoseOperator() {
+    return world.getNodes().size() - simulation.getModel().countLostOperators() > MIN_HONEST_OPERATORS;
+  }
+
+  List<Integer> shuffleMembers(EpochRecord epoch) {
+    List<Integer> members = new ArrayList<>(epoch.members().stream().map(Seat::operator).toList());
+    Collections.shuffle(members, random);
+    return members;
+  }
+
+  void loseDisk(int node) {
+    double downtimeBlocks = random.nextBoolean() ? random.nextDouble(0.1) : random.nextDouble(2);
+    if (random.nextBoolean()) {
+      faults.wipeDisk(node, downtimeBlocks);
+    } else {
+      FaultInjector.DiskImage image = faults.captureDisk(node);
+      double ageBlocks = random.nextBoolean() ? random.nextDouble(0.02) : random.nextDouble(3);
+      world.getLoop().scheduleAfterBlocks(ageBlocks, () -> faults.restoreDisk(image, random.nextInt(3) == 0, downtimeBlocks));
+    }
+  }
+
+  /** The number of absent members selects the row of the report window. */
+  private void removeOperatorAndMembers(EpochRecord epoch) {
+    if (random.nextBoolean() || !canLoseOperator() || !faults.terminate(epoch.operator())) {
+      faults.crash(epoch.operator(), random.nextDouble(3, 10));
+    }
+    for (int member : shuffleMembers(epoch).subList(0, random.nextInt(epoch.getThresholds().majority()))) {
+      faults.crash(member, random.nextDouble(5, 12));
+    }
+  }
+
+  /** Slow links between the honest members keep them from comparing votes in time. */
+  private void equivocate(EpochRecord epoch) {
+    List<Behavior> behaviors = new ArrayList<>(List.of(Behavior.DOUBLE_VOTE));
+    if (random.nextInt(4) != 0) {
+      behaviors.add(Behavior.FALSE_REPORT);
+    }
+    corrupt(epoch.operator(), List.of(Behavior.EQUIVOCATE), epoch);
+    List<Integer> honestMembers = corruptMinority(epoch, behaviors);
+    if (random.nextBoolean()) {
+      for (int member : honestMembers) {
+        faults.delayLinks(List.of(member), honestMembers.stream().filter(_ -> random.nextInt(4) != 0).toList(), 10_000L << random.nextInt(11), 1);
+      }
+    }
+  }
+
+  private void misbehave(EpochRecord epoch) {
+    switch (random.nextInt(4)) {
+      case 0 -> faults.crash(epoch.operator(), random.nextDouble(3, 10));
+      case 1 -> {}
+      default -> corrupt(epoch.operator(), List.of(world.drawElement(OPERATOR_BEHAVIORS)), epoch);
+    }
+    if (random.nextInt(4) != 0) {
+      corruptMinority(epoch, MEMBER_BEHAVIORS.stream().filter(_ -> random.nextInt(5) < 2).toList());
+    }
+  }
+
+  /**
+   * One honest member falls behind and freezes the epoch with the Byzantine members' stale reports,
+   * while the members that hold the newest saved updates reach the chain as late as the model allows.
+   */
+  private void hideHead(EpochRecord epoch) {
+    List<Integer> honestMembers = corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT));
+    List<Integer> lagging = honestMembers.subList(0, 1);
+    List<Integer> informed = new ArrayList<>(honestMembers.subList(1, honestMembers.size()));
+    informed.add(epoch.operator());
+    faults.partition(lagging, informed, 12);
+    world.getLoop().scheduleAfterBlocks(random.nextDouble(1.5), () -> faults.blockLinks(informed, List.of(world.getNetwork().getChainEndpoint()), 12));
+  }
+
+  /** Interrupts a rotation between its registration and the chain's record of its handover. */
+  private void raceHandover(EpochRecord epoch) {
+    int ledger = epoch.ledger();
+    if (random.nextBoolean()) {
+      faults.resign(ledger);
+    } else {
+      faults.crash(world.drawElement(epoch.members()).operator(), random.nextDouble(5, 12));
+    }
+    if (random.nextInt(3) == 0) {
+      corruptMinority(epoch, List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT));
+    }
+    if (random.nextInt(3) == 0) {
+      simulation
+          .getTriggers()
+          .runAfterBlock(
+              block -> block.ledgers().stream().anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0),
+              () -> faults.crash(epoch.operator(), random.nextDouble(3, 8)));
+      return;
+    }
+    simulation
+        .getTriggers()
+        .runAfterMessage(
+            (_, _, message) -> message.ledger() == ledger && message instanceof PeerMessage.Propose propose && propose.update().header().handoverEpoch() != 0,
+            operator -> interruptHandover(epoch, operator));
+  }
+
+  private void interruptHandover(EpochRecord epoch, int operator) {
+    double blocks = random.nextDouble(3, 8);
+    simulation.getTraffic().scheduleBurst(epoch.ledger());
+    if (random.nextBoolean()) {
+      faults.crash(operator, blocks);
+      faults.dropMessages(
+          "co-signatures",
+          (_, _, message) ->
+              message.ledger() == epoch.ledger()
+                  && message instanceof PeerMessage.Attest attest
+                  && attest.attestation().attestation().kind() == Attestation.Kind.COSIGN,
+          blocks);
+    } else {
+      List<Integer> slowMembers = shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.members().size()));
+      List<Integer> others = IntStream.range(0, world.getNodes().size()).boxed().filter(node -> !slowMembers.contains(node)).toList();
+      faults.blockLinks(others, slowMembers, blocks);
+      faults.blockLinks(others, List.of(world.getNetwork().getChainEndpoint()), blocks);
+    }
+  }
+
+  private void crashCandidates(EpochRecord epoch) {
+    faults.crash(epoch.operator(), random.nextDouble(4, 12));
+    boolean everyCandidate = random.nextBoolean();
+    for (Seat seat : epoch.members()) {
+      if (everyCandidate || random.nextBoolean()) {
+        faults.crashOnWin(seat.operator(), !everyCandidate && random.nextBoolean());
+      }
+    }
+  }
+
+  private void loseDiskInTakeover(EpochRecord epoch) {
+    faults.crash(epoch.operator(), random.nextDouble(4, 12));
+    for (int member : shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.getThresholds().majority()))) {
+      world.getLoop().scheduleAfterBlocks(random.nextDouble(4), () -> loseDisk(member));
+    }
+  }
+
+  /** Corrupts up to a minority of the members, and returns the others in random order. */
+  private List<Integer> corruptMinority(EpochRecord epoch, List<Behavior> behaviors) {
+    List<Integer> members = shuffleMembers(epoch);
+    int minority = epoch.members().size() / 2;
+    int count = random.nextInt(4) == 0 ? random.nextInt(minority + 1) : minority;
+    members.subList(0, count).forEach(member -> corrupt(member, behaviors, epoch));
+    return members.subList(count, members.size());
+  }
+
+  private void corrupt(int node, List<Behavior> behaviors, EpochRecord epoch) {
+    if (canLoseOperator()) {
+      boolean everySeat = random.nextInt(4) == 0;
+      faults.corrupt(node, behaviors, ledger -> everySeat || ledger == epoch.ledger());
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.tarnwell.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs a range of seeds on several threads. */
+public final class SeedRunner {
+  /** A seed that broke an invariant. An exception from production code counts as NoCrash. */
+  public record Failure(long seed, String invariant, String detail) {}
+
+  /**
+   * The result of all seeds.
+   *
+   * @param hardCases the number of seeds that reached each case
+   */
+  public record Summary(int seedCount, List<Failure> failures, Map<String, Integer> hardCases, double cpuMsPerSeed) {}
+
+  private final List<Failure> failures = new ArrayList<>();
+  private final Map<String, Integer> hardCases = new LinkedHashMap<>();
+  private final int maxFailures;
+  private final Consumer<Failure> failureListener;
+  private int seedCount;
+  private long cpuNanos;
+
+  /** No seed starts after maxFailures failures. */
+  public SeedRunner(int maxFailures, Consumer<Failure> failureListener) {
+    this.maxFailures = maxFailures;
+    this.failureListener = failureListener;
+    Arrays.stream(HardCase.values()).forEach(hardCase -> hardCases.put(hardCase.name(), 0));
+  }
+
+  public Summary runSeeds(long firstSeed, int count, int threadCount) throws InterruptedException {
+    AtomicLong nextIndex = new AtomicLong();
+    List<Thread> threads = new ArrayList<>();
+    for (int thread = 0; thread < threadCount; thread++) {
+      threads.add(
+          Thread.ofPlatform()
+              .start(
+                  () -> {
+                    for (long index = nextIndex.getAndIncrement(); index < count && !hasReachedLimit(); index = nextIndex.getAndIncrement()) {
+                      runSeed(firstSeed + index);
+                    }
+                  }));
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    return createSummary();
+  }
+
+  private void runSeed(long seed) {
+    ThreadMXBean threadBean = ManagementFactory.getThreadMXBean();
+    long startNanos = threadBean.getCurrentThreadCpuTime();
+    Set<HardCase> reachedCases = Set.of();
+    Failure failure = null;
+    try {
+      Simulation simulation = Simulation.create(seed);
+      reachedCases = simulation.getReachedCases();
+      simulation.runRandomFaults();
+    } catch (InvariantViolation violation) {
+      failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
+    } catch (RuntimeException | Error exception) {
+      failure = new Failure(seed, "NoCrash", exception + " at " + Arrays.stream(exception.getStackTrace()).limit(3).toList());
+    }
+    recordSeed(reachedCases, failure, threadBean.getCurrentThreadCpuTime() - startNanos);
+  }
+
+  private synchronized void recordSeed(Set<HardCase> reachedCases, @Nullable Failure failure, long seedCpuNanos) {
+    seedCount++;
+    cpuNanos += seedCpuNanos;
+    reachedCases.forEach(hardCase -> hardCases.merge(hardCase.name(), 1, Integer::sum));
+    if (failure != null) {
+      failures.add(failure);
+      failureListener.accept(failure);
+    }
+  }
+
+  private synchronized boolean hasReachedLimit() {
+    return failures.size() >= maxFailures;
+  }
+
+  private synchronized Summary createSummary() {
+    return new Summary(seedCount, List.copyOf(failures), hardCases, cpuNanos / 1e6 / seedCount);
+  }
+}

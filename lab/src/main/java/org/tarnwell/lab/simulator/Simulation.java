@@ -1,0 +1,200 @@
+package org.tarnwell.lab.simulator;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.fault.Triggers;
+import org.tarnwell.lab.simulator.invariant.Invariants;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.RandomTraffic;
+import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
+import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.replication.host.NodeStatus;
+
+import java.io.PrintStream;
+
+/**
+ * One deterministic run of a network. Safety is checked after every event, and a violation throws
+ * {@link InvariantViolation} from the method that advances time.
+ */
+public final class Simulation {
+  /** Several takeovers with the longest report window fit in this time. */
+  private static final int LIVENESS_TIMEOUT_BLOCKS = 60;
+
+  private static final double POLL_INTERVAL_BLOCKS = 0.125;
+
+  private final World world;
+  private final FaultModel model;
+  private final FaultInjector faults;
+  private final Triggers triggers;
+  private final Invariants invariants;
+  private final SimulatedAccounts accounts;
+  private final SimulatedWallets wallets;
+  private final RandomTraffic traffic;
+  private final CoverageRecorder coverage;
+
+  public Simulation(Topology topology, SplittableRandom random) {
+    world = new World(topology, random);
+    model = new FaultModel(world);
+    faults = new FaultInjector(world, model);
+    triggers = new Triggers(world.getLoop());
+    coverage = new CoverageRecorder(world);
+    accounts = new SimulatedAccounts(world);
+    world.getObservers().add(model);
+    invariants = new Invariants(world, model, faults::isNetworkHealthy);
+    world.getObservers().addAll(List.of(coverage, faults, triggers, accounts));
+    wallets = new SimulatedWallets(world, model, invariants, accounts);
+    traffic = new RandomTraffic(world, wallets, accounts);
+  }
+
+  /** Returns a simulation whose topology is drawn from seed. */
+  public static Simulation create(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    return new Simulation(Topology.draw(random), random);
+  }
+
+  public World getWorld() {
+    return world;
+  }
+
+  public FaultModel getModel() {
+    return model;
+  }
+
+  public FaultInjector getFaults() {
+    return faults;
+  }
+
+  public Triggers getTriggers() {
+    return triggers;
+  }
+
+  public Invariants getInvariants() {
+    return invariants;
+  }
+
+  public SimulatedAccounts getAccounts() {
+    return accounts;
+  }
+
+  public SimulatedWallets getWallets() {
+    return wallets;
+  }
+
+  public RandomTraffic getTraffic() {
+    return traffic;
+  }
+
+  public Set<HardCase> getReachedCases() {
+    return coverage.getReachedCases();
+  }
+
+  /** Returns the report windows that have closed, in order. */
+  public List<TakeoverOutcome> getOutcomes() {
+    return coverage.getOutcomes();
+  }
+
+  /** messageLedger is the ledger whose peer messages are printed too, or -1. */
+  public void enableTrace(PrintStream output, int messageLedger) {
+    output.println(world.getTopology());
+    world.getObservers().addFirst(new TracePrinter(world.getLoop(), output, messageLedger));
+  }
+
+  public void start() {
+    world.getChain().start();
+    world.getNodes().forEach(SimulatedNode::start);
+  }
+
+  /** Starts the network, applies random traffic and faults, and finishes. */
+  public void runRandomFaults() {
+    start();
+    runBlocks(new RandomFaults(this).scheduleFaults());
+    finish();
+  }
+
+  public void runBlocks(double blocks) {
+    world.getLoop().runFor(EventLoop.convertBlocksToMicros(blocks));
+  }
+
+  /** Advances time until condition holds, which must happen within timeoutBlocks. */
+  public void runUntil(String description, double timeoutBlocks, BooleanSupplier condition) {
+    runWhilePending(timeoutBlocks, () -> condition.getAsBoolean() ? null : description);
+  }
+
+  /**
+   * Stops all faults but Byzantine behavior and checks liveness: everything in flight ends, and
+   * then every ledger pays, receives and serves a whole history.
+   */
+  public void finish() {
+    faults.stopFaults();
+    runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+    int ledgerCount = world.getLedgerCount();
+    for (int ledger = 0; ledger < ledgerCount; ledger++) {
+      int index = world.getRandom().nextInt(Topology.WALLETS_PER_LEDGER);
+      Address wallet = wallets.getAddress(ledger, index);
+      wallets.pay(wallet, wallets.getAddress((ledger + 1) % ledgerCount, index), 1);
+      wallets.readHistory(wallet, world.getRandom().nextInt(4, 20), (_, _) -> {});
+    }
+    runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+  }
+
+  private void runWhilePending(double timeoutBlocks, Supplier<@Nullable String> findPending) {
+    double elapsedBlocks = 0;
+    for (String pending = findPending.get(); pending != null; pending = findPending.get()) {
+      if (elapsedBlocks >= timeoutBlocks) {
+        world.getNodes().forEach(node -> world.log("status", String.valueOf(node.findStatus())));
+        throw new InvariantViolation("Liveness", "after %.1f blocks, still waiting for %s", timeoutBlocks, pending);
+      }
+      runBlocks(POLL_INTERVAL_BLOCKS);
+      elapsedBlocks += POLL_INTERVAL_BLOCKS;
+    }
+  }
+
+  private @Nullable String findPendingWork() {
+    for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
+      LedgerRecord record = world.getChain().getLedger(ledger);
+      if (record.takeover() != null) {
+        return "the takeover of ledger=" + ledger + " " + record.takeover();
+      }
+    }
+    return Stream.<Supplier<@Nullable String>>of(
+            wallets::findPendingCall, accounts::findPendingTransaction, invariants::findUnsettledValue, this::findUnreadyReplica)
+        .map(Supplier::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** An honest node must catch up in every seat that it keeps, or be rotated out of it. */
+  private @Nullable String findUnreadyReplica() {
+    for (SimulatedNode node : world.getNodes()) {
+      NodeStatus status = node.findStatus();
+      if (status == null || model.isByzantine(node.getId())) {
+        continue;
+      }
+      for (NodeStatus.ReplicaStatus replica : status.replicas()) {
+        EpochRecord epoch = world.getChain().getCurrentEpoch(replica.ledger());
+        boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
+        if (seated && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
+          return "replica of node=" + node.getId() + " " + replica;
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,280 @@
+package org.tarnwell.lab.simulator.fault;
+
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.byzantine.FalseHead;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.Collusion;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+
+/**
+ * Applies faults, and undoes each after its duration or as soon as the fault model requires. Call it
+ * from a task of the event loop, never from within a node's event.
+ */
+public final class FaultInjector implements SimulationObserver {
+  /** A disk's content at timeMicros. */
+  public record DiskImage(int node, long timeMicros, SimulatedDisk disk) {}
+
+  private final World world;
+  private final FaultModel model;
+  private final Set<Runnable> activeUndos = new LinkedHashSet<>();
+  private final int[] downCounts;
+  private int chainDownCount;
+  private long lastFaultMicros = Long.MIN_VALUE / 2;
+  private boolean stopped;
+  private boolean evidenceHidden;
+  private @Nullable FalseHead falseHead;
+
+  public FaultInjector(World world, FaultModel model) {
+    this.world = world;
+    this.model = model;
+    downCounts = new int[world.getNodes().size()];
+    for (SimulatedNode node : world.getNodes()) {
+      node.setExitListener(() -> restartAfterExit(node.getId()));
+    }
+  }
+
+  /** Returns whether no transient fault was in force during the last block interval. */
+  public boolean isNetworkHealthy() {
+    return activeUndos.isEmpty() && world.getLoop().getTimeMicros() - lastFaultMicros >= EventLoop.BLOCK_MICROS;
+  }
+
+  /** Undoes every transient fault and refuses new ones. Byzantine nodes stay Byzantine. */
+  public void stopFaults() {
+    stopped = true;
+    healAll();
+  }
+
+  public void healAll() {
+    List.copyOf(activeUndos).forEach(this::undo);
+  }
+
+  public void crash(int node, double blocks) {
+    inject("crash node=" + node, blocks, sign -> addDowntime(node, sign));
+  }
+
+  /** Ends node for good. Returns false if the fault model forbids that. */
+  public boolean terminate(int node) {
+    if (!isOpen() || !model.canTerminate(node)) {
+      return false;
+    }
+    world.log("fault", "terminate node=" + node);
+    model.recordTermination(node);
+    addDowntime(node, 1);
+    return true;
+  }
+
+  public void pause(int node, double blocks) {
+    inject("pause node=" + node, blocks, world.getNode(node)::addPause);
+  }
+
+  public void slowDisk(int node, long delayMicros, double blocks) {
+    inject("slow_disk node=" + node + " delayMicros=" + delayMicros, blocks, sign -> world.getNode(node).addSyncDelayMicros(sign * delayMicros));
+  }
+
+  /** Loses everything that senders send to recipients. Both may include the chain and the wallets. */
+  public void blockLinks(Collection<Integer> senders, Collection<Integer> recipients, double blocks) {
+    inject("block " + senders + "->" + recipients, blocks, sign -> forEachLink(senders, recipients, link -> link.addBlock(sign)));
+  }
+
+  public void partition(Collection<Integer> firstSide, Collection<Integer> secondSide, double blocks) {
+    blockLinks(firstSide, secondSide, blocks);
+    blockLinks(secondSide, firstSide, blocks);
+  }
+
+  /** Cuts nodes off from all other nodes, the chain and the wallets. */
+  public void isolate(Collection<Integer> nodes, double blocks) {
+    partition(nodes, listEndpointsExcept(nodes), blocks);
+  }
+
+  public void delayLinks(Collection<Integer> senders, Collection<Integer> recipients, long delayMicros, double blocks) {
+    inject("delay " + senders + "->" + recipients + " delayMicros=" + delayMicros, blocks,
+        sign -> forEachLink(senders, recipients, link -> link.addDelayMicros(sign * delayMicros)));
+  }
+
+  public void losePackets(Collection<Integer> senders, Collection<Integer> recipients, int percent, double blocks) {
+    inject("loss " + senders + "->" + recipients + " percent=" + percent, blocks,
+        sign -> forEachLink(senders, recipients, link -> link.addLossPercent(sign * percent)));
+  }
+
+  public void dropMessages(String description, SimulatedNetwork.MessageFilter filter, double blocks) {
+    List<SimulatedNetwork.MessageFilter> filters = world.getNetwork().getDropFilters();
+    inject("drop " + description, blocks, sign -> {
+      if (sign > 0) {
+        filters.add(filter);
+      } else {
+        filters.remove(filter);
+      }
+    });
+  }
+
+  public void crashChain(double blocks) {
+    inject("crash_chain", blocks, sign -> {
+      chainDownCount += sign;
+      if (chainDownCount == 0) {
+        world.getChain().start();
+      } else {
+        world.getChain().crash();
+      }
+    });
+  }
+
+  public DiskImage captureDisk(int node) {
+    return new DiskImage(node, world.getLoop().getTimeMicros(), world.getNode(node).getDisk().createCopy());
+  }
+
+  /** Restarts node on an empty disk. Returns false if the fault model forbids that. */
+  public boolean wipeDisk(int node, double blocks) {
+    return model.canFail(node) && replaceDisk(node, new SimulatedDisk(), false, blocks);
+  }
+
+  /** Wipes more than a minority, which is safe only while no other fault is in force. */
+  public void wipeDisks(Collection<Integer> nodes, double blocks) {
+    nodes.forEach(node -> replaceDisk(node, new SimulatedDisk(), false, blocks));
+  }
+
+  /** Restarts a node on image, as an announced restore or as an unannounced rollback. */
+  public boolean restoreDisk(DiskImage image, boolean announced, double blocks) {
+    if (!model.canFail(image.node()) || !replaceDisk(image.node(), image.disk().createCopy(), announced, blocks)) {
+      return false;
+    }
+    if (!announced) {
+      model.recordRollback(image.node(), image.timeMicros());
+    }
+    return true;
+  }
+
+  public void resign(int ledger) {
+    int operator = world.getChain().getCurrentEpoch(ledger).operator();
+    world.log("fault", "resign node=" + operator + " ledger=" + ledger);
+    world.getNode(operator).post(node -> node.resign(ledger));
+  }
+
+  /** Makes node Byzantine, as a member only on the ledgers that isTarget accepts. */
+  public void corrupt(int node, Collection<Behavior> behaviors, IntPredicate isTarget) {
+    world.log("fault", "corrupt node=" + node + " behaviors=" + behaviors);
+    model.markByzantine(node);
+    world.getNode(node).setCollusion(new Collusion() {
+      @Override
+      public boolean isCorruptSeat(EpochRecord epoch) {
+        return isTarget.test(epoch.ledger()) && model.grantCorruptSeat(node, epoch);
+      }
+
+      @Override
+      public boolean isAccomplice(EpochRecord epoch, int member) {
+        return model.isByzantine(member) && model.grantCorruptSeat(member, epoch);
+      }
+
+      @Override
+      public boolean hidesEvidence() {
+        return evidenceHidden;
+      }
+
+      @Override
+      public FalseHead chooseFalseHead(EpochRecord epoch) {
+        return falseHead == null ? Collusion.super.chooseFalseHead(epoch) : falseHead;
+      }
+    });
+    behaviors.forEach(behavior -> world.getNode(node).setBehavior(behavior, true));
+  }
+
+  /** Sets whether Byzantine nodes keep certificates and double votes from honest members. */
+  public void setEvidenceHidden(boolean hidden) {
+    evidenceHidden = hidden;
+  }
+
+  public void setFalseHead(FalseHead head) {
+    falseHead = head;
+  }
+
+  /** Makes node exit at its next lottery win. That is a crash, so the node stays honest. */
+  public void crashOnWin(int node, boolean afterClaim) {
+    world.getNode(node).setBehavior(afterClaim ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM, true);
+  }
+
+  public List<Integer> listEndpointsExcept(Collection<Integer> excluded) {
+    return IntStream.rangeClosed(0, world.getNetwork().getWalletEndpoint()).boxed().filter(endpoint -> !excluded.contains(endpoint)).toList();
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    if (!activeUndos.isEmpty() && model.isReportWindowAtRisk()) {
+      world.getLoop().scheduleAfterBlocks(world.getRandom().nextDouble(0.3), this::healAll);
+    }
+  }
+
+  private boolean isOpen() {
+    return !stopped && !model.isReportWindowAtRisk();
+  }
+
+  /** Calls change with 1 now and with -1 when the fault ends. */
+  private void inject(String description, double blocks, IntConsumer change) {
+    if (!isOpen()) {
+      return;
+    }
+    world.log("fault", "%s blocks=%.2f".formatted(description, blocks));
+    Runnable undo = () -> {
+      world.log("heal", description);
+      change.accept(-1);
+    };
+    activeUndos.add(undo);
+    change.accept(1);
+    world.getLoop().scheduleAfterBlocks(blocks, () -> undo(undo));
+  }
+
+  private void undo(Runnable undo) {
+    if (activeUndos.remove(undo)) {
+      lastFaultMicros = world.getLoop().getTimeMicros();
+      undo.run();
+    }
+  }
+
+  private boolean replaceDisk(int node, SimulatedDisk disk, boolean announced, double blocks) {
+    if (!isOpen()) {
+      return false;
+    }
+    world.log("fault", "replace_disk node=" + node + " announced=" + announced);
+    crash(node, blocks);
+    model.recordDiskLoss(node, EventLoop.convertBlocksToMicros(blocks));
+    world.getNode(node).replaceDisk(disk, announced);
+    return true;
+  }
+
+  private void addDowntime(int node, int count) {
+    downCounts[node] += count;
+    if (downCounts[node] == 0) {
+      world.getNode(node).start();
+    } else {
+      world.getNode(node).crash();
+    }
+  }
+
+  private void restartAfterExit(int node) {
+    world.log("exit", "node=" + node);
+    world.getNode(node).setBehavior(Behavior.CRASH_BEFORE_CLAIM, false);
+    world.getNode(node).setBehavior(Behavior.CRASH_AFTER_CLAIM, false);
+    crash(node, world.getRandom().nextDouble(2, 10));
+    if (downCounts[node] == 0) {
+      world.getLoop().schedule(0, () -> addDowntime(node, 0));
+    }
+  }
+
+  private void forEachLink(Collection<Integer> senders, Collection<Integer> recipients, Consumer<SimulatedNetwork.Link> action) {
+    senders.forEach(sender -> recipients.forEach(recipient -> action.accept(world.getNetwork().getLink(sender, recipient))));
+  }
+}

@@ -1,0 +1,142 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/**
+ * P2. Each cross-ledger debit gets exactly one decision from its destination, a refund follows only
+ * a refusal, and each step takes at most three blocks while both ledgers are saving updates.
+ */
+public final class Atomicity implements SavedUpdateListener, SimulationObserver {
+  private static final String NAME = "Atomicity";
+  private static final int DEADLINE_BLOCKS = 3;
+
+  private record Position(int source, int destination, long channelSequence) {}
+
+  private static final class OpenTransfer {
+    private final Result.WalletEntry debit;
+    private final long savedAtHeight;
+    private boolean refused;
+
+    OpenTransfer(Result.WalletEntry debit, long savedAtHeight) {
+      this.debit = debit;
+      this.savedAtHeight = savedAtHeight;
+    }
+  }
+
+  private final World world;
+  private final BooleanSupplier networkHealthy;
+  private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
+  private final BitSet savingLedgers = new BitSet();
+
+  /** Per ledger, the number of consecutive block intervals in which it saved an update. */
+  private final int[] liveIntervalCounts;
+
+  /** networkHealthy says whether the last block interval had no link or process fault. */
+  public Atomicity(World world, BooleanSupplier networkHealthy) {
+    this.world = world;
+    this.networkHealthy = networkHealthy;
+    liveIntervalCounts = new int[world.getLedgerCount()];
+  }
+
+  /** Describes a transfer that has neither its credit nor its refund, or returns null. */
+  public @Nullable String findOpenTransfer() {
+    return openTransfers.isEmpty() ? null : openTransfers.keySet().iterator().next().toString();
+  }
+
+  @Override
+  public void onSaved(Update update, List<Result> results) {
+    int ledger = update.header().ledger();
+    savingLedgers.set(ledger);
+    for (int index = 0; index < results.size(); index++) {
+      switch (results.get(index)) {
+        case Result.Refusal refusal -> {
+          Position position = new Position(refusal.source(), ledger, refusal.channelSequence());
+          getUndecided(position).refused = true;
+        }
+        case Result.WalletEntry entry when entry.channelSequence() != 0 -> checkEntry(ledger, entry);
+        case Result.WalletEntry entry when entry.type() == EntryType.CREDIT -> {
+          if (index == 0 || !(results.get(index - 1) instanceof Result.WalletEntry debit) || debit.type() != EntryType.DEBIT) {
+            throw new InvariantViolation(NAME, "local credit=%s follows no debit", entry);
+          }
+          checkMatch(debit, entry);
+        }
+        default -> {}
+      }
+    }
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    boolean healthy = networkHealthy.getAsBoolean();
+    for (int ledger = 0; ledger < liveIntervalCounts.length; ledger++) {
+      boolean live = healthy && savingLedgers.get(ledger) && world.getChain().getLedger(ledger).takeover() == null;
+      liveIntervalCounts[ledger] = live ? liveIntervalCounts[ledger] + 1 : 0;
+    }
+    savingLedgers.clear();
+    // The first live interval, and the one with the debit, may be partial, so they do not count.
+    openTransfers.forEach(
+        (position, transfer) -> {
+          long intervalCount =
+              Math.min(block.height() - transfer.savedAtHeight, Math.min(liveIntervalCounts[position.source()], liveIntervalCounts[position.destination()]));
+          if (intervalCount > DEADLINE_BLOCKS) {
+            throw new InvariantViolation(NAME, "%s is open after %d blocks with live operators; refused=%b", position, intervalCount - 1, transfer.refused);
+          }
+        });
+  }
+
+  private void checkEntry(int ledger, Result.WalletEntry entry) {
+    int otherLedger = Objects.requireNonNull(entry.counterparty()).ledger();
+    Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
+    switch (entry.type()) {
+      case DEBIT -> {
+        if (openTransfers.put(outbound, new OpenTransfer(entry, world.getChain().getHeight())) != null) {
+          throw new InvariantViolation(NAME, "two debits at %s", outbound);
+        }
+      }
+      case CREDIT -> {
+        Position inbound = new Position(otherLedger, ledger, entry.channelSequence());
+        checkMatch(getUndecided(inbound).debit, entry);
+        openTransfers.remove(inbound);
+      }
+      case REFUND -> {
+        OpenTransfer transfer = openTransfers.remove(outbound);
+        if (transfer == null
+            || !transfer.refused
+            || !transfer.debit.wallet().equals(entry.wallet())
+            || transfer.debit.amount() + transfer.debit.fee() != entry.amount() + entry.fee()) {
+          throw new InvariantViolation(NAME, "refund=%s matches no refused debit", entry);
+        }
+      }
+      default -> throw new InvariantViolation(NAME, "entry=%s must have no channelSequence", entry);
+    }
+  }
+
+  private OpenTransfer getUndecided(Position position) {
+    OpenTransfer transfer = openTransfers.get(position);
+    if (transfer == null || transfer.refused) {
+      throw new InvariantViolation(NAME, "%s was decided twice, or with no saved debit", position);
+    }
+    return transfer;
+  }
+
+  private static void checkMatch(Result.WalletEntry debit, Result.WalletEntry credit) {
+    if (debit.amount() != credit.amount()
+        || !debit.id().equals(credit.id())
+        || !Objects.requireNonNull(debit.counterparty()).key().equals(credit.wallet())) {
+      throw new InvariantViolation(NAME, "credit=%s does not match debit=%s", credit, debit);
+    }
+  }
+}

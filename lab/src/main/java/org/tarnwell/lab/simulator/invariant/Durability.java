@@ -1,0 +1,199 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.InvalidUpdateException;
+import org.tarnwell.ledger.Ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * P1. An update counts as saved from the moment that a majority of co-signatures exists anywhere,
+ * even if no node has collected them. Every saved update and every takeover base must extend one
+ * history per ledger, and must be valid when executed on a reference ledger.
+ */
+public final class Durability implements SimulationObserver {
+  private static final String NAME = "Durability";
+
+  private final World world;
+  private final List<SavedUpdateListener> listeners;
+  private final Map<Hash, Update> proposals = new HashMap<>();
+  private final Map<UpdateId, BitSet> cosigners = new HashMap<>();
+  private final List<Ledger> ledgers = new ArrayList<>();
+  private final List<List<UpdateId>> histories = new ArrayList<>();
+  private @Nullable Update lastProposal;
+
+  public Durability(World world, List<SavedUpdateListener> listeners) {
+    this.world = world;
+    this.listeners = listeners;
+  }
+
+  public UpdateId getSavedHead(int ledger) {
+    return histories.get(ledger).getLast();
+  }
+
+  public boolean isSaved(UpdateId id) {
+    List<UpdateId> history = histories.get(id.ledger());
+    return id.height() < history.size() && history.get((int) id.height()).equals(id);
+  }
+
+  /** Checks a proof that a wallet has accepted. */
+  public void checkAcknowledged(HeaderProof proof) {
+    recordCertificate(proof.certificate());
+    UpdateId id = proof.getHeader().computeId();
+    if (!isSaved(id)) {
+      throw new InvariantViolation(NAME, "a wallet accepted update=%s, which is not saved", id);
+    }
+  }
+
+  @Override
+  public void onSend(int sender, int recipient, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Propose propose -> {
+        recordProposal(propose.update());
+        recordCertificate(propose.certificate());
+      }
+      case PeerMessage.Updates updates -> {
+        updates.updates().forEach(this::recordProposal);
+        recordCertificate(updates.certificate());
+      }
+      case PeerMessage.Attest attest -> {
+        Attestation attestation = attest.attestation().attestation();
+        if (attestation.kind() == Attestation.Kind.COSIGN) {
+          recordCosignature(attestation.update(), attest.attestation().signer());
+        }
+      }
+      case PeerMessage.Certified certified -> recordCertificate(certified.proof());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    if (block.height() == 1) {
+      for (List<Update> updates : world.getGenesis().updates()) {
+        int ledger = ledgers.size();
+        ledgers.add(Ledger.createEmpty(ledger));
+        histories.add(new ArrayList<>(List.of(UpdateId.createOrigin(ledger))));
+        updates.forEach(this::execute);
+      }
+    }
+    block.outcomes().forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
+    for (EpochRecord epoch : block.epochs()) {
+      UpdateId head = getSavedHead(epoch.ledger());
+      if (epoch.state() == EpochRecord.State.CANCELLED && head.epoch() == epoch.epoch()) {
+        throw new InvariantViolation(NAME, "the chain cancelled the epoch of saved update=%s", head);
+      }
+    }
+  }
+
+  private void checkEnd(UpdateId base, String description) {
+    save(base, description);
+    List<UpdateId> history = histories.get(base.ledger());
+    if (base.height() + 1 < history.size()) {
+      UpdateId successor = history.get((int) base.height() + 1);
+      Update handover = proposals.get(base.hash());
+      if (handover == null || handover.header().handoverEpoch() != successor.epoch()) {
+        throw new InvariantViolation(NAME, "%s=%s drops saved update=%s", description, base, successor);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Skips hashing a broadcast once per recipient.
+  private void recordProposal(Update update) {
+    if (update != lastProposal) {
+      lastProposal = update;
+      proposals.putIfAbsent(Hashing.hash(update.header()), update);
+    }
+  }
+
+  private void recordCertificate(@Nullable QuorumProof proof) {
+    if (proof instanceof QuorumProof.Certificate certificate) {
+      UpdateId id = certificate.header().computeId();
+      if (!isSaved(id)) {
+        EpochRecord epoch = world.getChain().getEpoch(id.ledger(), id.epoch());
+        List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
+        if (checks != null && checks.stream().allMatch(world.getVerifier()::verify)) {
+          saveCertified(id, epoch);
+        }
+      }
+    }
+  }
+
+  private void recordCosignature(UpdateId id, int signer) {
+    if (isSaved(id)) {
+      return;
+    }
+    EpochRecord epoch = world.getChain().getEpoch(id.ledger(), id.epoch());
+    BitSet signers = cosigners.computeIfAbsent(id, _ -> new BitSet());
+    signers.set(signer, epoch.findSeat(signer) != null);
+    if (signers.cardinality() >= epoch.getThresholds().majority()) {
+      cosigners.remove(id);
+      saveCertified(id, epoch);
+    }
+  }
+
+  private void saveCertified(UpdateId id, EpochRecord epoch) {
+    Takeover takeover = world.getChain().getLedger(id.ledger()).takeover();
+    boolean closed = epoch.state() == EpochRecord.State.FROZEN && takeover != null && takeover.outcome() != null;
+    if (closed || epoch.state() == EpochRecord.State.ENDED || epoch.state() == EpochRecord.State.CANCELLED) {
+      throw new InvariantViolation(NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
+    }
+    save(id, "certified update");
+  }
+
+  /** Appends id and its unsaved ancestors to the ledger's history. */
+  private void save(UpdateId id, String description) {
+    List<UpdateId> history = histories.get(id.ledger());
+    Deque<Update> unsaved = new ArrayDeque<>();
+    Hash hash = id.hash();
+    long height = id.height();
+    for (; height >= history.size(); height--) {
+      Update update = proposals.get(hash);
+      if (update == null) {
+        throw new InvariantViolation(NAME, "%s=%s has an ancestor at height=%d that was never proposed", description, id, height);
+      }
+      unsaved.addFirst(update);
+      hash = update.header().parent();
+    }
+    UpdateId saved = history.get((int) height);
+    if (!saved.hash().equals(hash)) {
+      throw new InvariantViolation("NoConflictingCertificates", "%s=%s forks from saved update=%s", description, id, saved);
+    }
+    unsaved.forEach(this::execute);
+  }
+
+  private void execute(Update update) {
+    int ledger = update.header().ledger();
+    Execution execution;
+    try {
+      execution = ledgers.get(ledger).execute(update, world.getChain().getReader());
+    } catch (InvalidUpdateException exception) {
+      throw new InvariantViolation("SavedUpdatesAreValid", "update=%s: %s", update.header().computeId(), String.valueOf(exception.getMessage()));
+    }
+    histories.get(ledger).add(execution.id());
+    listeners.forEach(listener -> listener.onSaved(update, execution.results()));
+  }
+}

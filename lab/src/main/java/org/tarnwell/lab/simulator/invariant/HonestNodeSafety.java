@@ -1,0 +1,110 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** An honest node never signs conflicting attestations, is never convicted and loses no stake. */
+public final class HonestNodeSafety implements SimulationObserver {
+  private record Position(int signer, int ledger, int epoch, long height) {}
+
+  private record Signed(Hash hash, long timeMicros) {}
+
+  private record SignerEpoch(int signer, int ledger, int epoch) {}
+
+  private final World world;
+  private final FaultModel model;
+  private final Map<Position, Signed> signatures = new HashMap<>();
+
+  /** The epochs in which a peer has shown a node a signature that its rolled-back disk lacks. */
+  private final Set<SignerEpoch> detectedRollbacks = new HashSet<>();
+
+  private final long[] escrowedStake;
+
+  public HonestNodeSafety(World world, FaultModel model) {
+    this.world = world;
+    this.model = model;
+    escrowedStake = new long[world.getNodes().size()];
+  }
+
+  /** Returns an honest, present operator whose stake is still in escrow, or -1. */
+  public int findOperatorAwaitingStake() {
+    return IntStream.range(0, escrowedStake.length)
+        .filter(operator -> escrowedStake[operator] > 0 && !model.mayLoseStake(operator))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  @Override
+  public void onSend(int sender, int recipient, PeerMessage message) {
+    if (model.isByzantine(sender)) {
+      return;
+    }
+    if (message instanceof PeerMessage.Attest attest && attest.attestation().signer() == sender) {
+      recordSignature(sender, attest.attestation().attestation().update());
+    } else if (message instanceof PeerMessage.Propose propose) {
+      Header header = propose.update().header();
+      if (world.getChain().getEpoch(header.ledger(), header.epoch()).operator() == sender) {
+        recordSignature(sender, header.computeId());
+      }
+    }
+  }
+
+  @Override
+  public void onReceive(int sender, int recipient, PeerMessage message) {
+    if (message instanceof PeerMessage.Status status && status.yourAttestation() != null && model.hasRollback(recipient)) {
+      UpdateId id = status.yourAttestation().attestation().update();
+      Signed signed = signatures.get(new Position(recipient, id.ledger(), id.epoch(), id.height()));
+      if (signed != null && model.isRolledBack(recipient, signed.timeMicros())) {
+        detectedRollbacks.add(new SignerEpoch(recipient, id.ledger(), id.epoch()));
+      }
+    }
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    for (OperatorRecord operator : block.operators()) {
+      if (operator.convicted() && !model.isByzantine(operator.id())) {
+        throw new InvariantViolation("HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
+      }
+    }
+    for (StakeEvent event : block.stakeEvents()) {
+      switch (event.kind()) {
+        case SEIZED -> escrowedStake[event.operator()] += event.amount();
+        case RETURNED -> escrowedStake[event.operator()] = Math.max(0, escrowedStake[event.operator()] - event.amount());
+        case FORFEITED -> {
+          if (!model.mayLoseStake(event.operator())) {
+            throw new InvariantViolation("HonestNodesLoseNoStake", "event=%s", event);
+          }
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private void recordSignature(int signer, UpdateId id) {
+    Signed first =
+        signatures.putIfAbsent(new Position(signer, id.ledger(), id.epoch(), id.height()), new Signed(id.hash(), world.getLoop().getTimeMicros()));
+    if (first == null || first.hash().equals(id.hash())) {
+      return;
+    }
+    if (!model.isRolledBack(signer, first.timeMicros()) || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch()))) {
+      throw new InvariantViolation("HonestNodesSignOneHistory", "node=%d signed update=%s after hash=%s", signer, id, first.hash());
+    }
+    // The fault model counts a rollback that no answering peer could detect as Byzantine.
+    model.markByzantine(signer);
+  }
+}

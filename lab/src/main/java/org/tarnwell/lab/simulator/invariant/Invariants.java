@@ -1,0 +1,51 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.World;
+
+/** Attaches every safety checker to a world. */
+public final class Invariants {
+  private final LinearHistory linearHistory = new LinearHistory();
+  private final Atomicity atomicity;
+  private final Solvency solvency;
+  private final NoSilentLoss noSilentLoss;
+  private final Durability durability;
+  private final HonestNodeSafety honestNodeSafety;
+
+  public Invariants(World world, FaultModel model, BooleanSupplier networkHealthy) {
+    atomicity = new Atomicity(world, networkHealthy);
+    solvency = new Solvency(world, linearHistory);
+    noSilentLoss = new NoSilentLoss(world.getVerifier());
+    durability = new Durability(world, List.of(linearHistory, atomicity, solvency, noSilentLoss));
+    honestNodeSafety = new HonestNodeSafety(world, model);
+    world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity));
+  }
+
+  public Durability getDurability() {
+    return durability;
+  }
+
+  public LinearHistory getLinearHistory() {
+    return linearHistory;
+  }
+
+  public NoSilentLoss getNoSilentLoss() {
+    return noSilentLoss;
+  }
+
+  /** Describes value that is still on its way, or returns null. */
+  public @Nullable String findUnsettledValue() {
+    String transfer = atomicity.findOpenTransfer();
+    if (transfer != null) {
+      return "transfer " + transfer;
+    }
+    int operator = honestNodeSafety.findOperatorAwaitingStake();
+    if (operator >= 0) {
+      return "the escrowed stake of operator=" + operator;
+    }
+    return solvency.hasUnbookedDeposit() ? "a deposit that no ledger has booked" : null;
+  }
+}

@@ -1,0 +1,76 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+
+/**
+ * P5, as far as it is safety: a request has at most one result, only if its wallet signed it and
+ * only before its expiry, and what the sender learns is that result. {@code Simulation} checks that
+ * every sender does learn it.
+ */
+public final class NoSilentLoss implements SavedUpdateListener {
+  private static final String NAME = "NoSilentLoss";
+
+  private record RequestKey(Address wallet, UUID id) {}
+
+  private final Verifier verifier;
+  private final Set<RequestKey> savedRequests = new HashSet<>();
+  private final Set<RequestKey> expiredRequests = new HashSet<>();
+  private final Map<RequestKey, Result> results = new HashMap<>();
+
+  public NoSilentLoss(Verifier verifier) {
+    this.verifier = verifier;
+  }
+
+  @Override
+  public void onSaved(Update update, List<Result> savedResults) {
+    int ledger = update.header().ledger();
+    for (Entry entry : update.body().entries()) {
+      if (entry instanceof Entry.Submission submission) {
+        Request request = submission.request().request();
+        RequestKey key = new RequestKey(request.wallet(), request.id());
+        if (!verifier.verify(submission.request().createCheck())) {
+          throw new InvariantViolation(NAME, "request=%s was saved without its wallet's signature", request);
+        }
+        if (!savedRequests.add(key) || expiredRequests.contains(key) || update.header().chainHeight() > request.expiry()) {
+          throw new InvariantViolation(NAME, "request=%s was saved twice or after its expiry, at chainHeight=%d", request, update.header().chainHeight());
+        }
+      }
+    }
+    for (Result result : savedResults) {
+      if (result instanceof Result.Rejection rejection) {
+        results.put(new RequestKey(rejection.request().wallet(), rejection.request().id()), result);
+      } else if (result instanceof Result.WalletEntry entry && entry.type().isOutflow()) {
+        results.put(new RequestKey(new Address(ledger, entry.wallet()), entry.id()), result);
+      }
+    }
+  }
+
+  /** Checks the result that the sender of request has accepted. */
+  public void checkOutcome(Request request, Result accepted) {
+    Result saved = results.get(new RequestKey(request.wallet(), request.id()));
+    if (!accepted.equals(saved)) {
+      throw new InvariantViolation(NAME, "request=%s was answered with result=%s, expected %s", request, accepted, String.valueOf(saved));
+    }
+  }
+
+  /** Checks the sender's conclusion that request has expired without moving value. */
+  public void checkExpired(Request request) {
+    RequestKey key = new RequestKey(request.wallet(), request.id());
+    if (results.get(key) instanceof Result.WalletEntry entry) {
+      throw new InvariantViolation(NAME, "request=%s was proven expired, but has entry=%s", request, entry);
+    }
+    expiredRequests.add(key);
+  }
+}

@@ -1,0 +1,103 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+
+/**
+ * P4. Each ledger's balances stay within its vault, the chain's supply is constant, and value
+ * crosses between the chain and the ledgers only with a matching entry.
+ */
+public final class Solvency implements SavedUpdateListener, SimulationObserver {
+  private static final String NAME = "Solvency";
+  private static final String CONSERVATION = "ValueConservation";
+
+  private final World world;
+  private final LinearHistory history;
+  private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
+  private final long[] unbookedDeposits;
+  private final long[] unearnedFees;
+  private final long[] savedWithdrawals;
+  private long genesisSupply;
+
+  /** history must receive each saved update before this checker does. */
+  public Solvency(World world, LinearHistory history) {
+    this.world = world;
+    this.history = history;
+    unbookedDeposits = new long[world.getLedgerCount()];
+    unearnedFees = new long[world.getLedgerCount()];
+    savedWithdrawals = new long[world.getLedgerCount()];
+  }
+
+  public boolean hasUnbookedDeposit() {
+    return Arrays.stream(unbookedDeposits).anyMatch(amount -> amount > 0);
+  }
+
+  @Override
+  public void onSaved(Update update, List<Result> results) {
+    int ledger = update.header().ledger();
+    for (Result result : results) {
+      if (result instanceof Result.WalletEntry entry) {
+        unearnedFees[ledger] += entry.type().isOutflow() ? entry.fee() : -entry.fee();
+        switch (entry.type()) {
+          case DEPOSIT -> unbookedDeposits[ledger] -= entry.amount();
+          case FEE -> unearnedFees[ledger] -= entry.amount();
+          case WITHDRAWAL -> savedWithdrawals[ledger] += entry.amount();
+          default -> {}
+        }
+      }
+    }
+    if (unbookedDeposits[ledger] < 0 || unearnedFees[ledger] < 0) {
+      throw new InvariantViolation(
+          CONSERVATION, "ledger=%d credited more than was paid: unbookedDeposits=%d unearnedFees=%d", ledger, unbookedDeposits[ledger], unearnedFees[ledger]);
+    }
+    Totals totals = update.header().totals();
+    if (totals.balances() != history.getBalanceSum(ledger)) {
+      throw new InvariantViolation(CONSERVATION, "ledger=%d has totals=%s, expected balances=%d", ledger, totals, history.getBalanceSum(ledger));
+    }
+    totalsByLedger.put(ledger, totals);
+    checkVault(ledger, totals);
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    for (VaultEvent event : block.vaultEvents()) {
+      if (event.kind() == VaultEvent.Kind.DEPOSIT) {
+        unbookedDeposits[event.ledger()] += event.amount();
+      }
+    }
+    totalsByLedger.forEach(this::checkVault);
+    ChainFact.Summary summary = world.getChain().getState().getSummary();
+    long supply = summary.accountBalances() + summary.stakeBalances() + summary.poolBalance();
+    for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
+      supply += world.getChain().getLedger(ledger).vault().balance();
+    }
+    if (block.height() == 1) {
+      genesisSupply = supply;
+    }
+    if (supply != genesisSupply || summary.poolBalance() < 0) {
+      throw new InvariantViolation(CONSERVATION, "supply=%d, expected %d; summary=%s", supply, genesisSupply, summary);
+    }
+  }
+
+  private void checkVault(int ledger, Totals totals) {
+    Vault vault = world.getChain().getLedger(ledger).vault();
+    if (totals.getHeadroom() < 0 || totals.reserves() > vault.balance()) {
+      throw new InvariantViolation(NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);
+    }
+    if (vault.withdrawn() > savedWithdrawals[ledger]) {
+      throw new InvariantViolation(NAME, "ledger=%d paid out withdrawn=%d, but saved only %d", ledger, vault.withdrawn(), savedWithdrawals[ledger]);
+    }
+  }
+}

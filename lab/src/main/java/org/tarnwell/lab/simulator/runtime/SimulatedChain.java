@@ -1,0 +1,138 @@
+package org.tarnwell.lab.simulator.runtime;
+
+import org.tarnwell.settlement.Chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Signer;
+
+/** The chain process. Its blocks and snapshots are durable; its mempool is not. */
+public final class SimulatedChain {
+  private static final int SNAPSHOT_INTERVAL_BLOCKS = 5;
+
+  private final World world;
+  private final Signer signer;
+  private final List<SignedBlock> blocks = new ArrayList<>();
+  private Chain chain;
+  private byte[] snapshot = new byte[0];
+  private int snapshotHeight;
+  private int startCount;
+  private boolean running;
+
+  SimulatedChain(World world) {
+    this.world = world;
+    signer = world.getGenesis().keys().createChainSigner(FakeSignatureScheme.SCHEME);
+    chain = Chain.create(world.getGenesis().genesis(), signer, world.getVerifier());
+  }
+
+  /** Returns the state machine, whose records stay readable while the process is down. */
+  public Chain getState() {
+    return chain;
+  }
+
+  public ChainReader getReader() {
+    return chain.getReader();
+  }
+
+  public long getHeight() {
+    return blocks.size();
+  }
+
+  public boolean isRunning() {
+    return running;
+  }
+
+  public LedgerRecord getLedger(int ledger) {
+    return Objects.requireNonNull(getReader().findLedger(ledger));
+  }
+
+  public EpochRecord getEpoch(int ledger, int epoch) {
+    return Objects.requireNonNull(getReader().findEpoch(ledger, epoch));
+  }
+
+  public EpochRecord getCurrentEpoch(int ledger) {
+    return getEpoch(ledger, getLedger(ledger).currentEpoch());
+  }
+
+  /** Returns the ledger's current epoch, then its pending one if any. */
+  public List<EpochRecord> listOpenEpochs(int ledger) {
+    int pendingEpoch = getLedger(ledger).pendingEpoch();
+    return pendingEpoch == 0
+        ? List.of(getCurrentEpoch(ledger))
+        : List.of(getCurrentEpoch(ledger), getEpoch(ledger, pendingEpoch));
+  }
+
+  public void start() {
+    if (running) {
+      return;
+    }
+    running = true;
+    if (blocks.isEmpty()) {
+      createBlock();
+    } else {
+      chain = Chain.restore(snapshot, signer, world.getVerifier());
+      blocks.subList(snapshotHeight, blocks.size()).forEach(chain::replayBlock);
+      world.getNodes().forEach(SimulatedNode::fetchBlocks);
+    }
+    scheduleBlock(++startCount);
+  }
+
+  public void crash() {
+    running = false;
+  }
+
+  /** Sends transaction from an endpoint of the network. It is lost if the chain is down. */
+  public void submit(int sender, Transaction transaction) {
+    SimulatedNetwork network = world.getNetwork();
+    network.transmit(
+        sender,
+        network.getChainEndpoint(),
+        () -> {
+          Answer.Problem problem = running ? chain.submit(transaction) : null;
+          if (problem != null) {
+            String detail = transaction.getClass().getSimpleName() + ": " + problem.detail();
+            world.getObservers().forEach(observer -> observer.onLog(sender, "chain_refused", -1, detail));
+          }
+        });
+  }
+
+  BlockPage createPage(long fromHeight, int limit) {
+    int fromIndex = (int) Math.min(fromHeight - 1, blocks.size());
+    int toIndex = Math.min(blocks.size(), fromIndex + limit);
+    return new BlockPage(getHeight(), List.copyOf(blocks.subList(fromIndex, toIndex)));
+  }
+
+  private void scheduleBlock(int expectedStartCount) {
+    world
+        .getLoop()
+        .schedule(
+            EventLoop.BLOCK_MICROS,
+            () -> {
+              if (running && startCount == expectedStartCount) {
+                createBlock();
+                scheduleBlock(expectedStartCount);
+              }
+            });
+  }
+
+  private void createBlock() {
+    SignedBlock block = chain.createBlock(world.getLoop().getTimeMicros() / 1000);
+    blocks.add(block);
+    // The interval grows with the height, so that long runs spend linear time on snapshots.
+    if (snapshotHeight == 0
+        || blocks.size() - snapshotHeight >= Math.max(SNAPSHOT_INTERVAL_BLOCKS, snapshotHeight / 4)) {
+      snapshot = chain.createSnapshot();
+      snapshotHeight = blocks.size();
+    }
+    world.getObservers().forEach(observer -> observer.onBlock(block.block()));
+    world.getNodes().forEach(SimulatedNode::fetchBlocks);
+  }
+}

@@ -1,0 +1,159 @@
+package org.tarnwell.lab.simulator.runtime;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * Directed links between endpoints: the nodes by id, then the chain, then the wallets. Each link
+ * keeps its order, as a connection does, while different links overtake each other.
+ */
+public final class SimulatedNetwork {
+  /** Selects peer messages. */
+  @FunctionalInterface
+  public interface MessageFilter {
+    boolean matches(int sender, int recipient, PeerMessage message);
+  }
+
+  /** The conditions of one direction between two endpoints. Faults add to them and subtract. */
+  public static final class Link {
+    private int blockCount;
+    private int lossPercent;
+    private long extraDelayMicros;
+    private long lastArrivalMicros;
+    private boolean resetScheduled;
+
+    public void addBlock(int count) {
+      blockCount += count;
+    }
+
+    public void addLossPercent(int percent) {
+      lossPercent += percent;
+    }
+
+    public void addDelayMicros(long delayMicros) {
+      extraDelayMicros += delayMicros;
+    }
+  }
+
+  private static final long MIN_RECONNECT_MICROS = 50_000;
+  private static final long MAX_RECONNECT_MICROS = 1_500_000;
+
+  private final World world;
+  private final int nodeCount;
+  private final Link[][] links;
+  private final List<MessageFilter> dropFilters = new ArrayList<>();
+
+  SimulatedNetwork(World world, int nodeCount) {
+    this.world = world;
+    this.nodeCount = nodeCount;
+    links = new Link[nodeCount + 2][nodeCount + 2];
+    for (Link[] row : links) {
+      Arrays.setAll(row, _ -> new Link());
+    }
+  }
+
+  public int getChainEndpoint() {
+    return nodeCount;
+  }
+
+  public int getWalletEndpoint() {
+    return nodeCount + 1;
+  }
+
+  public Link getLink(int sender, int recipient) {
+    return links[sender][recipient];
+  }
+
+  /** Returns the filters whose messages are lost. */
+  public List<MessageFilter> getDropFilters() {
+    return dropFilters;
+  }
+
+  /** Runs arrival after the link's latency. Returns false if the link loses the packet. */
+  public boolean transmit(int sender, int recipient, Runnable arrival) {
+    Link link = links[sender][recipient];
+    SplittableRandom random = world.getRandom();
+    if (link.blockCount > 0 || (link.lossPercent > 0 && random.nextInt(100) < link.lossPercent)) {
+      return false;
+    }
+    long nowMicros = world.getLoop().getTimeMicros();
+    long latencyMicros = world.drawLatencyMicros(world.getTopology().linkLatencyMicros());
+    link.lastArrivalMicros =
+        Math.max(link.lastArrivalMicros, nowMicros + latencyMicros + link.extraDelayMicros);
+    world.getLoop().schedule(link.lastArrivalMicros - nowMicros, arrival);
+    return true;
+  }
+
+  void send(int sender, int recipient, PeerMessage message) {
+    if (recipient < 0 || recipient >= nodeCount || recipient == sender) {
+      throw new InvariantViolation(
+          "HostContract", "node=%d sent %s to peer=%d", sender, message.getClass(), recipient);
+    }
+    for (SimulationObserver observer : world.getObservers()) {
+      observer.onSend(sender, recipient, message);
+    }
+    SimulatedNode node = world.getNode(recipient);
+    int startCount = node.getStartCount();
+    boolean sent =
+        node.isRunning()
+            && !isFiltered(sender, recipient, message)
+            && transmit(sender, recipient, () -> deliver(sender, node, startCount, message));
+    if (!sent) {
+      scheduleReset(sender, recipient);
+    }
+  }
+
+  /** Tells sender of possible loss once it can reconnect, and sometimes also before. */
+  void scheduleReset(int sender, int recipient) {
+    Link link = links[sender][recipient];
+    if (link.resetScheduled) {
+      return;
+    }
+    link.resetScheduled = true;
+    SplittableRandom random = world.getRandom();
+    world
+        .getLoop()
+        .schedule(
+            random.nextLong(MIN_RECONNECT_MICROS, MAX_RECONNECT_MICROS),
+            () -> {
+              link.resetScheduled = false;
+              boolean connected = link.blockCount == 0 && world.getNode(recipient).isRunning();
+              if (!connected) {
+                scheduleReset(sender, recipient);
+              }
+              if (connected || random.nextInt(8) == 0) {
+                world.getNode(sender).post(events -> events.onPeerReset(recipient));
+              }
+            });
+  }
+
+  private boolean isFiltered(int sender, int recipient, PeerMessage message) {
+    for (MessageFilter filter : dropFilters) {
+      if (filter.matches(sender, recipient, message)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void deliver(int sender, SimulatedNode recipient, int startCount, PeerMessage message) {
+    if (recipient.getStartCount() != startCount) {
+      return;
+    }
+    PeerMessage received =
+        world.getTopology().encodeMessages()
+            ? Encoding.decode(PeerMessage.class, Encoding.encode(PeerMessage.class, message))
+            : message;
+    recipient.post(
+        events -> {
+          for (SimulationObserver observer : world.getObservers()) {
+            observer.onReceive(sender, recipient.getId(), received);
+          }
+          events.onPeerMessage(sender, received);
+        });
+  }
+}

@@ -1,0 +1,287 @@
+package org.tarnwell.lab.simulator.runtime;
+
+import java.time.Duration;
+import org.tarnwell.lab.byzantine.ByzantineNode;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.Collusion;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** One operator's machine: a disk, and the process that currently runs on it. */
+public final class SimulatedNode {
+  private static final int MAX_BLOCKS_PER_PAGE = 64;
+
+  private final World world;
+  private final int id;
+  private final Signer signer;
+  private final Set<Behavior> behaviors = EnumSet.noneOf(Behavior.class);
+  private SimulatedDisk disk = new SimulatedDisk();
+  private @Nullable NodeProcess process;
+  private Collusion collusion = Collusion.UNRESTRICTED;
+  private Runnable exitListener = () -> {};
+  private int startCount;
+  private int pauseCount;
+  private long extraSyncMicros;
+  private long clockOffsetMicros;
+  private boolean genesisPresent = true;
+  private boolean restoreMarkerPresent;
+
+  SimulatedNode(World world, int id, Signer signer) {
+    this.world = world;
+    this.id = id;
+    this.signer = signer;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public Signer getSigner() {
+    return signer;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns the node's status, or null while no process runs. */
+  public @Nullable NodeStatus findStatus() {
+    return process == null ? null : process.node.getStatus();
+  }
+
+  int getStartCount() {
+    return startCount;
+  }
+
+  public void start() {
+    if (process != null) {
+      return;
+    }
+    startCount++;
+    NodeProcess started = new NodeProcess();
+    process = started;
+    started.run(
+        () -> {
+          started.node.setCollusion(collusion);
+          started.node.start(genesisPresent ? world.getGenesis().listNodeUpdates(id) : List.of());
+          behaviors.forEach(behavior -> started.node.setBehavior(behavior, true));
+          started.sync(
+              () -> {
+                genesisPresent = false;
+                restoreMarkerPresent = false;
+              });
+        });
+    fetchBlocks();
+  }
+
+  /** Ends the process as a power loss does. */
+  public void crash() {
+    if (process == null) {
+      return;
+    }
+    process = null;
+    disk.crash(world.getRandom());
+    for (int peer = 0; peer < world.getNodes().size(); peer++) {
+      if (peer != id) {
+        world.getNetwork().scheduleReset(peer, id);
+      }
+    }
+  }
+
+  /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
+  public void replaceDisk(SimulatedDisk replacement, boolean restored) {
+    disk = replacement;
+    genesisPresent = false;
+    restoreMarkerPresent = restored;
+  }
+
+  /** Pauses nest: the node runs while their sum is zero. */
+  public void addPause(int count) {
+    pauseCount += count;
+    NodeProcess resumed = process;
+    while (pauseCount == 0 && resumed != null && !resumed.pausedTasks.isEmpty()) {
+      resumed.run(resumed.pausedTasks.removeFirst());
+    }
+  }
+
+  public void addSyncDelayMicros(long delayMicros) {
+    extraSyncMicros += delayMicros;
+  }
+
+  public void advanceClock(Duration jump) {
+    clockOffsetMicros += jump.toMillis() * 1000;
+  }
+
+  /** Switches a behavior for this process and later ones. */
+  public void setBehavior(Behavior behavior, boolean enabled) {
+    if (enabled) {
+      behaviors.add(behavior);
+    } else {
+      behaviors.remove(behavior);
+    }
+    post(node -> node.setBehavior(behavior, enabled));
+  }
+
+  public void setCollusion(Collusion newCollusion) {
+    collusion = newCollusion;
+    post(node -> node.setCollusion(newCollusion));
+  }
+
+  /** Sets what runs after a behavior has ended the process. */
+  public void setExitListener(Runnable listener) {
+    exitListener = listener;
+  }
+
+  /** Runs input as one event of the current process, if there is one. */
+  public void post(Consumer<ByzantineNode> input) {
+    NodeProcess current = process;
+    if (current != null) {
+      current.run(() -> input.accept(current.node));
+    }
+  }
+
+  /** Models the host's long poll, and repeats it while the link to the chain loses it. */
+  void fetchBlocks() {
+    NodeProcess current = process;
+    if (current == null || current.fetchingBlocks || !world.getChain().isRunning()) {
+      return;
+    }
+    current.fetchingBlocks = true;
+    BlockPage page = world.getChain().createPage(current.node.getChainHeight() + 1, MAX_BLOCKS_PER_PAGE);
+    Runnable arrival =
+        () -> {
+          long previousHeight = current.node.getChainHeight();
+          current.fetchingBlocks = false;
+          current.node.onBlocks(page);
+          if (current.node.getChainHeight() < world.getChain().getHeight()) {
+            boolean advanced = current.node.getChainHeight() > previousHeight;
+            current.schedule(advanced ? 0 : EventLoop.BLOCK_MICROS / 20, this::fetchBlocks);
+          }
+        };
+    SimulatedNetwork network = world.getNetwork();
+    if (!network.transmit(network.getChainEndpoint(), id, () -> current.run(arrival))) {
+      current.schedule(
+          EventLoop.BLOCK_MICROS / 10,
+          () -> {
+            current.fetchingBlocks = false;
+            fetchBlocks();
+          });
+    }
+  }
+
+  /** One run of the node's program. Its pending callbacks die with it. */
+  private final class NodeProcess implements NodeHost {
+    private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
+    private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
+    private final ByzantineNode node;
+    private long lastSyncMicros;
+    private boolean fetchingBlocks;
+    private boolean exitRequested;
+
+    NodeProcess() {
+      NodeSettings settings =
+          new NodeSettings(
+              world.getGenesis().network(),
+              signer,
+              world.getVerifier(),
+              world.getRandom().nextLong(),
+              restoreMarkerPresent);
+      node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
+    }
+
+    void run(Runnable task) {
+      if (process != this) {
+        return;
+      }
+      if (pauseCount > 0) {
+        pausedTasks.add(task);
+        return;
+      }
+      disk.beginEvent();
+      task.run();
+      if (exitRequested) {
+        crash();
+        exitListener.run();
+      }
+    }
+
+    @Override
+    public long getTimeMicros() {
+      return clockOriginMicros + clockOffsetMicros + world.getLoop().getTimeMicros();
+    }
+
+    @Override
+    public void schedule(long delayMicros, Runnable task) {
+      world.getLoop().schedule(delayMicros, () -> run(task));
+    }
+
+    @Override
+    public void send(int peer, PeerMessage message) {
+      if (!exitRequested) {
+        world.getNetwork().send(id, peer, message);
+      }
+    }
+
+    @Override
+    public void submit(Transaction transaction) {
+      if (!exitRequested) {
+        world.getObservers().forEach(observer -> observer.onSubmit(id, transaction));
+        world.getChain().submit(id, transaction);
+      }
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+      long event = disk.getCurrentEvent();
+      long nowMicros = world.getLoop().getTimeMicros();
+      long latencyMicros = world.drawLatencyMicros(world.getTopology().syncLatencyMicros());
+      lastSyncMicros = Math.max(lastSyncMicros, nowMicros + latencyMicros + extraSyncMicros);
+      schedule(
+          lastSyncMicros - nowMicros,
+          () -> {
+            disk.syncThrough(event);
+            callback.run();
+          });
+    }
+
+    @Override
+    public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+      BitSet passed = new BitSet(checks.size());
+      for (int index = 0; index < checks.size(); index++) {
+        passed.set(index, world.getVerifier().verify(checks.get(index)));
+      }
+      schedule(
+          world.drawLatencyMicros(world.getTopology().verifyLatencyMicros()),
+          () -> callback.accept(passed));
+    }
+
+    @Override
+    public void updatePeer(OperatorRecord operator) {
+      // Simulated links are addressed by operator id, so there is no address to record.
+    }
+
+    @Override
+    public void log(String event, int ledger, String detail) {
+      world.getObservers().forEach(observer -> observer.onLog(id, event, ledger, detail));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.tarnwell.lab.simulator.runtime;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The size and timing of a simulated network. Ledger i has the operators after i, cyclically, as
+ * its members.
+ *
+ * @param quorumSize the quorum size of ledger 0, which most faults aim at
+ * @param otherQuorumSize the quorum size of every other ledger
+ * @param liquidity each ledger's initial headroom
+ * @param encodeMessages whether peer messages pass through their wire encoding, which is slower
+ */
+public record Topology(
+    int operatorCount,
+    int quorumSize,
+    int otherQuorumSize,
+    int blockCapacity,
+    long liquidity,
+    long linkLatencyMicros,
+    long syncLatencyMicros,
+    long verifyLatencyMicros,
+    boolean encodeMessages) {
+  public static final int WALLETS_PER_LEDGER = 3;
+  public static final long OPENING_BALANCE = 10_000;
+  public static final long AMPLE_LIQUIDITY = 1_000_000;
+
+  /** Returns a network with three spare operators, a fast network and ample liquidity. */
+  public static Topology create(int quorumSize) {
+    return new Topology(quorumSize + 4, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true);
+  }
+
+  public static Topology draw(SplittableRandom random) {
+    int quorumSize = new int[] {3, 3, 5, 5, 5, 7}[random.nextInt(6)];
+    return new Topology(
+        quorumSize + random.nextInt(3, 5),
+        quorumSize,
+        random.nextInt(4) == 0 ? Math.min(quorumSize, 5) : 3,
+        random.nextInt(4) == 0 ? random.nextInt(4, 8) : 50,
+        random.nextInt(4) == 0 ? random.nextLong(1500) : AMPLE_LIQUIDITY,
+        200L << random.nextInt(8),
+        200L << random.nextInt(8),
+        50L << random.nextInt(6),
+        random.nextInt(16) == 0);
+  }
+
+  public Topology withBlockCapacity(int capacity) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, capacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages);
+  }
+
+  public Topology withLiquidity(long amount) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, amount, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages);
+  }
+
+  List<Integer> listGenesisMembers(int ledger) {
+    return IntStream.rangeClosed(1, ledger == 0 ? quorumSize : otherQuorumSize)
+        .mapToObj(offset -> (ledger + offset) % operatorCount)
+        .toList();
+  }
+}

@@ -1,0 +1,142 @@
+package org.tarnwell.lab.simulator.runtime;
+
+import org.tarnwell.cli.cluster.ClusterGenesis;
+import org.tarnwell.cli.cluster.ClusterKeys;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.settlement.GenesisAccount;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.SignatureScheme;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Entry;
+
+/** The simulated processes and their shared clock, randomness and network. */
+public final class World {
+  public static final int ACCOUNT_COUNT = 12;
+  private static final long ACCOUNT_BALANCE = 1_000_000;
+
+  private final EventLoop loop = new EventLoop();
+  private final List<SimulationObserver> observers = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final SplittableRandom random;
+  private final Topology topology;
+  private final Hash networkId;
+  private final Verifier verifier;
+  private final ClusterGenesis genesis;
+  private final SimulatedNetwork network;
+  private final SimulatedChain chain;
+
+  public World(Topology topology, SplittableRandom random) {
+    this.topology = topology;
+    this.random = random;
+    long keySeed = random.nextLong();
+    networkId = ClusterKeys.create(ClusterSpec.create(4, 3).withSeed(keySeed)).networkId();
+    verifier = new Verifier(FakeSignatureScheme.SCHEME, networkId);
+    genesis = ClusterGenesis.create(createSpec().withSeed(keySeed), FakeSignatureScheme.SCHEME);
+    network = new SimulatedNetwork(this, topology.operatorCount());
+    chain = new SimulatedChain(this);
+    for (int id = 0; id < topology.operatorCount(); id++) {
+      nodes.add(new SimulatedNode(this, id, genesis.keys().createOperatorSigner(FakeSignatureScheme.SCHEME, id)));
+    }
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public SplittableRandom getRandom() {
+    return random;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public ClusterGenesis getGenesis() {
+    return genesis;
+  }
+
+  public Verifier getVerifier() {
+    return verifier;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedChain getChain() {
+    return chain;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  public SimulatedNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  public int getLedgerCount() {
+    return topology.operatorCount();
+  }
+
+  /** Returns the mutable list of observers, which are called in order. */
+  public List<SimulationObserver> getObservers() {
+    return observers;
+  }
+
+  /** Returns the key of a genesis wallet; an index past the last one is a wallet never opened. */
+  public Signer createWalletSigner(int ledger, int index) {
+    return createSigner(ledger, index);
+  }
+
+  public Signer createAccountSigner(int index) {
+    return createSigner(-1, index);
+  }
+
+  public <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Records an event of the simulator itself in the trace. */
+  public void log(String event, String detail) {
+    observers.forEach(observer -> observer.onLog(-1, event, -1, detail));
+  }
+
+  /** Returns a latency around typicalMicros, with a tail of up to ten times that. */
+  long drawLatencyMicros(long typicalMicros) {
+    long latencyMicros = typicalMicros / 2 + random.nextLong(typicalMicros);
+    return random.nextInt(32) == 0 ? latencyMicros * random.nextInt(2, 8) : latencyMicros;
+  }
+
+  private Signer createSigner(int group, int index) {
+    byte[] seed = ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putInt(group).putInt(index).array();
+    return new Signer(FakeSignatureScheme.SCHEME, networkId, seed);
+  }
+
+  private ClusterSpec createSpec() {
+    List<LedgerSpec> ledgers = new ArrayList<>();
+    for (int ledger = 0; ledger < topology.operatorCount(); ledger++) {
+      List<Entry.OpeningBalance> wallets = new ArrayList<>();
+      for (int index = 0; index < Topology.WALLETS_PER_LEDGER; index++) {
+        wallets.add(new Entry.OpeningBalance(createWalletSigner(ledger, index).getPublicKey(), Topology.OPENING_BALANCE));
+      }
+      ledgers.add(
+          new LedgerSpec(topology.listGenesisMembers(ledger), wallets, Topology.OPENING_BALANCE, topology.liquidity(), 1 + ledger % 3, 0));
+    }
+    return ClusterSpec.create(ledgers)
+        .withBlockIntervalMs(EventLoop.BLOCK_INTERVAL_MS)
+        .withBlockCapacity(topology.blockCapacity())
+        .withAccounts(
+            IntStream.range(0, ACCOUNT_COUNT)
+                .mapToObj(index -> new GenesisAccount(createAccountSigner(index).getPublicKey(), ACCOUNT_BALANCE))
+                .toList());
+  }
+}

@@ -1,0 +1,67 @@
+package org.tarnwell.lab.simulator.traffic;
+
+import java.util.SplittableRandom;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** Draws wallet operations. Half of them involve ledger 0, which most faults aim at. */
+public final class RandomTraffic {
+  private final World world;
+  private final SplittableRandom random;
+  private final SimulatedWallets wallets;
+  private final SimulatedAccounts accounts;
+
+  public RandomTraffic(World world, SimulatedWallets wallets, SimulatedAccounts accounts) {
+    this.world = world;
+    this.wallets = wallets;
+    this.accounts = accounts;
+    random = world.getRandom();
+  }
+
+  /** Spreads operationCount operations over the next blocks block intervals. */
+  public void scheduleOperations(int operationCount, double blocks) {
+    for (int index = 0; index < operationCount; index++) {
+      world.getLoop().scheduleAfterBlocks(random.nextDouble(blocks), () -> startOperation(random.nextBoolean() ? 0 : drawLedger()));
+    }
+  }
+
+  /** Keeps several updates of ledger in flight during the next few commit latencies. */
+  public void scheduleBurst(int ledger) {
+    Topology topology = world.getTopology();
+    long commitMicros = 4 * topology.linkLatencyMicros() + 3 * topology.syncLatencyMicros();
+    for (int count = random.nextInt(2, 8); count > 0; count--) {
+      world.getLoop().schedule(random.nextLong(4 * commitMicros), () -> startOperation(ledger));
+    }
+  }
+
+  private void startOperation(int ledger) {
+    Address wallet = drawWallet(ledger);
+    long amount = random.nextLong(1, 1000);
+    switch (random.nextInt(20)) {
+      case 0 -> wallets.withdraw(wallet, amount);
+      case 1 -> accounts.deposit(wallet, amount);
+      case 2, 3 -> wallets.readBalance(wallet);
+      case 4 -> wallets.readHistory(wallet, random.nextInt(1, 5), (_, _) -> {});
+      case 5 -> wallets.pay(wallet, drawWallet(ledger), amount);
+      case 6 -> wallets.pay(wallet, wallets.getAddress(drawLedger(), Topology.WALLETS_PER_LEDGER), amount);
+      case 7 -> wallets.pay(wallet, drawWallet(drawLedger()), random.nextLong(1, 3) * Topology.OPENING_BALANCE - amount);
+      case 8, 9 -> wallets.pay(wallet, drawWallet(drawLedger()), amount, random.nextInt(3));
+      case 10 -> {
+        SignedRequest request = wallets.pay(wallet, drawWallet(drawLedger()), amount).getSignedRequest();
+        world.getLoop().scheduleAfterBlocks(random.nextBoolean() ? 0 : random.nextDouble(4), () -> wallets.submit(request));
+      }
+      case 11, 12, 13, 14 -> wallets.pay(drawWallet(drawLedger()), wallet, amount);
+      default -> wallets.pay(wallet, drawWallet(drawLedger()), amount);
+    }
+  }
+
+  private int drawLedger() {
+    return random.nextInt(world.getLedgerCount());
+  }
+
+  private Address drawWallet(int ledger) {
+    return wallets.getAddress(ledger, random.nextInt(Topology.WALLETS_PER_LEDGER));
+  }
+}

@@ -1,0 +1,89 @@
+package org.tarnwell.lab.simulator.traffic;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Address;
+
+/** Chain accounts that deposit, collect withdrawals and fill blocks. */
+public final class SimulatedAccounts implements SimulationObserver {
+  private static final int DEPOSITOR = 0;
+
+  private final World world;
+  private final List<Signer> signers;
+  private final List<Transaction.Order> deposits = new ArrayList<>();
+  private final List<ResultProof> unpaidWithdrawals = new ArrayList<>();
+  private long congestedUntilHeight;
+
+  public SimulatedAccounts(World world) {
+    this.world = world;
+    signers = IntStream.range(0, World.ACCOUNT_COUNT).mapToObj(world::createAccountSigner).toList();
+  }
+
+  public PublicKey getPayoutAccount() {
+    return signers.get(DEPOSITOR).getPublicKey();
+  }
+
+  public void deposit(Address wallet, long amount) {
+    deposits.add(createOrder(DEPOSITOR, deposits.size(), new AccountOrder.Deposit(wallet, amount)));
+    submitPending();
+  }
+
+  /** Offers one payment per account and block, which overfills blocks of a small capacity. */
+  public void congestChain(int blockCount) {
+    congestedUntilHeight = Math.max(congestedUntilHeight, world.getChain().getHeight() + blockCount);
+    submitPending();
+  }
+
+  /** Describes a deposit or withdrawal that the chain has not applied, or returns null. */
+  public @Nullable String findPendingTransaction() {
+    if (getNonce(DEPOSITOR) < deposits.size()) {
+      return "deposit nonce=" + getNonce(DEPOSITOR);
+    }
+    return unpaidWithdrawals.isEmpty() ? null : "withdrawal " + unpaidWithdrawals.getFirst().result();
+  }
+
+  void collectWithdrawal(ResultProof proof) {
+    unpaidWithdrawals.add(proof);
+    submit(new Transaction.Withdrawal(proof));
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    unpaidWithdrawals.removeIf(
+        proof -> world.getChain().getState().getPayout(proof.header().getHeader().ledger(), proof.result().computeHash()).paid());
+    submitPending();
+  }
+
+  private void submitPending() {
+    deposits.subList((int) getNonce(DEPOSITOR), deposits.size()).forEach(this::submit);
+    unpaidWithdrawals.forEach(proof -> submit(new Transaction.Withdrawal(proof)));
+    if (world.getChain().getHeight() < congestedUntilHeight) {
+      for (int account = DEPOSITOR + 1; account < signers.size(); account++) {
+        submit(createOrder(account, getNonce(account), new AccountOrder.Pay(getPayoutAccount(), 1)));
+      }
+    }
+  }
+
+  private long getNonce(int account) {
+    return world.getChain().getState().getAccount(signers.get(account).getPublicKey()).nonce();
+  }
+
+  private Transaction.Order createOrder(int account, long nonce, AccountOrder.Instruction instruction) {
+    AccountOrder order = new AccountOrder(signers.get(account).getPublicKey(), nonce, instruction);
+    return new Transaction.Order(order, signers.get(account).sign(order));
+  }
+
+  private void submit(Transaction transaction) {
+    world.getChain().submit(world.getNetwork().getWalletEndpoint(), transaction);
+  }
+}

@@ -1,0 +1,43 @@
+package org.tarnwell.lab.simulator.traffic;
+
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** A wallet's request, and what the wallet has verified about it. */
+public final class SimulatedRequest {
+  /** Every state but PENDING is final. */
+  public enum State {
+    PENDING,
+    COMPLETED,
+    REJECTED,
+    REFUNDED,
+    EXPIRED
+  }
+
+  private final SignedRequest signedRequest;
+  private State state = State.PENDING;
+
+  SimulatedRequest(SignedRequest signedRequest) {
+    this.signedRequest = signedRequest;
+  }
+
+  public SignedRequest getSignedRequest() {
+    return signedRequest;
+  }
+
+  public Request getRequest() {
+    return signedRequest.request();
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public boolean isFinal() {
+    return state != State.PENDING;
+  }
+
+  void setState(State newState) {
+    state = newState;
+  }
+}

@@ -1,0 +1,224 @@
+package org.tarnwell.lab.simulator.traffic;
+
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.verification.PageChecks;
+import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.VerificationException;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.invariant.Invariants;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/**
+ * Wallets that trust only the chain. They pass each answer that they accept to the invariant
+ * checkers, and report an honest node whose answer does not verify.
+ */
+public final class SimulatedWallets {
+  private static final long MAX_FEE = 10;
+
+  private final World world;
+  private final FaultModel model;
+  private final Invariants invariants;
+  private final SimulatedAccounts accounts;
+  private final WalletCalls calls;
+private final ProofVerifier proofs;
+  private final Map<Address, Signer> signers = new HashMap<>();
+
+  public SimulatedWallets(World world, FaultModel model, Invariants invariants, SimulatedAccounts accounts) {
+    this.world = world;
+    this.model = model;
+    this.invariants = invariants;
+    this.accounts = accounts;
+    calls = new WalletCalls(world);
+proofs = new ProofVerifier((ledger, epoch) -> world.getChain().getReader().findEpoch(ledger, epoch), world.getVerifier());
+  }
+
+  /** Returns a genesis wallet; an index of WALLETS_PER_LEDGER or more is not open. */
+  public Address getAddress(int ledger, int index) {
+    Signer signer = world.createWalletSigner(ledger, index);
+    Address address = new Address(ledger, signer.getPublicKey());
+    signers.put(address, signer);
+    return address;
+  }
+
+  public @Nullable String findPendingCall() {
+    return calls.findPendingCall();
+  }
+
+  public SimulatedRequest pay(Address sender, Address recipient, long amount) {
+    return pay(sender, recipient, amount, Limits.MAX_EXPIRY_BLOCKS / 2);
+  }
+
+  public SimulatedRequest pay(Address sender, Address recipient, long amount, int expiryBlocks) {
+    return submit(signRequest(sender, new Action.Transfer(recipient, amount, MAX_FEE, ""), expiryBlocks));
+  }
+
+  public SimulatedRequest withdraw(Address wallet, long amount) {
+    return submit(signRequest(wallet, new Action.Withdraw(accounts.getPayoutAccount(), amount), Limits.MAX_EXPIRY_BLOCKS / 2));
+  }
+
+  public SignedRequest signRequest(Address wallet, Action action, int expiryBlocks) {
+    Request request = new Request(wallet, createId(), world.getChain().getHeight() + expiryBlocks, action);
+    return new SignedRequest(request, Objects.requireNonNull(signers.get(wallet)).sign(request));
+  }
+
+  /** Sends signedRequest until its outcome is proven. It may have been sent before. */
+  public SimulatedRequest submit(SignedRequest signedRequest) {
+    SimulatedRequest pending = new SimulatedRequest(signedRequest);
+    sendRequest(pending);
+    return pending;
+  }
+
+  /** Reads the whole history in pages of pageSize, and passes it on with the last page's header. */
+  public void readHistory(Address wallet, int pageSize, BiConsumer<List<Result.WalletEntry>, Header> consumer) {
+    readPages(wallet, pageSize, new ArrayList<>(), consumer);
+  }
+
+  public void readBalance(Address wallet) {
+    readPage(wallet, Call.Read.LATEST, world.getRandom().nextInt(3), _ -> {});
+  }
+
+  private void sendRequest(SimulatedRequest pending) {
+    Request request = pending.getRequest();
+    calls.startCall(
+        request.wallet().ledger(),
+        new Call.Submit(pending.getSignedRequest()),
+        (node, answer) -> {
+          if (answer instanceof Answer.Problem problem && problem.code() == ProblemCode.EXPIRED) {
+            proveExpiry(pending);
+            return true;
+          }
+          if (!(answer instanceof Answer.Outcome outcome) || !acceptAnswer(node, outcome.proof().header(), () -> OutcomeChecks.verifyOutcome(proofs, request.wallet(), request.id(), outcome))) {
+            return false;
+          }
+          invariants.getNoSilentLoss().checkOutcome(request, outcome.proof().result());
+          handleOutcome(pending, outcome);
+return true;
+        });
+  }
+
+  private void handleOutcome(SimulatedRequest pending, Answer.Outcome outcome) {
+    if (!(outcome.proof().result() instanceof Result.WalletEntry entry)) {
+      pending.setState(SimulatedRequest.State.REJECTED);
+    } else if (entry.type() == EntryType.WITHDRAWAL) {
+      accounts.collectWithdrawal(outcome.proof());
+      pending.setState(SimulatedRequest.State.COMPLETED);
+    } else if (entry.channelSequence() != 0) {
+      awaitCredit(pending, entry, outcome.proof());
+    } else {
+      pending.setState(SimulatedRequest.State.COMPLETED);
+    }
+  }
+
+  private void awaitCredit(SimulatedRequest pending, Result.WalletEntry debit, ResultProof debitProof) {
+    int source = pending.getRequest().wallet().ledger();
+    calls.startCall(
+        Objects.requireNonNull(debit.counterparty()).ledger(),
+        new Call.GetCredit(source, debit.channelSequence()),
+        (node, answer) -> {
+          if (!(answer instanceof Answer.Outcome outcome) || !acceptAnswer(node, outcome.proof().header(), () -> OutcomeChecks.verifyDecision(proofs, debitProof, outcome.proof()))) {
+            return false;
+          }
+          boolean refused = outcome.proof().result() instanceof Result.Refusal;
+          pending.setState(refused ? SimulatedRequest.State.REFUNDED : SimulatedRequest.State.COMPLETED);
+          return true;
+        });
+  }
+
+  
+
+  /** An EXPIRED answer proves nothing; a history past the expiry without the request does. */
+  private void proveExpiry(SimulatedRequest pending) {
+    Request request = pending.getRequest();
+    readHistory(
+        request.wallet(),
+        Limits.MAX_HISTORY_PAGE_ENTRIES,
+        (entries, header) -> {
+          boolean applied = entries.stream().anyMatch(entry -> entry.id().equals(request.id()));
+          if (applied || header.chainHeight() <= request.expiry()) {
+            world.getLoop().scheduleAfterBlocks(0.2, () -> sendRequest(pending));
+          } else {
+            invariants.getNoSilentLoss().checkExpired(request);
+            pending.setState(SimulatedRequest.State.EXPIRED);
+            world.log("request_expired", "id=" + request.id());
+          }
+        });
+  }
+
+  private void readPages(
+      Address wallet, int pageSize, List<Result.WalletEntry> entries, BiConsumer<List<Result.WalletEntry>, Header> consumer) {
+    readPage(
+        wallet,
+        entries.size(),
+        pageSize,
+        page -> {
+          entries.addAll(page.entries());
+          if (entries.size() < page.state().sequence()) {
+            readPages(wallet, pageSize, entries, consumer);
+          } else if (entries.equals(invariants.getLinearHistory().listEntries(wallet).subList(0, entries.size()))) {
+            consumer.accept(entries, page.header().getHeader());
+          } else {
+            throw new InvariantViolation("LinearHistory", "the pages of wallet=%s have a gap or an overlap", wallet);
+          }
+        });
+  }
+
+  private void readPage(Address wallet, long after, int limit, Consumer<Answer.WalletPage> consumer) {
+    long minimumSequence = invariants.getLinearHistory().listEntries(wallet).size();
+    Call.Read read = new Call.Read(wallet.key(), createId(), after, limit);
+    calls.startCall(
+        wallet.ledger(),
+        read,
+        (node, answer) -> {
+          if (!(answer instanceof Answer.WalletPage page) || !acceptAnswer(node, page.header(), () -> PageChecks.verifyRead(proofs, wallet.ledger(), read, page))) {
+            return false;
+          }
+          invariants.getLinearHistory().checkPage(wallet, minimumSequence, page);
+          consumer.accept(page);
+          return true;
+        });
+  }
+
+  private boolean acceptAnswer(int node, HeaderProof header, Runnable verification) {
+    try {
+      verification.run();
+    } catch (VerificationException exception) {
+      if (!model.isByzantine(node)) {
+        throw new InvariantViolation("HonestAnswersVerify", "node=%d: %s", node, String.valueOf(exception.getMessage()));
+      }
+      return false;
+    }
+    invariants.getDurability().checkAcknowledged(header);
+    return true;
+  }
+
+  
+
+  private UUID createId() {
+    return new UUID(world.getRandom().nextLong(), world.getRandom().nextLong());
+  }
+}
