@@ -1,6 +1,5 @@
 package org.tarnwell.lab.byzantine;
 
-import org.tarnwell.replication.Node;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.replication.Node;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.message.PeerMessage;
@@ -60,7 +60,10 @@ final class AttackContext {
 
   /** Returns the current epoch of each ledger that this node hosts. */
   List<EpochRecord> listHostedEpochs() {
-    return node.getStatus().replicas().stream().map(replica -> findCurrentEpoch(replica.ledger())).filter(Objects::nonNull).toList();
+    return node.getStatus().replicas().stream()
+        .map(replica -> findCurrentEpoch(replica.ledger()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns whether behavior is enabled and this node operates ledger. */
@@ -72,7 +75,11 @@ final class AttackContext {
   /** Returns the epoch if behavior is enabled and this node misbehaves as its member, else null. */
   @Nullable EpochRecord findCorruptSeat(Behavior behavior, int ledger, int epochNumber) {
     EpochRecord epoch = isEnabled(behavior) ? getChain().findEpoch(ledger, epochNumber) : null;
-    return epoch != null && epoch.findSeat(getOperatorId()) != null && collusion.isCorruptSeat(epoch) ? epoch : null;
+    return epoch != null
+            && epoch.findSeat(getOperatorId()) != null
+            && collusion.isCorruptSeat(epoch)
+        ? epoch
+        : null;
   }
 
   Signature sign(Record value) {
@@ -87,6 +94,23 @@ final class AttackContext {
 
   void sendToMembers(EpochRecord epoch, PeerMessage message) {
     epoch.members().forEach(seat -> send(seat.operator(), message));
+  }
+
+  /** Hides a peer's copy of a dishonest signature, which the node would take for a rollback. */
+  static PeerMessage.Status removeOwnAttestation(PeerMessage.Status status) {
+    return new PeerMessage.Status(
+        status.ledger(),
+        status.epoch(),
+        status.incarnation(),
+        status.echo(),
+        status.chainHeight(),
+        status.head(),
+        status.certifiedHeight(),
+        status.ready(),
+        status.amnesia(),
+        status.resigning(),
+        null,
+        status.yourReport());
   }
 
   UUID createId() {

@@ -1,6 +1,5 @@
 package org.tarnwell.lab.byzantine;
 
-import org.tarnwell.replication.Node;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -13,6 +12,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.Node;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
@@ -77,7 +77,8 @@ public final class ByzantineNode implements NodeEvents {
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
-    PeerMessage filtered = applyFilters(message, (attack, value) -> attack.filterInbound(peer, value));
+    PeerMessage filtered =
+        applyFilters(message, (attack, value) -> attack.filterInbound(peer, value));
     if (filtered != null) {
       node.onPeerMessage(peer, filtered);
     }
@@ -90,7 +91,8 @@ public final class ByzantineNode implements NodeEvents {
 
   @Override
   public void onCall(LedgerCall call, Consumer<Answer> reply) {
-    if (context.behaviors.isEmpty() || attacks.stream().noneMatch(attack -> attack.interceptCall(call, reply))) {
+    if (context.behaviors.isEmpty()
+        || attacks.stream().noneMatch(attack -> attack.interceptCall(call, reply))) {
       node.onCall(call, reply);
     }
   }
@@ -134,7 +136,8 @@ public final class ByzantineNode implements NodeEvents {
 
     @Override
     public void send(int peer, PeerMessage message) {
-      PeerMessage filtered = applyFilters(message, (attack, value) -> attack.filterOutbound(peer, value));
+      PeerMessage filtered =
+          applyFilters(message, (attack, value) -> attack.filterOutbound(peer, value));
       if (filtered != null) {
         host.send(peer, filtered);
       }

@@ -19,10 +19,12 @@ final class ClaimCrash implements Attack {
 
   @Override
   public @Nullable Transaction filterTransaction(Transaction transaction) {
-    if (transaction instanceof Transaction.Claim claim && claim.configuration().configuration().operator() == context.getOperatorId()) {
+    if (transaction instanceof Transaction.Claim claim
+        && claim.configuration().configuration().operator() == context.getOperatorId()) {
       Configuration configuration = claim.configuration().configuration();
       if (context.isEnabled(Behavior.CRASH_BEFORE_CLAIM)) {
-        context.host.log("crash_before_claim", configuration.ledger(), "epoch=" + configuration.epoch());
+        context.host.log(
+            "crash_before_claim", configuration.ledger(), "epoch=" + configuration.epoch());
         exit.run();
         return null;
       }

@@ -45,7 +45,8 @@ final class Fork {
   private static final int MAX_UPDATES = Limits.MAX_UNCERTIFIED_UPDATES;
   private static final long SPENT_AMOUNT = 1000;
 
-  private record Branch(Execution execution, Update update, SortedMap<Integer, Signature> cosignatures) {}
+  private record Branch(
+      Execution execution, Update update, SortedMap<Integer, Signature> cosignatures) {}
 
   private final AttackContext context;
   private final Behavior behavior;
@@ -136,20 +137,29 @@ final class Fork {
   }
 
   private Branch createBranch(Update original) {
-    UpdateBuilder builder = state.beginUpdate(epoch.epoch(), original.header().chainHeight(), context.getChain());
+    UpdateBuilder builder =
+        state.beginUpdate(epoch.epoch(), original.header().chainHeight(), context.getChain());
     if (behavior == Behavior.FORGE_TRANSFER) {
       builder.add(new Entry.Submission(forgeTransfer(original)));
     } else {
       EpochRecord destination = context.findCurrentEpoch(epoch.ledger() == 0 ? 1 : 0);
       if (destination != null) {
         Address recipient = new Address(destination.ledger(), destination.operatorKey());
-        builder.add(new Entry.Submission(signRequest(getOwnKey(), new Action.Transfer(recipient, SPENT_AMOUNT, Long.MAX_VALUE, ""))));
+        builder.add(
+            new Entry.Submission(
+                signRequest(
+                    getOwnKey(),
+                    new Action.Transfer(recipient, SPENT_AMOUNT, Long.MAX_VALUE, ""))));
       }
       builder.add(new Entry.Submission(signWithdrawal()));
     }
     Execution execution = builder.finish(List.of(new ReadNonce(context.createId())), 0);
-    Header header = behavior == Behavior.INFLATE_BALANCE ? inflateBalances(execution.header()) : execution.header();
-    Signature signature = context.sign(new Attestation(Attestation.Kind.PROPOSE, header.computeId()));
+    Header header =
+        behavior == Behavior.INFLATE_BALANCE
+            ? inflateBalances(execution.header())
+            : execution.header();
+    Signature signature =
+        context.sign(new Attestation(Attestation.Kind.PROPOSE, header.computeId()));
     return new Branch(execution, new Update(header, signature, execution.body()), new TreeMap<>());
   }
 
@@ -168,10 +178,23 @@ final class Fork {
   private Header inflateBalances(Header header) {
     Totals totals = header.totals();
     return new Header(
-        header.ledger(), header.epoch(), header.height(), header.parent(), header.chainHeight(), header.bodyHash(), header.resultsRoot(),
+        header.ledger(),
+        header.epoch(),
+        header.height(),
+        header.parent(),
+        header.chainHeight(),
+        header.bodyHash(),
+        header.resultsRoot(),
         context.createRandomHash(),
         header.readsRoot(),
-        new Totals(totals.balances() + SPENT_AMOUNT, totals.pendingOutbound(), totals.reserves(), totals.netPosition(), totals.paidToPool(), totals.drawnFromPool(), totals.withdrawn()),
+        new Totals(
+            totals.balances() + SPENT_AMOUNT,
+            totals.pendingOutbound(),
+            totals.reserves(),
+            totals.netPosition(),
+            totals.paidToPool(),
+            totals.drawnFromPool(),
+            totals.withdrawn()),
         0);
   }
 
@@ -179,32 +202,45 @@ final class Fork {
     QuorumProof.Certificate certificate =
         new QuorumProof.Certificate(
             branch.update().header(),
-            branch.cosignatures().entrySet().stream().map(entry -> new NodeSignature(entry.getKey(), entry.getValue())).toList());
+            branch.cosignatures().entrySet().stream()
+                .map(entry -> new NodeSignature(entry.getKey(), entry.getValue()))
+                .toList());
     context.host.log("fork_certified", epoch.ledger(), "height=" + certificate.header().height());
     List<Result> results = branch.execution().results();
     for (int index = 0; index < results.size(); index++) {
-      ResultProof proof = new ResultProof(results.get(index), branch.execution().resultsTree().getPath(index), new HeaderProof(List.of(), certificate));
+      ResultProof proof =
+          new ResultProof(
+              results.get(index),
+              branch.execution().resultsTree().getPath(index),
+              new HeaderProof(List.of(), certificate));
       if (proof.result() instanceof Result.ChannelHead head) {
         deliver(head, proof);
-      } else if (proof.result() instanceof Result.WalletEntry entry && entry.type() == EntryType.WITHDRAWAL) {
+      } else if (proof.result() instanceof Result.WalletEntry entry
+          && entry.type() == EntryType.WITHDRAWAL) {
         // A withdrawal shows the certificate to the chain, so a hiding operator delays it.
         long delayMicros = context.collusion.hidesEvidence() ? 4 * context.getBlockMicros() : 0;
-        context.host.schedule(delayMicros, () -> context.host.submit(new Transaction.Withdrawal(proof)));
+        context.host.schedule(
+            delayMicros, () -> context.host.submit(new Transaction.Withdrawal(proof)));
       }
     }
   }
 
   private void deliver(Result.ChannelHead head, ResultProof proof) {
     EpochRecord destination = context.findCurrentEpoch(head.destination());
-    List<ChannelMessage> messages = state.listOutbound(head.destination(), state.getAcknowledgedSequence(head.destination()), head.sequence());
+    List<ChannelMessage> messages =
+        state.listOutbound(
+            head.destination(), state.getAcknowledgedSequence(head.destination()), head.sequence());
     if (destination != null && !messages.isEmpty()) {
-      context.send(destination.operator(), new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof)));
+      context.send(
+          destination.operator(),
+          new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof)));
     }
   }
 
   private SignedRequest signRequest(PublicKey wallet, Action action) {
     long expiry = context.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2;
-    Request request = new Request(new Address(epoch.ledger(), wallet), context.createId(), expiry, action);
+    Request request =
+        new Request(new Address(epoch.ledger(), wallet), context.createId(), expiry, action);
     return new SignedRequest(request, context.sign(request));
   }
 

@@ -17,7 +17,8 @@ import org.tarnwell.replication.message.PeerMessage;
  * and for all of them to propose an invalid update.
  */
 final class ForkAttack implements Attack {
-  private static final List<Behavior> BEHAVIORS = List.of(Behavior.EQUIVOCATE, Behavior.FORGE_TRANSFER, Behavior.INFLATE_BALANCE);
+  private static final List<Behavior> BEHAVIORS =
+      List.of(Behavior.EQUIVOCATE, Behavior.FORGE_TRANSFER, Behavior.INFLATE_BALANCE);
 
   private final AttackContext context;
   private final Map<Integer, Fork> forks = new HashMap<>();
@@ -34,7 +35,9 @@ final class ForkAttack implements Attack {
         if (epoch.operator() == context.getOperatorId()) {
           Fork fork = findFork(epoch.ledger(), true);
           if (fork != null) {
-            context.node.onCall(new LedgerCall(epoch.ledger(), false, new Call.Submit(fork.signWithdrawal())), _ -> {});
+            context.node.onCall(
+                new LedgerCall(epoch.ledger(), false, new Call.Submit(fork.signWithdrawal())),
+                _ -> {});
           }
         }
       }
@@ -55,11 +58,21 @@ final class ForkAttack implements Attack {
         if (forked != null && fork.showsForkTo(peer)) {
           context.send(peer, new PeerMessage.Propose(message.ledger(), forked, null));
         }
-        yield !seesOriginal ? null : seesCertificates ? message : new PeerMessage.Propose(message.ledger(), propose.update(), null);
+        yield !seesOriginal
+            ? null
+            : seesCertificates
+                ? message
+                : new PeerMessage.Propose(message.ledger(), propose.update(), null);
       }
-      case PeerMessage.Certified certified when fork.isPastBranch(certified.proof().header()) -> seesCertificates ? message : null;
+      case PeerMessage.Certified certified when fork.isPastBranch(certified.proof().header()) ->
+          seesCertificates ? message : null;
       case PeerMessage.Updates updates when !seesCertificates ->
-          new PeerMessage.Updates(message.ledger(), updates.updates().stream().filter(update -> !fork.isPastBranch(update.header())).toList(), null);
+          new PeerMessage.Updates(
+              message.ledger(),
+              updates.updates().stream()
+                  .filter(update -> !fork.isPastBranch(update.header()))
+                  .toList(),
+              null);
       default -> message;
     };
   }
@@ -73,6 +86,7 @@ final class ForkAttack implements Attack {
     return switch (message) {
       case PeerMessage.Attest attest when fork.collectAttestation(attest.attestation()) -> null;
       case PeerMessage.Conflict _, PeerMessage.Invalid _ -> null;
+      case PeerMessage.Status status -> AttackContext.removeOwnAttestation(status);
       default -> message;
     };
   }
@@ -87,7 +101,11 @@ final class ForkAttack implements Attack {
   }
 
   private @Nullable Fork findFork(int ledger, boolean create) {
-    Behavior behavior = BEHAVIORS.stream().filter(candidate -> context.appliesAsOperator(candidate, ledger)).findFirst().orElse(null);
+    Behavior behavior =
+        BEHAVIORS.stream()
+            .filter(candidate -> context.appliesAsOperator(candidate, ledger))
+            .findFirst()
+            .orElse(null);
     EpochRecord epoch = context.findCurrentEpoch(ledger);
     if (behavior == null || epoch == null) {
       return null;
@@ -100,7 +118,8 @@ final class ForkAttack implements Attack {
     if (state == null) {
       return null;
     }
-    context.host.log("fork_started", ledger, "behavior=" + behavior + " parent=" + state.getHeadId());
+    context.host.log(
+        "fork_started", ledger, "behavior=" + behavior + " parent=" + state.getHeadId());
     fork = new Fork(context, behavior, epoch, state);
     forks.put(ledger, fork);
     return fork;

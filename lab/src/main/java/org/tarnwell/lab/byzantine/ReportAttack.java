@@ -35,14 +35,28 @@ final class ReportAttack implements Attack {
   @Override
   public void advance() {
     for (EpochRecord epoch : context.listHostedEpochs()) {
-      if (epoch.state() == EpochRecord.State.ACTIVE && context.findCorruptSeat(Behavior.FALSE_ACCUSATION, epoch.ledger(), epoch.epoch()) != null) {
+      if (epoch.state() == EpochRecord.State.ACTIVE
+          && context.findCorruptSeat(Behavior.FALSE_ACCUSATION, epoch.ledger(), epoch.epoch())
+              != null) {
         Accusation accusation =
-            new Accusation(epoch.ledger(), epoch.epoch(), context.getOperatorId(), Accusation.Kind.SILENCE, context.getChain().getHeight() + 2);
-        context.sendToMembers(epoch, new PeerMessage.Accuse(epoch.ledger(), List.of(new Accusation.Signed(accusation, context.sign(accusation)))));
+            new Accusation(
+                epoch.ledger(),
+                epoch.epoch(),
+                context.getOperatorId(),
+                Accusation.Kind.SILENCE,
+                context.getChain().getHeight() + 2);
+        context.sendToMembers(
+            epoch,
+            new PeerMessage.Accuse(
+                epoch.ledger(),
+                List.of(new Accusation.Signed(accusation, context.sign(accusation)))));
       }
-      SortedMap<Integer, SignedReport> reports = collectedReports.get(new EpochKey(epoch.ledger(), epoch.epoch()));
+      SortedMap<Integer, SignedReport> reports =
+          collectedReports.get(new EpochKey(epoch.ledger(), epoch.epoch()));
       if (reports != null && epoch.state() == EpochRecord.State.FROZEN) {
-        context.host.submit(new Transaction.Freeze(List.of(Objects.requireNonNull(reports.get(context.getOperatorId())))));
+        context.host.submit(
+            new Transaction.Freeze(
+                List.of(Objects.requireNonNull(reports.get(context.getOperatorId())))));
       }
     }
   }
@@ -57,7 +71,8 @@ final class ReportAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterOutbound(int peer, PeerMessage message) {
-    if (message instanceof PeerMessage.Reports reports && reports.reports().stream().anyMatch(this::isSuppressed)) {
+    if (message instanceof PeerMessage.Reports reports
+        && reports.reports().stream().anyMatch(this::isSuppressed)) {
       return null;
     }
     return message;
@@ -70,7 +85,11 @@ final class ReportAttack implements Attack {
           case Transaction.Freeze freeze -> freeze.reports().stream().anyMatch(this::isSuppressed);
           case Transaction.Claim claim -> claim.reports().stream().anyMatch(this::isSuppressed);
           case Transaction.AddCertificate added ->
-              context.findCorruptSeat(Behavior.FALSE_REPORT, added.certificate().header().ledger(), added.certificate().header().epoch()) != null;
+              context.findCorruptSeat(
+                      Behavior.FALSE_REPORT,
+                      added.certificate().header().ledger(),
+                      added.certificate().header().epoch())
+                  != null;
           default -> false;
         };
     return suppressed ? null : transaction;
@@ -81,33 +100,39 @@ final class ReportAttack implements Attack {
     Report report = signed.report();
     return report.member() == context.getOperatorId()
         && (context.findCorruptSeat(Behavior.FALSE_REPORT, report.ledger(), report.epoch()) != null
-            || context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, report.ledger(), report.epoch()) != null);
+            || context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, report.ledger(), report.epoch())
+                != null);
   }
 
   private void collectReport(SignedReport signed) {
     Report report = signed.report();
-    EpochRecord epoch = context.findCorruptSeat(Behavior.FALSE_REPORT, report.ledger(), report.epoch());
+    EpochRecord epoch =
+        context.findCorruptSeat(Behavior.FALSE_REPORT, report.ledger(), report.epoch());
     if (epoch == null || report.member() == context.getOperatorId()) {
       return;
     }
-    SortedMap<Integer, SignedReport> reports = collectedReports.computeIfAbsent(new EpochKey(epoch.ledger(), epoch.epoch()), _ -> new TreeMap<>());
+    SortedMap<Integer, SignedReport> reports =
+        collectedReports.computeIfAbsent(
+            new EpochKey(epoch.ledger(), epoch.epoch()), _ -> new TreeMap<>());
     if (reports.isEmpty()) {
       SignedReport lie = createFalseReport(epoch, report);
       reports.put(context.getOperatorId(), lie);
       context.sendToMembers(epoch, new PeerMessage.Reports(epoch.ledger(), List.of(signed, lie)));
     }
-    if (reports.putIfAbsent(report.member(), signed) == null && reports.size() == epoch.getThresholds().majority()) {
+    if (reports.putIfAbsent(report.member(), signed) == null
+        && reports.size() == epoch.getThresholds().majority()) {
       context.host.submit(new Transaction.Freeze(List.copyOf(reports.values())));
     }
   }
 
   private SignedReport createFalseReport(EpochRecord epoch, Report firstSeen) {
     FalseHead head = context.collusion.chooseFalseHead(epoch);
-    List<Hash> hashes = switch (head) {
-      case ECHOED -> firstSeen.hashes();
-      case START -> List.of();
-      case INVENTED -> List.of(epoch.drawSeed());
-    };
+    List<Hash> hashes =
+        switch (head) {
+          case ECHOED -> firstSeen.hashes();
+          case START -> List.of();
+          case INVENTED -> List.of(epoch.drawSeed());
+        };
     boolean accusing = context.isEnabled(Behavior.FALSE_ACCUSATION);
     Report report =
         new Report(
@@ -119,9 +144,14 @@ final class ReportAttack implements Attack {
             head == FalseHead.ECHOED ? firstSeen.handover() : null,
             accusing ? Verdict.UNRESPONSIVE : Verdict.BLAMELESS,
             null,
-            epoch.members().stream().map(Seat::operator).filter(member -> accusing && member != context.getOperatorId()).toList(),
+            epoch.members().stream()
+                .map(Seat::operator)
+                .filter(member -> accusing && member != context.getOperatorId())
+                .toList(),
             false,
-            context.isEnabled(Behavior.WITHHOLD_REVEAL) ? null : Lottery.deriveSecret(context.settings.signer(), epoch.ledger(), epoch.epoch()));
+            context.isEnabled(Behavior.WITHHOLD_REVEAL)
+                ? null
+                : Lottery.deriveSecret(context.settings.signer(), epoch.ledger(), epoch.epoch()));
     return new SignedReport(report, context.sign(report));
   }
 }

@@ -33,7 +33,10 @@ final class ServiceAttack implements Attack {
     return switch (message) {
       case PeerMessage.Deliver _, PeerMessage.ChannelNotice _ -> null;
       case PeerMessage.Forward forward ->
-          new PeerMessage.Forward(forward.ledger(), forward.requests().stream().filter(request -> !isCensored(request)).toList(), forward.nonces());
+          new PeerMessage.Forward(
+              forward.ledger(),
+              forward.requests().stream().filter(request -> !isCensored(request)).toList(),
+              forward.nonces());
       default -> message;
     };
   }
@@ -46,29 +49,46 @@ final class ServiceAttack implements Attack {
           case PeerMessage.ChannelNotice notice -> notice.source();
           default -> -1;
         };
-    return source >= 0 && context.appliesAsOperator(Behavior.WITHHOLD_OUTBOUND, source) ? null : message;
+    return source >= 0 && context.appliesAsOperator(Behavior.WITHHOLD_OUTBOUND, source)
+        ? null
+        : message;
   }
 
   @Override
   public boolean interceptCall(LedgerCall call, Consumer<Answer> reply) {
-    if (call.call() instanceof Call.Submit submit && context.appliesAsOperator(Behavior.CENSOR, call.ledger()) && isCensored(submit.request())) {
-      context.host.schedule(context.getBlockMicros(), () -> reply.accept(Answer.Problem.create(ProblemCode.TIMEOUT, "no saved result yet")));
+    if (call.call() instanceof Call.Submit submit
+        && context.appliesAsOperator(Behavior.CENSOR, call.ledger())
+        && isCensored(submit.request())) {
+      context.host.schedule(
+          context.getBlockMicros(),
+          () -> reply.accept(Answer.Problem.create(ProblemCode.TIMEOUT, "no saved result yet")));
       return true;
     }
-    if (call.call() instanceof Call.Read read && context.appliesAsOperator(Behavior.SERVE_STALE, call.ledger())) {
+    if (call.call() instanceof Call.Read read
+        && context.appliesAsOperator(Behavior.SERVE_STALE, call.ledger())) {
       Address wallet = new Address(call.ledger(), read.wallet());
-      context.node.onCall(call, answer -> reply.accept(answer instanceof Answer.WalletPage page ? truncateHistory(firstPages.computeIfAbsent(wallet, _ -> page)) : answer));
+      context.node.onCall(
+          call,
+          answer ->
+              reply.accept(
+                  answer instanceof Answer.WalletPage page
+                      ? truncateHistory(firstPages.computeIfAbsent(wallet, _ -> page))
+                      : answer));
       return true;
     }
     return false;
   }
 
   private static Answer.WalletPage truncateHistory(Answer.WalletPage page) {
-    List<Result.WalletEntry> entries = page.entries().subList(0, Math.max(0, page.entries().size() - 1));
-    return new Answer.WalletPage(page.state(), page.statePath(), page.header(), page.noncePath(), entries, page.anchor());
+    List<Result.WalletEntry> entries =
+        page.entries().subList(0, Math.max(0, page.entries().size() - 1));
+    return new Answer.WalletPage(
+        page.state(), page.statePath(), page.header(), page.noncePath(), entries, page.anchor());
   }
 
   private static boolean isCensored(SignedRequest request) {
-    return Byte.toUnsignedInt(request.request().wallet().key().getArray()[0]) % CENSORED_WALLET_RATIO == 0;
+    return Byte.toUnsignedInt(request.request().wallet().key().getArray()[0])
+            % CENSORED_WALLET_RATIO
+        == 0;
   }
 }

@@ -49,27 +49,62 @@ final class TheftAttack implements Attack {
   }
 
   private void submitWithdrawals(EpochRecord epoch, QuorumProof.Certificate genuine) {
-    long amount = Objects.requireNonNull(context.getChain().findLedger(epoch.ledger())).vault().balance();
+    long amount =
+        Objects.requireNonNull(context.getChain().findLedger(epoch.ledger())).vault().balance();
     Header saved = genuine.header();
     Result.WalletEntry entry =
         new Result.WalletEntry(
-            epoch.operatorKey(), 1, Hash.ZERO, saved.chainHeight(), EntryType.WITHDRAWAL, amount, 0, 0, context.createId(),
-            new Address(epoch.ledger(), epoch.operatorKey()), 0, "");
+            epoch.operatorKey(),
+            1,
+            Hash.ZERO,
+            saved.chainHeight(),
+            EntryType.WITHDRAWAL,
+            amount,
+            0,
+            0,
+            context.createId(),
+            new Address(epoch.ledger(), epoch.operatorKey()),
+            0,
+            "");
     Header forged =
         new Header(
-            epoch.ledger(), epoch.epoch(), saved.height() + 1, Hashing.hash(saved), saved.chainHeight(), saved.bodyHash(), entry.computeHash(),
-            saved.stateRoot(), Hash.ZERO, new Totals(0, 0, 0, 0, saved.totals().paidToPool(), saved.totals().drawnFromPool(), saved.totals().withdrawn() + amount), 0);
-    Signature ownSignature = context.sign(new Attestation(Attestation.Kind.COSIGN, forged.computeId()));
-    List<NodeSignature> impersonated = genuine.signatures().stream().map(signature -> new NodeSignature(signature.signer(), ownSignature)).toList();
+            epoch.ledger(),
+            epoch.epoch(),
+            saved.height() + 1,
+            Hashing.hash(saved),
+            saved.chainHeight(),
+            saved.bodyHash(),
+            entry.computeHash(),
+            saved.stateRoot(),
+            Hash.ZERO,
+            new Totals(
+                0,
+                0,
+                0,
+                0,
+                saved.totals().paidToPool(),
+                saved.totals().drawnFromPool(),
+                saved.totals().withdrawn() + amount),
+            0);
+    Signature ownSignature =
+        context.sign(new Attestation(Attestation.Kind.COSIGN, forged.computeId()));
+    List<NodeSignature> impersonated =
+        genuine.signatures().stream()
+            .map(signature -> new NodeSignature(signature.signer(), ownSignature))
+            .toList();
     List<HeaderProof> proofs =
         List.of(
-            new HeaderProof(List.of(), new QuorumProof.Certificate(forged, List.of(new NodeSignature(epoch.operator(), ownSignature)))),
+            new HeaderProof(
+                List.of(),
+                new QuorumProof.Certificate(
+                    forged, List.of(new NodeSignature(epoch.operator(), ownSignature)))),
             new HeaderProof(List.of(), new QuorumProof.Certificate(forged, impersonated)),
             new HeaderProof(List.of(), new QuorumProof.Certificate(forged, genuine.signatures())),
             new HeaderProof(List.of(forged), genuine),
             new HeaderProof(List.of(), genuine));
     for (HeaderProof proof : proofs) {
-      context.host.submit(new Transaction.Withdrawal(new ResultProof(entry, new MerklePath(0, List.of()), proof)));
+      context.host.submit(
+          new Transaction.Withdrawal(new ResultProof(entry, new MerklePath(0, List.of()), proof)));
     }
   }
 }

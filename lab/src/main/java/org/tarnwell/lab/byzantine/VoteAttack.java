@@ -1,8 +1,7 @@
 package org.tarnwell.lab.byzantine;
 
-import java.util.LinkedHashSet;
-
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -36,13 +35,18 @@ final class VoteAttack implements Attack {
     if (!context.isEnabled(Behavior.DOUBLE_VOTE)) {
       return message;
     }
+    if (message instanceof PeerMessage.Status status
+        && context.findCorruptSeat(Behavior.DOUBLE_VOTE, status.ledger(), status.epoch()) != null) {
+      return AttackContext.removeOwnAttestation(status);
+    }
     UpdateId id =
         switch (message) {
           case PeerMessage.Propose propose -> propose.update().header().computeId();
           case PeerMessage.Attest attest -> attest.attestation().attestation().update();
           default -> null;
         };
-    EpochRecord epoch = id == null ? null : context.findCorruptSeat(Behavior.DOUBLE_VOTE, id.ledger(), id.epoch());
+    EpochRecord epoch =
+        id == null ? null : context.findCorruptSeat(Behavior.DOUBLE_VOTE, id.ledger(), id.epoch());
     if (id == null || epoch == null) {
       return message;
     }
@@ -51,7 +55,8 @@ final class VoteAttack implements Attack {
       context.send(epoch.operator(), vote);
       context.send(epoch.operator(), createAttest(Attestation.Kind.COSIGN, id));
       if (!context.collusion.hidesEvidence()) {
-        context.host.schedule(context.getBlockMicros() / 20, () -> context.sendToMembers(epoch, vote));
+        context.host.schedule(
+            context.getBlockMicros() / 20, () -> context.sendToMembers(epoch, vote));
       }
     } else if (markAnswered(peer, id)) {
       context.send(peer, vote);
@@ -66,10 +71,14 @@ final class VoteAttack implements Attack {
           case PeerMessage.Attest attest -> attest.attestation().attestation().update();
           case PeerMessage.Conflict conflict -> conflict.evidence().first().attestation().update();
           case PeerMessage.Invalid invalid -> invalid.update().header().computeId();
-          case PeerMessage.Certified certified when context.collusion.hidesEvidence() -> certified.proof().header().computeId();
+          case PeerMessage.Certified certified when context.collusion.hidesEvidence() ->
+              certified.proof().header().computeId();
           default -> null;
         };
-    boolean withheld = id != null && message instanceof PeerMessage.Attest && isCorrupt(Behavior.WITHHOLD_VOTES, id);
+    boolean withheld =
+        id != null
+            && message instanceof PeerMessage.Attest
+            && isCorrupt(Behavior.WITHHOLD_VOTES, id);
     return withheld || (id != null && isCorrupt(Behavior.DOUBLE_VOTE, id)) ? null : message;
   }
 
@@ -97,7 +106,8 @@ final class VoteAttack implements Attack {
   }
 
   private boolean isFirstAtPosition(UpdateId id) {
-    Hash first = firstHashes.putIfAbsent(new Position(id.ledger(), id.epoch(), id.height()), id.hash());
+    Hash first =
+        firstHashes.putIfAbsent(new Position(id.ledger(), id.epoch(), id.height()), id.hash());
     if (firstHashes.size() > MAX_REMEMBERED_POSITIONS) {
       firstHashes.pollFirstEntry();
     }
@@ -106,6 +116,8 @@ final class VoteAttack implements Attack {
 
   private PeerMessage createAttest(Attestation.Kind kind, UpdateId id) {
     Attestation attestation = new Attestation(kind, id);
-    return new PeerMessage.Attest(id.ledger(), new SignedAttestation(attestation, context.getOperatorId(), context.sign(attestation)));
+    return new PeerMessage.Attest(
+        id.ledger(),
+        new SignedAttestation(attestation, context.getOperatorId(), context.sign(attestation)));
   }
 }

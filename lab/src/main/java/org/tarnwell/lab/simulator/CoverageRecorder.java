@@ -29,7 +29,7 @@ final class CoverageRecorder implements SimulationObserver {
   private final List<TakeoverOutcome> outcomes = new ArrayList<>();
   private final Map<Integer, LedgerRecord> previousLedgers = new HashMap<>();
   private final Map<Integer, Long> majorityHeights = new HashMap<>();
-private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
+  private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
   private final Map<Integer, Set<Integer>> crashedCandidates = new HashMap<>();
 
   CoverageRecorder(World world) {
@@ -48,9 +48,14 @@ private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
   public void onSend(int sender, int recipient, PeerMessage message) {
     if (message instanceof PeerMessage.Status status && status.amnesia()) {
       EpochRecord epoch = world.getChain().getReader().findEpoch(status.ledger(), status.epoch());
-      recordIf(epoch != null && epoch.state() == EpochRecord.State.FROZEN, HardCase.AMNESIA_DURING_TAKEOVER);
+      recordIf(
+          epoch != null && epoch.state() == EpochRecord.State.FROZEN,
+          HardCase.AMNESIA_DURING_TAKEOVER);
     } else if (message instanceof PeerMessage.Deliver deliver) {
-      recordIf(deliver.delivery().messages().stream().anyMatch(sent -> sent.payload() instanceof ChannelMessage.Refund), HardCase.REFUND);
+      recordIf(
+          deliver.delivery().messages().stream()
+              .anyMatch(sent -> sent.payload() instanceof ChannelMessage.Refund),
+          HardCase.REFUND);
     }
   }
 
@@ -58,18 +63,25 @@ private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
   public void onLog(int node, String event, int ledger, String detail) {
     recordIf(event.equals("request_expired"), HardCase.EXPIRED_REQUEST);
     recordIf(event.equals("most_disks_lost"), HardCase.MOST_DISKS_LOST);
-    recordIf(event.equals("fault") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning), HardCase.NETWORK_RESTART);
-    recordIf(event.equals("heal") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning), HardCase.NETWORK_RESTART);
+    recordIf(
+        event.equals("fault") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning),
+        HardCase.NETWORK_RESTART);
+    recordIf(
+        event.equals("heal") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning),
+        HardCase.NETWORK_RESTART);
     if (event.equals("crash_before_claim")) {
       crashedCandidates.computeIfAbsent(ledger, _ -> new HashSet<>()).add(node);
       TakeoverOutcome outcome = unclaimedOutcomes.get(ledger);
-      recordIf(outcome != null && crashedCandidates.get(ledger).containsAll(outcome.ranking()), HardCase.EVERY_CANDIDATE_CRASHED);
+      recordIf(
+          outcome != null && crashedCandidates.get(ledger).containsAll(outcome.ranking()),
+          HardCase.EVERY_CANDIDATE_CRASHED);
     }
   }
 
   @Override
   public void onBlock(Block block) {
-    recordIf(block.transactions().size() == world.getTopology().blockCapacity(), HardCase.FULL_BLOCK);
+    recordIf(
+        block.transactions().size() == world.getTopology().blockCapacity(), HardCase.FULL_BLOCK);
     for (Transaction transaction : block.transactions()) {
       List<SignedReport> reports =
           switch (transaction) {
@@ -77,9 +89,13 @@ private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
             case Transaction.Claim claim -> claim.reports();
             default -> List.of();
           };
-      recordIf(reports.stream().anyMatch(report -> report.report().recovered()), HardCase.RECOVERED_REPORT);
+      recordIf(
+          reports.stream().anyMatch(report -> report.report().recovered()),
+          HardCase.RECOVERED_REPORT);
       if (transaction instanceof Transaction.Equivocation evidence) {
-        recordIf(evidence.first().attestation().kind() != Attestation.Kind.PROPOSE, HardCase.MEMBER_CONVICTED);
+        recordIf(
+            evidence.first().attestation().kind() != Attestation.Kind.PROPOSE,
+            HardCase.MEMBER_CONVICTED);
       }
     }
     block.outcomes().forEach(this::recordOutcome);
@@ -91,7 +107,7 @@ private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
     outcomes.add(outcome);
     unclaimedOutcomes.put(ledger, outcome);
     LedgerRecord previous = Objects.requireNonNull(previousLedgers.get(ledger));
-    
+
     long height = world.getChain().getHeight();
     long windowBlocks = height - majorityHeights.getOrDefault(ledger, height);
     majorityHeights.remove(ledger);
@@ -104,14 +120,19 @@ private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
     }
     reachedCases.add(HardCase.valueOf("VERDICT_" + outcome.verdict()));
     if (previous.pendingEpoch() != 0) {
-      boolean cancelled = world.getChain().getEpoch(ledger, previous.pendingEpoch()).state() == EpochRecord.State.CANCELLED;
+      boolean cancelled =
+          world.getChain().getEpoch(ledger, previous.pendingEpoch()).state()
+              == EpochRecord.State.CANCELLED;
       reachedCases.add(cancelled ? HardCase.FREEZE_WON_RACE : HardCase.HANDOVER_WON_RACE);
     }
   }
 
   private void recordLedger(LedgerRecord ledger) {
     Takeover takeover = ledger.takeover();
-    if (takeover != null && takeover.outcome() == null && takeover.reporters().size() >= world.getChain().getCurrentEpoch(ledger.id()).getThresholds().majority()) {
+    if (takeover != null
+        && takeover.outcome() == null
+        && takeover.reporters().size()
+            >= world.getChain().getCurrentEpoch(ledger.id()).getThresholds().majority()) {
       majorityHeights.putIfAbsent(ledger.id(), world.getChain().getHeight());
     }
     LedgerRecord previous = previousLedgers.put(ledger.id(), ledger);
@@ -124,7 +145,9 @@ private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
       reachedCases.add(HardCase.ROTATION_COMPLETED);
     } else {
       int operator = world.getChain().getCurrentEpoch(ledger.id()).operator();
-      recordIf(previous.pendingEpoch() == 0 && outcome.ranking().indexOf(operator) > 0, HardCase.CLAIM_BY_LATER_RANK);
+      recordIf(
+          previous.pendingEpoch() == 0 && outcome.ranking().indexOf(operator) > 0,
+          HardCase.CLAIM_BY_LATER_RANK);
     }
   }
 

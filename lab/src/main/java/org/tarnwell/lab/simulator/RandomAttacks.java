@@ -16,9 +16,21 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Combinations of faults, each steered toward one hard case of the takeover rules. */
 final class RandomAttacks {
   private static final List<Behavior> OPERATOR_BEHAVIORS =
-      List.of(Behavior.EQUIVOCATE, Behavior.FORGE_TRANSFER, Behavior.INFLATE_BALANCE, Behavior.STEAL_RESERVES, Behavior.CENSOR, Behavior.WITHHOLD_OUTBOUND, Behavior.SERVE_STALE);
+      List.of(
+          Behavior.EQUIVOCATE,
+          Behavior.FORGE_TRANSFER,
+          Behavior.INFLATE_BALANCE,
+          Behavior.STEAL_RESERVES,
+          Behavior.CENSOR,
+          Behavior.WITHHOLD_OUTBOUND,
+          Behavior.SERVE_STALE);
   private static final List<Behavior> MEMBER_BEHAVIORS =
-      List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL, Behavior.WITHHOLD_VOTES);
+      List.of(
+          Behavior.DOUBLE_VOTE,
+          Behavior.FALSE_ACCUSATION,
+          Behavior.FALSE_REPORT,
+          Behavior.WITHHOLD_REVEAL,
+          Behavior.WITHHOLD_VOTES);
 
   /** An operator and three members must remain for the network to staff any quorum. */
   private static final int MIN_HONEST_OPERATORS = 4;
@@ -51,7 +63,8 @@ final class RandomAttacks {
   }
 
   boolean canLoseOperator() {
-    return world.getNodes().size() - simulation.getModel().countLostOperators() > MIN_HONEST_OPERATORS;
+    return world.getNodes().size() - simulation.getModel().countLostOperators()
+        > MIN_HONEST_OPERATORS;
   }
 
   List<Integer> shuffleMembers(EpochRecord epoch) {
@@ -67,7 +80,10 @@ final class RandomAttacks {
     } else {
       FaultInjector.DiskImage image = faults.captureDisk(node);
       double ageBlocks = random.nextBoolean() ? random.nextDouble(0.02) : random.nextDouble(3);
-      world.getLoop().scheduleAfterBlocks(ageBlocks, () -> faults.restoreDisk(image, random.nextInt(3) == 0, downtimeBlocks));
+      world
+          .getLoop()
+          .scheduleAfterBlocks(
+              ageBlocks, () -> faults.restoreDisk(image, random.nextInt(3) == 0, downtimeBlocks));
     }
   }
 
@@ -76,7 +92,8 @@ final class RandomAttacks {
     if (random.nextBoolean() || !canLoseOperator() || !faults.terminate(epoch.operator())) {
       faults.crash(epoch.operator(), random.nextDouble(3, 10));
     }
-    for (int member : shuffleMembers(epoch).subList(0, random.nextInt(epoch.getThresholds().majority()))) {
+    for (int member :
+        shuffleMembers(epoch).subList(0, random.nextInt(epoch.getThresholds().majority()))) {
       faults.crash(member, random.nextDouble(5, 12));
     }
   }
@@ -91,7 +108,11 @@ final class RandomAttacks {
     List<Integer> honestMembers = corruptMinority(epoch, behaviors);
     if (random.nextBoolean()) {
       for (int member : honestMembers) {
-        faults.delayLinks(List.of(member), honestMembers.stream().filter(_ -> random.nextInt(4) != 0).toList(), 10_000L << random.nextInt(11), 1);
+        faults.delayLinks(
+            List.of(member),
+            honestMembers.stream().filter(_ -> random.nextInt(4) != 0).toList(),
+            10_000L << random.nextInt(11),
+            1);
       }
     }
   }
@@ -109,15 +130,22 @@ final class RandomAttacks {
 
   /**
    * One honest member falls behind and freezes the epoch with the Byzantine members' stale reports,
-   * while the members that hold the newest saved updates reach the chain as late as the model allows.
+   * while the members that hold the newest saved updates reach the chain as late as the model
+   * allows.
    */
   private void hideHead(EpochRecord epoch) {
-    List<Integer> honestMembers = corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT));
+    List<Integer> honestMembers =
+        corruptMinority(
+            epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT));
     List<Integer> lagging = honestMembers.subList(0, 1);
     List<Integer> informed = new ArrayList<>(honestMembers.subList(1, honestMembers.size()));
     informed.add(epoch.operator());
     faults.partition(lagging, informed, 12);
-    world.getLoop().scheduleAfterBlocks(random.nextDouble(1.5), () -> faults.blockLinks(informed, List.of(world.getNetwork().getChainEndpoint()), 12));
+    world
+        .getLoop()
+        .scheduleAfterBlocks(
+            random.nextDouble(1.5),
+            () -> faults.blockLinks(informed, List.of(world.getNetwork().getChainEndpoint()), 12));
   }
 
   /** Interrupts a rotation between its registration and the chain's record of its handover. */
@@ -135,14 +163,19 @@ final class RandomAttacks {
       simulation
           .getTriggers()
           .runAfterBlock(
-              block -> block.ledgers().stream().anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0),
+              block ->
+                  block.ledgers().stream()
+                      .anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0),
               () -> faults.crash(epoch.operator(), random.nextDouble(3, 8)));
       return;
     }
     simulation
         .getTriggers()
         .runAfterMessage(
-            (_, _, message) -> message.ledger() == ledger && message instanceof PeerMessage.Propose propose && propose.update().header().handoverEpoch() != 0,
+            (_, _, message) ->
+                message.ledger() == ledger
+                    && message instanceof PeerMessage.Propose propose
+                    && propose.update().header().handoverEpoch() != 0,
             operator -> interruptHandover(epoch, operator));
   }
 
@@ -159,8 +192,13 @@ final class RandomAttacks {
                   && attest.attestation().attestation().kind() == Attestation.Kind.COSIGN,
           blocks);
     } else {
-      List<Integer> slowMembers = shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.members().size()));
-      List<Integer> others = IntStream.range(0, world.getNodes().size()).boxed().filter(node -> !slowMembers.contains(node)).toList();
+      List<Integer> slowMembers =
+          shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.members().size()));
+      List<Integer> others =
+          IntStream.range(0, world.getNodes().size())
+              .boxed()
+              .filter(node -> !slowMembers.contains(node))
+              .toList();
       faults.blockLinks(others, slowMembers, blocks);
       faults.blockLinks(others, List.of(world.getNetwork().getChainEndpoint()), blocks);
     }
@@ -178,7 +216,8 @@ final class RandomAttacks {
 
   private void loseDiskInTakeover(EpochRecord epoch) {
     faults.crash(epoch.operator(), random.nextDouble(4, 12));
-    for (int member : shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.getThresholds().majority()))) {
+    for (int member :
+        shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.getThresholds().majority()))) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(4), () -> loseDisk(member));
     }
   }

@@ -55,14 +55,17 @@ final class RandomFaults {
             random.nextDouble(FIRST_FAULT_BLOCKS, spanBlocks),
             () -> {
               simulation.getTraffic().scheduleBurst(ledger);
-              long delayMicros = random.nextLong(8 * (topology.linkLatencyMicros() + topology.syncLatencyMicros()));
+              long delayMicros =
+                  random.nextLong(
+                      8 * (topology.linkLatencyMicros() + topology.syncLatencyMicros()));
               world.getLoop().schedule(delayMicros, () -> fault.accept(ledger));
             });
   }
 
   private void startFault(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
-    int node = random.nextInt(3) == 0 ? epoch.operator() : world.drawElement(epoch.members()).operator();
+    int node =
+        random.nextInt(3) == 0 ? epoch.operator() : world.drawElement(epoch.members()).operator();
     List<Integer> everyone = faults.listEndpointsExcept(List.of());
     double blocks = random.nextBoolean() ? random.nextDouble(1) : random.nextDouble(1, 7);
     switch (random.nextInt(17)) {
@@ -75,7 +78,12 @@ final class RandomFaults {
       }
       case 5 -> faults.blockLinks(drawSubset(everyone), drawSubset(everyone), blocks);
       case 6 -> faults.delayLinks(drawSubset(everyone), everyone, drawDelayMicros(), blocks);
-      case 7 -> faults.losePackets(random.nextBoolean() ? everyone : List.of(node), everyone, random.nextInt(1, 40), blocks);
+      case 7 ->
+          faults.losePackets(
+              random.nextBoolean() ? everyone : List.of(node),
+              everyone,
+              random.nextInt(1, 40),
+              blocks);
       case 8 -> faults.slowDisk(node, drawDelayMicros(), blocks);
       case 9 -> faults.crashChain(blocks);
       case 10 -> simulation.getAccounts().congestChain(random.nextInt(2, 10));
@@ -96,7 +104,9 @@ final class RandomFaults {
       faults.crashChain(random.nextDouble(2));
     }
     double downtimeBlocks = random.nextBoolean() ? random.nextDouble(0.2) : random.nextDouble(4);
-    world.getNodes().forEach(node -> faults.crash(node.getId(), downtimeBlocks + random.nextDouble(0.5)));
+    world
+        .getNodes()
+        .forEach(node -> faults.crash(node.getId(), downtimeBlocks + random.nextDouble(0.5)));
   }
 
   /** Crashes the next node that sends a message of a random type, which is a step boundary. */
@@ -104,19 +114,32 @@ final class RandomFaults {
     Class<?> type =
         world.drawElement(
             List.of(
-                PeerMessage.Propose.class, PeerMessage.Attest.class, PeerMessage.Certified.class, PeerMessage.Deliver.class,
-                PeerMessage.Reports.class, PeerMessage.Accept.class, PeerMessage.Endorse.class, PeerMessage.FetchSnapshot.class,
-                PeerMessage.FetchHistory.class, PeerMessage.Accuse.class));
+                PeerMessage.Propose.class,
+                PeerMessage.Attest.class,
+                PeerMessage.Certified.class,
+                PeerMessage.Deliver.class,
+                PeerMessage.Reports.class,
+                PeerMessage.Accept.class,
+                PeerMessage.Endorse.class,
+                PeerMessage.FetchSnapshot.class,
+                PeerMessage.FetchHistory.class,
+                PeerMessage.Accuse.class));
     simulation
         .getTriggers()
         .runAfterMessage(
             (_, _, message) -> message.ledger() == ledger && type.isInstance(message),
-            sender -> faults.crash(sender, random.nextBoolean() ? random.nextDouble(0.1) : random.nextDouble(5)));
+            sender ->
+                faults.crash(
+                    sender, random.nextBoolean() ? random.nextDouble(0.1) : random.nextDouble(5)));
   }
 
   private void wipeMostDisks() {
     EpochRecord epoch = world.getChain().getCurrentEpoch(0);
-    faults.wipeDisks(attacks.shuffleMembers(epoch).subList(0, epoch.getThresholds().majority()).stream().limit(countWipeLimit()).toList(), random.nextDouble(1));
+    faults.wipeDisks(
+        attacks.shuffleMembers(epoch).subList(0, epoch.getThresholds().majority()).stream()
+            .limit(countWipeLimit())
+            .toList(),
+        random.nextDouble(1));
   }
 
   /** Every other quorum must keep one intact member. */

@@ -1,18 +1,17 @@
 package org.tarnwell.lab.simulator;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
-
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs a range of seeds on several threads. */
 public final class SeedRunner {
@@ -24,7 +23,8 @@ public final class SeedRunner {
    *
    * @param hardCases the number of seeds that reached each case
    */
-  public record Summary(int seedCount, List<Failure> failures, Map<String, Integer> hardCases, double cpuMsPerSeed) {}
+  public record Summary(
+      int seedCount, List<Failure> failures, Map<String, Integer> hardCases, double cpuMsPerSeed) {}
 
   private final List<Failure> failures = new ArrayList<>();
   private final Map<String, Integer> hardCases = new LinkedHashMap<>();
@@ -48,7 +48,9 @@ public final class SeedRunner {
           Thread.ofPlatform()
               .start(
                   () -> {
-                    for (long index = nextIndex.getAndIncrement(); index < count && !hasReachedLimit(); index = nextIndex.getAndIncrement()) {
+                    for (long index = nextIndex.getAndIncrement();
+                        index < count && !hasReachedLimit();
+                        index = nextIndex.getAndIncrement()) {
                       runSeed(firstSeed + index);
                     }
                   }));
@@ -71,12 +73,17 @@ public final class SeedRunner {
     } catch (InvariantViolation violation) {
       failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
     } catch (RuntimeException | Error exception) {
-      failure = new Failure(seed, "NoCrash", exception + " at " + Arrays.stream(exception.getStackTrace()).limit(3).toList());
+      failure =
+          new Failure(
+              seed,
+              "NoCrash",
+              exception + " at " + Arrays.stream(exception.getStackTrace()).limit(3).toList());
     }
     recordSeed(reachedCases, failure, threadBean.getCurrentThreadCpuTime() - startNanos);
   }
 
-  private synchronized void recordSeed(Set<HardCase> reachedCases, @Nullable Failure failure, long seedCpuNanos) {
+  private synchronized void recordSeed(
+      Set<HardCase> reachedCases, @Nullable Failure failure, long seedCpuNanos) {
     seedCount++;
     cpuNanos += seedCpuNanos;
     reachedCases.forEach(hardCase -> hardCases.merge(hardCase.name(), 1, Integer::sum));

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator;
 
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,8 +26,6 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.host.NodeStatus;
-
-import java.io.PrintStream;
 
 /**
  * One deterministic run of a network. Safety is checked after every event, and a violation throws
@@ -158,7 +157,8 @@ public final class Simulation {
     for (String pending = findPending.get(); pending != null; pending = findPending.get()) {
       if (elapsedBlocks >= timeoutBlocks) {
         world.getNodes().forEach(node -> world.log("status", String.valueOf(node.findStatus())));
-        throw new InvariantViolation("Liveness", "after %.1f blocks, still waiting for %s", timeoutBlocks, pending);
+        throw new InvariantViolation(
+            "Liveness", "after %.1f blocks, still waiting for %s", timeoutBlocks, pending);
       }
       runBlocks(POLL_INTERVAL_BLOCKS);
       elapsedBlocks += POLL_INTERVAL_BLOCKS;
@@ -173,7 +173,10 @@ public final class Simulation {
       }
     }
     return Stream.<Supplier<@Nullable String>>of(
-            wallets::findPendingCall, accounts::findPendingTransaction, invariants::findUnsettledValue, this::findUnreadyReplica)
+            wallets::findPendingCall,
+            accounts::findPendingTransaction,
+            invariants::findUnsettledValue,
+            this::findUnreadyReplica)
         .map(Supplier::get)
         .filter(Objects::nonNull)
         .findFirst()
@@ -190,7 +193,8 @@ public final class Simulation {
       for (NodeStatus.ReplicaStatus replica : status.replicas()) {
         EpochRecord epoch = world.getChain().getCurrentEpoch(replica.ledger());
         boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
-        if (seated && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
+        if (seated
+            && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
           return "replica of node=" + node.getId() + " " + replica;
         }
       }

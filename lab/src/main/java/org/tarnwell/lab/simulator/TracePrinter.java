@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator;
 
+import java.io.PrintStream;
 import java.util.Locale;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
@@ -10,11 +11,10 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.replication.message.PeerMessage;
 
-import java.io.PrintStream;
-
 /** Prints faults, node logs and blocks, and optionally the peer messages of one ledger. */
 final class TracePrinter implements SimulationObserver {
-  private static final java.util.regex.Pattern LONG_HEX = java.util.regex.Pattern.compile("([0-9a-f]{6})[0-9a-f]{58,}");
+  private static final java.util.regex.Pattern LONG_HEX =
+      java.util.regex.Pattern.compile("([0-9a-f]{6})[0-9a-f]{58,}");
   private static final int MAX_MESSAGE_CHARACTERS = 300;
 
   private final EventLoop loop;
@@ -32,22 +32,44 @@ final class TracePrinter implements SimulationObserver {
   public void onSend(int sender, int recipient, PeerMessage message) {
     if (message.ledger() == messageLedger) {
       String text = abbreviateHashes(message.toString());
-      printLine("  " + sender + "->" + recipient + " " + text.substring(0, Math.min(text.length(), MAX_MESSAGE_CHARACTERS)));
+      printLine(
+          "  "
+              + sender
+              + "->"
+              + recipient
+              + " "
+              + text.substring(0, Math.min(text.length(), MAX_MESSAGE_CHARACTERS)));
     }
   }
 
   @Override
   public void onLog(int node, String event, int ledger, String detail) {
-    printLine((node < 0 ? "simulator " : "node=" + node + " ") + event + (ledger < 0 ? "" : " ledger=" + ledger) + " " + detail);
+    printLine(
+        (node < 0 ? "simulator " : "node=" + node + " ")
+            + event
+            + (ledger < 0 ? "" : " ledger=" + ledger)
+            + " "
+            + detail);
   }
 
   @Override
   public void onBlock(Block block) {
-    printLine("block=" + block.height() + " " + block.transactions().stream().map(transaction -> transaction.getClass().getSimpleName()).toList());
+    printLine(
+        "block="
+            + block.height()
+            + " "
+            + block.transactions().stream()
+                .map(transaction -> transaction.getClass().getSimpleName())
+                .toList());
     for (EpochRecord epoch : block.epochs()) {
       printLine(
           "  ledger=%d epoch=%d %s operator=%d members=%s"
-              .formatted(epoch.ledger(), epoch.epoch(), epoch.state(), epoch.operator(), epoch.members().stream().map(Seat::operator).toList()));
+              .formatted(
+                  epoch.ledger(),
+                  epoch.epoch(),
+                  epoch.state(),
+                  epoch.operator(),
+                  epoch.members().stream().map(Seat::operator).toList()));
     }
     for (LedgerRecord ledger : block.ledgers()) {
       if (ledger.takeover() != null) {
@@ -56,7 +78,9 @@ final class TracePrinter implements SimulationObserver {
     }
     block.outcomes().forEach(outcome -> printLine("  " + outcome));
     block.stakeEvents().forEach(event -> printLine("  " + event));
-    block.operators().stream().filter(OperatorRecord::convicted).forEach(operator -> printLine("  convicted operator=" + operator.id()));
+    block.operators().stream()
+        .filter(OperatorRecord::convicted)
+        .forEach(operator -> printLine("  convicted operator=" + operator.id()));
   }
 
   private void printLine(String text) {

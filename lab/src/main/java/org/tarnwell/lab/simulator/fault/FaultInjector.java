@@ -1,8 +1,5 @@
 package org.tarnwell.lab.simulator.fault;
 
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.byzantine.FalseHead;
-
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,8 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.Collusion;
+import org.tarnwell.lab.byzantine.FalseHead;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
@@ -23,8 +22,8 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 
 /**
- * Applies faults, and undoes each after its duration or as soon as the fault model requires. Call it
- * from a task of the event loop, never from within a node's event.
+ * Applies faults, and undoes each after its duration or as soon as the fault model requires. Call
+ * it from a task of the event loop, never from within a node's event.
  */
 public final class FaultInjector implements SimulationObserver {
   /** A disk's content at timeMicros. */
@@ -51,7 +50,8 @@ public final class FaultInjector implements SimulationObserver {
 
   /** Returns whether no transient fault was in force during the last block interval. */
   public boolean isNetworkHealthy() {
-    return activeUndos.isEmpty() && world.getLoop().getTimeMicros() - lastFaultMicros >= EventLoop.BLOCK_MICROS;
+    return activeUndos.isEmpty()
+        && world.getLoop().getTimeMicros() - lastFaultMicros >= EventLoop.BLOCK_MICROS;
   }
 
   /** Undoes every transient fault and refuses new ones. Byzantine nodes stay Byzantine. */
@@ -84,15 +84,25 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   public void slowDisk(int node, long delayMicros, double blocks) {
-    inject("slow_disk node=" + node + " delayMicros=" + delayMicros, blocks, sign -> world.getNode(node).addSyncDelayMicros(sign * delayMicros));
+    inject(
+        "slow_disk node=" + node + " delayMicros=" + delayMicros,
+        blocks,
+        sign -> world.getNode(node).addSyncDelayMicros(sign * delayMicros));
   }
 
-  /** Loses everything that senders send to recipients. Both may include the chain and the wallets. */
-  public void blockLinks(Collection<Integer> senders, Collection<Integer> recipients, double blocks) {
-    inject("block " + senders + "->" + recipients, blocks, sign -> forEachLink(senders, recipients, link -> link.addBlock(sign)));
+  /**
+   * Loses everything that senders send to recipients. Both may include the chain and the wallets.
+   */
+  public void blockLinks(
+      Collection<Integer> senders, Collection<Integer> recipients, double blocks) {
+    inject(
+        "block " + senders + "->" + recipients,
+        blocks,
+        sign -> forEachLink(senders, recipients, link -> link.addBlock(sign)));
   }
 
-  public void partition(Collection<Integer> firstSide, Collection<Integer> secondSide, double blocks) {
+  public void partition(
+      Collection<Integer> firstSide, Collection<Integer> secondSide, double blocks) {
     blockLinks(firstSide, secondSide, blocks);
     blockLinks(secondSide, firstSide, blocks);
   }
@@ -102,40 +112,57 @@ public final class FaultInjector implements SimulationObserver {
     partition(nodes, listEndpointsExcept(nodes), blocks);
   }
 
-  public void delayLinks(Collection<Integer> senders, Collection<Integer> recipients, long delayMicros, double blocks) {
-    inject("delay " + senders + "->" + recipients + " delayMicros=" + delayMicros, blocks,
+  public void delayLinks(
+      Collection<Integer> senders,
+      Collection<Integer> recipients,
+      long delayMicros,
+      double blocks) {
+    inject(
+        "delay " + senders + "->" + recipients + " delayMicros=" + delayMicros,
+        blocks,
         sign -> forEachLink(senders, recipients, link -> link.addDelayMicros(sign * delayMicros)));
   }
 
-  public void losePackets(Collection<Integer> senders, Collection<Integer> recipients, int percent, double blocks) {
-    inject("loss " + senders + "->" + recipients + " percent=" + percent, blocks,
+  public void losePackets(
+      Collection<Integer> senders, Collection<Integer> recipients, int percent, double blocks) {
+    inject(
+        "loss " + senders + "->" + recipients + " percent=" + percent,
+        blocks,
         sign -> forEachLink(senders, recipients, link -> link.addLossPercent(sign * percent)));
   }
 
-  public void dropMessages(String description, SimulatedNetwork.MessageFilter filter, double blocks) {
+  public void dropMessages(
+      String description, SimulatedNetwork.MessageFilter filter, double blocks) {
     List<SimulatedNetwork.MessageFilter> filters = world.getNetwork().getDropFilters();
-    inject("drop " + description, blocks, sign -> {
-      if (sign > 0) {
-        filters.add(filter);
-      } else {
-        filters.remove(filter);
-      }
-    });
+    inject(
+        "drop " + description,
+        blocks,
+        sign -> {
+          if (sign > 0) {
+            filters.add(filter);
+          } else {
+            filters.remove(filter);
+          }
+        });
   }
 
   public void crashChain(double blocks) {
-    inject("crash_chain", blocks, sign -> {
-      chainDownCount += sign;
-      if (chainDownCount == 0) {
-        world.getChain().start();
-      } else {
-        world.getChain().crash();
-      }
-    });
+    inject(
+        "crash_chain",
+        blocks,
+        sign -> {
+          chainDownCount += sign;
+          if (chainDownCount == 0) {
+            world.getChain().start();
+          } else {
+            world.getChain().crash();
+          }
+        });
   }
 
   public DiskImage captureDisk(int node) {
-    return new DiskImage(node, world.getLoop().getTimeMicros(), world.getNode(node).getDisk().createCopy());
+    return new DiskImage(
+        node, world.getLoop().getTimeMicros(), world.getNode(node).getDisk().createCopy());
   }
 
   /** Restarts node on an empty disk. Returns false if the fault model forbids that. */
@@ -150,7 +177,8 @@ public final class FaultInjector implements SimulationObserver {
 
   /** Restarts a node on image, as an announced restore or as an unannounced rollback. */
   public boolean restoreDisk(DiskImage image, boolean announced, double blocks) {
-    if (!model.canFail(image.node()) || !replaceDisk(image.node(), image.disk().createCopy(), announced, blocks)) {
+    if (!model.canFail(image.node())
+        || !replaceDisk(image.node(), image.disk().createCopy(), announced, blocks)) {
       return false;
     }
     if (!announced) {
@@ -169,27 +197,30 @@ public final class FaultInjector implements SimulationObserver {
   public void corrupt(int node, Collection<Behavior> behaviors, IntPredicate isTarget) {
     world.log("fault", "corrupt node=" + node + " behaviors=" + behaviors);
     model.markByzantine(node);
-    world.getNode(node).setCollusion(new Collusion() {
-      @Override
-      public boolean isCorruptSeat(EpochRecord epoch) {
-        return isTarget.test(epoch.ledger()) && model.grantCorruptSeat(node, epoch);
-      }
+    world
+        .getNode(node)
+        .setCollusion(
+            new Collusion() {
+              @Override
+              public boolean isCorruptSeat(EpochRecord epoch) {
+                return isTarget.test(epoch.ledger()) && model.grantCorruptSeat(node, epoch);
+              }
 
-      @Override
-      public boolean isAccomplice(EpochRecord epoch, int member) {
-        return model.isByzantine(member) && model.grantCorruptSeat(member, epoch);
-      }
+              @Override
+              public boolean isAccomplice(EpochRecord epoch, int member) {
+                return model.isByzantine(member) && model.grantCorruptSeat(member, epoch);
+              }
 
-      @Override
-      public boolean hidesEvidence() {
-        return evidenceHidden;
-      }
+              @Override
+              public boolean hidesEvidence() {
+                return evidenceHidden;
+              }
 
-      @Override
-      public FalseHead chooseFalseHead(EpochRecord epoch) {
-        return falseHead == null ? Collusion.super.chooseFalseHead(epoch) : falseHead;
-      }
-    });
+              @Override
+              public FalseHead chooseFalseHead(EpochRecord epoch) {
+                return falseHead == null ? Collusion.super.chooseFalseHead(epoch) : falseHead;
+              }
+            });
     behaviors.forEach(behavior -> world.getNode(node).setBehavior(behavior, true));
   }
 
@@ -204,11 +235,16 @@ public final class FaultInjector implements SimulationObserver {
 
   /** Makes node exit at its next lottery win. That is a crash, so the node stays honest. */
   public void crashOnWin(int node, boolean afterClaim) {
-    world.getNode(node).setBehavior(afterClaim ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM, true);
+    world
+        .getNode(node)
+        .setBehavior(afterClaim ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM, true);
   }
 
   public List<Integer> listEndpointsExcept(Collection<Integer> excluded) {
-    return IntStream.rangeClosed(0, world.getNetwork().getWalletEndpoint()).boxed().filter(endpoint -> !excluded.contains(endpoint)).toList();
+    return IntStream.rangeClosed(0, world.getNetwork().getWalletEndpoint())
+        .boxed()
+        .filter(endpoint -> !excluded.contains(endpoint))
+        .toList();
   }
 
   @Override
@@ -228,10 +264,11 @@ public final class FaultInjector implements SimulationObserver {
       return;
     }
     world.log("fault", "%s blocks=%.2f".formatted(description, blocks));
-    Runnable undo = () -> {
-      world.log("heal", description);
-      change.accept(-1);
-    };
+    Runnable undo =
+        () -> {
+          world.log("heal", description);
+          change.accept(-1);
+        };
     activeUndos.add(undo);
     change.accept(1);
     world.getLoop().scheduleAfterBlocks(blocks, () -> undo(undo));
@@ -274,7 +311,13 @@ public final class FaultInjector implements SimulationObserver {
     }
   }
 
-  private void forEachLink(Collection<Integer> senders, Collection<Integer> recipients, Consumer<SimulatedNetwork.Link> action) {
-    senders.forEach(sender -> recipients.forEach(recipient -> action.accept(world.getNetwork().getLink(sender, recipient))));
+  private void forEachLink(
+      Collection<Integer> senders,
+      Collection<Integer> recipients,
+      Consumer<SimulatedNetwork.Link> action) {
+    senders.forEach(
+        sender ->
+            recipients.forEach(
+                recipient -> action.accept(world.getNetwork().getLink(sender, recipient))));
   }
 }

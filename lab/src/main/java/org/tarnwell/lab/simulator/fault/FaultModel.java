@@ -76,7 +76,12 @@ public final class FaultModel implements SimulationObserver {
 
   /** Returns whether an unannounced rollback has discarded what node wrote at timeMicros. */
   public boolean isRolledBack(int node, long timeMicros) {
-    return rollbacks.stream().anyMatch(rollback -> rollback.node() == node && rollback.fromMicros() <= timeMicros && timeMicros <= rollback.toMicros());
+    return rollbacks.stream()
+        .anyMatch(
+            rollback ->
+                rollback.node() == node
+                    && rollback.fromMicros() <= timeMicros
+                    && timeMicros <= rollback.toMicros());
   }
 
   void recordRollback(int node, long imageMicros) {
@@ -105,7 +110,8 @@ public final class FaultModel implements SimulationObserver {
 
   /** A second terminated node could share a quorum of 3 that is not yet on the chain. */
   boolean canTerminate(int node) {
-    return canFail(node) && terminatedNodes.cardinality() < world.getTopology().otherQuorumSize() / 2;
+    return canFail(node)
+        && terminatedNodes.cardinality() < world.getTopology().otherQuorumSize() / 2;
   }
 
   void recordTermination(int node) {
@@ -114,7 +120,8 @@ public final class FaultModel implements SimulationObserver {
   }
 
   void recordDiskLoss(int node, long downtimeMicros) {
-    diskLostUntilMicros[node] = world.getLoop().getTimeMicros() + downtimeMicros + CONFIGURATION_LIFETIME_MICROS;
+    diskLostUntilMicros[node] =
+        world.getLoop().getTimeMicros() + downtimeMicros + CONFIGURATION_LIFETIME_MICROS;
     listSeats(node).forEach(epoch -> charge(node, epoch, true));
   }
 
@@ -129,7 +136,12 @@ public final class FaultModel implements SimulationObserver {
         EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
         EpochFaults faults = getFaults(epoch);
         long unreliableCount =
-            epoch.members().stream().filter(seat -> faults.faulty.get(seat.operator()) || !takeover.reporters().contains(seat.operator())).count();
+            epoch.members().stream()
+                .filter(
+                    seat ->
+                        faults.faulty.get(seat.operator())
+                            || !takeover.reporters().contains(seat.operator()))
+                .count();
         if (faults.untrusted && unreliableCount >= epoch.getThresholds().majority()) {
           return true;
         }
@@ -170,7 +182,8 @@ public final class FaultModel implements SimulationObserver {
   }
 
   private EpochFaults getFaults(EpochRecord epoch) {
-    return faultsByEpoch.computeIfAbsent(new EpochKey(epoch.ledger(), epoch.epoch()), _ -> new EpochFaults());
+    return faultsByEpoch.computeIfAbsent(
+        new EpochKey(epoch.ledger(), epoch.epoch()), _ -> new EpochFaults());
   }
 
   private List<EpochRecord> listSeats(int node) {

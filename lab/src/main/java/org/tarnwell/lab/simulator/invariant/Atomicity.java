@@ -66,9 +66,12 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
           Position position = new Position(refusal.source(), ledger, refusal.channelSequence());
           getUndecided(position).refused = true;
         }
-        case Result.WalletEntry entry when entry.channelSequence() != 0 -> checkEntry(ledger, entry);
+        case Result.WalletEntry entry when entry.channelSequence() != 0 ->
+            checkEntry(ledger, entry);
         case Result.WalletEntry entry when entry.type() == EntryType.CREDIT -> {
-          if (index == 0 || !(results.get(index - 1) instanceof Result.WalletEntry debit) || debit.type() != EntryType.DEBIT) {
+          if (index == 0
+              || !(results.get(index - 1) instanceof Result.WalletEntry debit)
+              || debit.type() != EntryType.DEBIT) {
             throw new InvariantViolation(NAME, "local credit=%s follows no debit", entry);
           }
           checkMatch(debit, entry);
@@ -82,7 +85,10 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   public void onBlock(Block block) {
     boolean healthy = networkHealthy.getAsBoolean();
     for (int ledger = 0; ledger < liveIntervalCounts.length; ledger++) {
-      boolean live = healthy && savingLedgers.get(ledger) && world.getChain().getLedger(ledger).takeover() == null;
+      boolean live =
+          healthy
+              && savingLedgers.get(ledger)
+              && world.getChain().getLedger(ledger).takeover() == null;
       liveIntervalCounts[ledger] = live ? liveIntervalCounts[ledger] + 1 : 0;
     }
     savingLedgers.clear();
@@ -90,9 +96,18 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
     openTransfers.forEach(
         (position, transfer) -> {
           long intervalCount =
-              Math.min(block.height() - transfer.savedAtHeight, Math.min(liveIntervalCounts[position.source()], liveIntervalCounts[position.destination()]));
+              Math.min(
+                  block.height() - transfer.savedAtHeight,
+                  Math.min(
+                      liveIntervalCounts[position.source()],
+                      liveIntervalCounts[position.destination()]));
           if (intervalCount > DEADLINE_BLOCKS) {
-            throw new InvariantViolation(NAME, "%s is open after %d blocks with live operators; refused=%b", position, intervalCount - 1, transfer.refused);
+            throw new InvariantViolation(
+                NAME,
+                "%s is open after %d blocks with live operators; refused=%b",
+                position,
+                intervalCount - 1,
+                transfer.refused);
           }
         });
   }
@@ -102,7 +117,8 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
     Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
     switch (entry.type()) {
       case DEBIT -> {
-        if (openTransfers.put(outbound, new OpenTransfer(entry, world.getChain().getHeight())) != null) {
+        if (openTransfers.put(outbound, new OpenTransfer(entry, world.getChain().getHeight()))
+            != null) {
           throw new InvariantViolation(NAME, "two debits at %s", outbound);
         }
       }

@@ -1,9 +1,5 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.ledger.InvalidUpdateException;
-import org.tarnwell.ledger.Ledger;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.InvalidUpdateException;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -86,6 +86,21 @@ public final class Durability implements SimulationObserver {
         }
       }
       case PeerMessage.Certified certified -> recordCertificate(certified.proof());
+      case PeerMessage.Deliver deliver ->
+          recordCertificate(deliver.delivery().proof().header().certificate());
+      case PeerMessage.Reports reports ->
+          reports.reports().forEach(signed -> recordCertificate(signed.report().proof()));
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onSubmit(int sender, Transaction transaction) {
+    switch (transaction) {
+      case Transaction.Anchor anchor -> recordCertificate(anchor.certificate());
+      case Transaction.AddCertificate added -> recordCertificate(added.certificate());
+      case Transaction.Withdrawal withdrawal ->
+          recordCertificate(withdrawal.proof().header().certificate());
       default -> {}
     }
   }
@@ -104,7 +119,8 @@ public final class Durability implements SimulationObserver {
     for (EpochRecord epoch : block.epochs()) {
       UpdateId head = getSavedHead(epoch.ledger());
       if (epoch.state() == EpochRecord.State.CANCELLED && head.epoch() == epoch.epoch()) {
-        throw new InvariantViolation(NAME, "the chain cancelled the epoch of saved update=%s", head);
+        throw new InvariantViolation(
+            NAME, "the chain cancelled the epoch of saved update=%s", head);
       }
     }
   }
@@ -116,7 +132,8 @@ public final class Durability implements SimulationObserver {
       UpdateId successor = history.get((int) base.height() + 1);
       Update handover = proposals.get(base.hash());
       if (handover == null || handover.header().handoverEpoch() != successor.epoch()) {
-        throw new InvariantViolation(NAME, "%s=%s drops saved update=%s", description, base, successor);
+        throw new InvariantViolation(
+            NAME, "%s=%s drops saved update=%s", description, base, successor);
       }
     }
   }
@@ -157,9 +174,13 @@ public final class Durability implements SimulationObserver {
 
   private void saveCertified(UpdateId id, EpochRecord epoch) {
     Takeover takeover = world.getChain().getLedger(id.ledger()).takeover();
-    boolean closed = epoch.state() == EpochRecord.State.FROZEN && takeover != null && takeover.outcome() != null;
-    if (closed || epoch.state() == EpochRecord.State.ENDED || epoch.state() == EpochRecord.State.CANCELLED) {
-      throw new InvariantViolation(NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
+    boolean closed =
+        epoch.state() == EpochRecord.State.FROZEN && takeover != null && takeover.outcome() != null;
+    if (closed
+        || epoch.state() == EpochRecord.State.ENDED
+        || epoch.state() == EpochRecord.State.CANCELLED) {
+      throw new InvariantViolation(
+          NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
     }
     save(id, "certified update");
   }
@@ -173,14 +194,20 @@ public final class Durability implements SimulationObserver {
     for (; height >= history.size(); height--) {
       Update update = proposals.get(hash);
       if (update == null) {
-        throw new InvariantViolation(NAME, "%s=%s has an ancestor at height=%d that was never proposed", description, id, height);
+        throw new InvariantViolation(
+            NAME,
+            "%s=%s has an ancestor at height=%d that was never proposed",
+            description,
+            id,
+            height);
       }
       unsaved.addFirst(update);
       hash = update.header().parent();
     }
     UpdateId saved = history.get((int) height);
     if (!saved.hash().equals(hash)) {
-      throw new InvariantViolation("NoConflictingCertificates", "%s=%s forks from saved update=%s", description, id, saved);
+      throw new InvariantViolation(
+          "NoConflictingCertificates", "%s=%s forks from saved update=%s", description, id, saved);
     }
     unsaved.forEach(this::execute);
   }
@@ -191,7 +218,11 @@ public final class Durability implements SimulationObserver {
     try {
       execution = ledgers.get(ledger).execute(update, world.getChain().getReader());
     } catch (InvalidUpdateException exception) {
-      throw new InvariantViolation("SavedUpdatesAreValid", "update=%s: %s", update.header().computeId(), String.valueOf(exception.getMessage()));
+      throw new InvariantViolation(
+          "SavedUpdatesAreValid",
+          "update=%s: %s",
+          update.header().computeId(),
+          String.valueOf(exception.getMessage()));
     }
     histories.get(ledger).add(execution.id());
     listeners.forEach(listener -> listener.onSaved(update, execution.results()));

@@ -65,7 +65,9 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   @Override
   public void onReceive(int sender, int recipient, PeerMessage message) {
-    if (message instanceof PeerMessage.Status status && status.yourAttestation() != null && model.hasRollback(recipient)) {
+    if (message instanceof PeerMessage.Status status
+        && status.yourAttestation() != null
+        && model.hasRollback(recipient)) {
       UpdateId id = status.yourAttestation().attestation().update();
       Signed signed = signatures.get(new Position(recipient, id.ledger(), id.epoch(), id.height()));
       if (signed != null && model.isRolledBack(recipient, signed.timeMicros())) {
@@ -78,13 +80,16 @@ public final class HonestNodeSafety implements SimulationObserver {
   public void onBlock(Block block) {
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted() && !model.isByzantine(operator.id())) {
-        throw new InvariantViolation("HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
+        throw new InvariantViolation(
+            "HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
       }
     }
     for (StakeEvent event : block.stakeEvents()) {
       switch (event.kind()) {
         case SEIZED -> escrowedStake[event.operator()] += event.amount();
-        case RETURNED -> escrowedStake[event.operator()] = Math.max(0, escrowedStake[event.operator()] - event.amount());
+        case RETURNED ->
+            escrowedStake[event.operator()] =
+                Math.max(0, escrowedStake[event.operator()] - event.amount());
         case FORFEITED -> {
           if (!model.mayLoseStake(event.operator())) {
             throw new InvariantViolation("HonestNodesLoseNoStake", "event=%s", event);
@@ -97,12 +102,20 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   private void recordSignature(int signer, UpdateId id) {
     Signed first =
-        signatures.putIfAbsent(new Position(signer, id.ledger(), id.epoch(), id.height()), new Signed(id.hash(), world.getLoop().getTimeMicros()));
+        signatures.putIfAbsent(
+            new Position(signer, id.ledger(), id.epoch(), id.height()),
+            new Signed(id.hash(), world.getLoop().getTimeMicros()));
     if (first == null || first.hash().equals(id.hash())) {
       return;
     }
-    if (!model.isRolledBack(signer, first.timeMicros()) || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch()))) {
-      throw new InvariantViolation("HonestNodesSignOneHistory", "node=%d signed update=%s after hash=%s", signer, id, first.hash());
+    if (!model.isRolledBack(signer, first.timeMicros())
+        || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch()))) {
+      throw new InvariantViolation(
+          "HonestNodesSignOneHistory",
+          "node=%d signed update=%s after hash=%s",
+          signer,
+          id,
+          first.hash());
     }
     // The fault model counts a rollback that no answering peer could detect as Byzantine.
     model.markByzantine(signer);

@@ -41,7 +41,9 @@ public final class LinearHistory implements SavedUpdateListener {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.Allocation allocation) {
-        allocation.wallets().forEach(wallet -> addBalance(new Address(ledger, wallet.key()), wallet.balance()));
+        allocation
+            .wallets()
+            .forEach(wallet -> addBalance(new Address(ledger, wallet.key()), wallet.balance()));
       }
     }
     for (Result result : results) {
@@ -51,19 +53,33 @@ public final class LinearHistory implements SavedUpdateListener {
     }
   }
 
-  /** Checks a page of a linearizable read that began when the wallet had minimumSequence entries. */
+  /**
+   * Checks a page of a linearizable read that began when the wallet had minimumSequence entries.
+   */
   public void checkPage(Address wallet, long minimumSequence, Answer.WalletPage page) {
     List<Result.WalletEntry> history = listEntries(wallet);
     long sequence = page.state().sequence();
     if (sequence < minimumSequence || sequence > history.size()) {
-      throw new InvariantViolation(NAME, "wallet=%s read sequence=%d, expected %d to %d", wallet, sequence, minimumSequence, history.size());
+      throw new InvariantViolation(
+          NAME,
+          "wallet=%s read sequence=%d, expected %d to %d",
+          wallet,
+          sequence,
+          minimumSequence,
+          history.size());
     }
     if (sequence > 0 && history.get((int) sequence - 1).balance() != page.state().balance()) {
-      throw new InvariantViolation(NAME, "wallet=%s read state=%s, expected the balance of %s", wallet, page.state(), history.get((int) sequence - 1));
+      throw new InvariantViolation(
+          NAME,
+          "wallet=%s read state=%s, expected the balance of %s",
+          wallet,
+          page.state(),
+          history.get((int) sequence - 1));
     }
     for (Result.WalletEntry entry : page.entries()) {
       if (entry.sequence() > sequence || !history.get((int) entry.sequence() - 1).equals(entry)) {
-        throw new InvariantViolation(NAME, "wallet=%s read entry=%s, which is not saved", wallet, entry);
+        throw new InvariantViolation(
+            NAME, "wallet=%s read entry=%s, which is not saved", wallet, entry);
       }
     }
   }
@@ -78,7 +94,12 @@ public final class LinearHistory implements SavedUpdateListener {
         || entry.balance() != getBalance(wallet)
         || entry.balance() < 0) {
       throw new InvariantViolation(
-          NAME, "entry=%s, expected sequence=%d previous=%s balance=%d", entry, history.size() + 1, expectedPrevious, getBalance(wallet));
+          NAME,
+          "entry=%s, expected sequence=%d previous=%s balance=%d",
+          entry,
+          history.size() + 1,
+          expectedPrevious,
+          getBalance(wallet));
     }
     history.add(entry);
   }

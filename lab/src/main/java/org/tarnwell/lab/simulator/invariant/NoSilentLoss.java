@@ -41,10 +41,17 @@ public final class NoSilentLoss implements SavedUpdateListener {
         Request request = submission.request().request();
         RequestKey key = new RequestKey(request.wallet(), request.id());
         if (!verifier.verify(submission.request().createCheck())) {
-          throw new InvariantViolation(NAME, "request=%s was saved without its wallet's signature", request);
+          throw new InvariantViolation(
+              NAME, "request=%s was saved without its wallet's signature", request);
         }
-        if (!savedRequests.add(key) || expiredRequests.contains(key) || update.header().chainHeight() > request.expiry()) {
-          throw new InvariantViolation(NAME, "request=%s was saved twice or after its expiry, at chainHeight=%d", request, update.header().chainHeight());
+        if (!savedRequests.add(key)
+            || expiredRequests.contains(key)
+            || update.header().chainHeight() > request.expiry()) {
+          throw new InvariantViolation(
+              NAME,
+              "request=%s was saved twice or after its expiry, at chainHeight=%d",
+              request,
+              update.header().chainHeight());
         }
       }
     }
@@ -61,7 +68,12 @@ public final class NoSilentLoss implements SavedUpdateListener {
   public void checkOutcome(Request request, Result accepted) {
     Result saved = results.get(new RequestKey(request.wallet(), request.id()));
     if (!accepted.equals(saved)) {
-      throw new InvariantViolation(NAME, "request=%s was answered with result=%s, expected %s", request, accepted, String.valueOf(saved));
+      throw new InvariantViolation(
+          NAME,
+          "request=%s was answered with result=%s, expected %s",
+          request,
+          accepted,
+          String.valueOf(saved));
     }
   }
 
@@ -69,7 +81,8 @@ public final class NoSilentLoss implements SavedUpdateListener {
   public void checkExpired(Request request) {
     RequestKey key = new RequestKey(request.wallet(), request.id());
     if (results.get(key) instanceof Result.WalletEntry entry) {
-      throw new InvariantViolation(NAME, "request=%s was proven expired, but has entry=%s", request, entry);
+      throw new InvariantViolation(
+          NAME, "request=%s was proven expired, but has entry=%s", request, entry);
     }
     expiredRequests.add(key);
   }

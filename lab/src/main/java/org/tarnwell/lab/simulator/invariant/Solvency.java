@@ -60,11 +60,20 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
     }
     if (unbookedDeposits[ledger] < 0 || unearnedFees[ledger] < 0) {
       throw new InvariantViolation(
-          CONSERVATION, "ledger=%d credited more than was paid: unbookedDeposits=%d unearnedFees=%d", ledger, unbookedDeposits[ledger], unearnedFees[ledger]);
+          CONSERVATION,
+          "ledger=%d credited more than was paid: unbookedDeposits=%d unearnedFees=%d",
+          ledger,
+          unbookedDeposits[ledger],
+          unearnedFees[ledger]);
     }
     Totals totals = update.header().totals();
     if (totals.balances() != history.getBalanceSum(ledger)) {
-      throw new InvariantViolation(CONSERVATION, "ledger=%d has totals=%s, expected balances=%d", ledger, totals, history.getBalanceSum(ledger));
+      throw new InvariantViolation(
+          CONSERVATION,
+          "ledger=%d has totals=%s, expected balances=%d",
+          ledger,
+          totals,
+          history.getBalanceSum(ledger));
     }
     totalsByLedger.put(ledger, totals);
     checkVault(ledger, totals);
@@ -87,17 +96,24 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
       genesisSupply = supply;
     }
     if (supply != genesisSupply || summary.poolBalance() < 0) {
-      throw new InvariantViolation(CONSERVATION, "supply=%d, expected %d; summary=%s", supply, genesisSupply, summary);
+      throw new InvariantViolation(
+          CONSERVATION, "supply=%d, expected %d; summary=%s", supply, genesisSupply, summary);
     }
   }
 
   private void checkVault(int ledger, Totals totals) {
     Vault vault = world.getChain().getLedger(ledger).vault();
     if (totals.getHeadroom() < 0 || totals.reserves() > vault.balance()) {
-      throw new InvariantViolation(NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);
+      throw new InvariantViolation(
+          NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);
     }
     if (vault.withdrawn() > savedWithdrawals[ledger]) {
-      throw new InvariantViolation(NAME, "ledger=%d paid out withdrawn=%d, but saved only %d", ledger, vault.withdrawn(), savedWithdrawals[ledger]);
+      throw new InvariantViolation(
+          NAME,
+          "ledger=%d paid out withdrawn=%d, but saved only %d",
+          ledger,
+          vault.withdrawn(),
+          savedWithdrawals[ledger]);
     }
   }
 }

@@ -38,7 +38,8 @@ public final class FakeSignatureScheme implements SignatureScheme {
   @Override
   public boolean verify(PublicKey key, byte[] message, Signature signature) {
     byte[] bytes = signature.getArray();
-    return Arrays.equals(bytes, 0, Hash.LENGTH, message, message.length - Hash.LENGTH, message.length)
+    return Arrays.equals(
+            bytes, 0, Hash.LENGTH, message, message.length - Hash.LENGTH, message.length)
         && Arrays.equals(bytes, Hash.LENGTH, Signature.LENGTH, key.getArray(), 0, PublicKey.LENGTH);
   }
 }

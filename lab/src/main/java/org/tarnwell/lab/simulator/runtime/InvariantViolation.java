@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.runtime;
 
-
 /** Ends a simulation in which a named invariant does not hold. */
 public final class InvariantViolation extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.settlement.Chain;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +11,7 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.settlement.Chain;
 
 /** The chain process. Its blocks and snapshots are durable; its mempool is not. */
 public final class SimulatedChain {
@@ -99,7 +98,9 @@ public final class SimulatedChain {
           Answer.Problem problem = running ? chain.submit(transaction) : null;
           if (problem != null) {
             String detail = transaction.getClass().getSimpleName() + ": " + problem.detail();
-            world.getObservers().forEach(observer -> observer.onLog(sender, "chain_refused", -1, detail));
+            world
+                .getObservers()
+                .forEach(observer -> observer.onLog(sender, "chain_refused", -1, detail));
           }
         });
   }
@@ -128,7 +129,8 @@ public final class SimulatedChain {
     blocks.add(block);
     // The interval grows with the height, so that long runs spend linear time on snapshots.
     if (snapshotHeight == 0
-        || blocks.size() - snapshotHeight >= Math.max(SNAPSHOT_INTERVAL_BLOCKS, snapshotHeight / 4)) {
+        || blocks.size() - snapshotHeight
+            >= Math.max(SNAPSHOT_INTERVAL_BLOCKS, snapshotHeight / 4)) {
       snapshot = chain.createSnapshot();
       snapshotHeight = blocks.size();
     }

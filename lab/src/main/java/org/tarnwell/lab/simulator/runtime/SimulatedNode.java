@@ -1,8 +1,6 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.time.Duration;
-import org.tarnwell.lab.byzantine.ByzantineNode;
-
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -11,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.ByzantineNode;
 import org.tarnwell.lab.byzantine.Collusion;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -166,7 +165,8 @@ public final class SimulatedNode {
       return;
     }
     current.fetchingBlocks = true;
-    BlockPage page = world.getChain().createPage(current.node.getChainHeight() + 1, MAX_BLOCKS_PER_PAGE);
+    BlockPage page =
+        world.getChain().createPage(current.node.getChainHeight() + 1, MAX_BLOCKS_PER_PAGE);
     Runnable arrival =
         () -> {
           long previousHeight = current.node.getChainHeight();

@@ -29,7 +29,8 @@ public record Topology(
 
   /** Returns a network with three spare operators, a fast network and ample liquidity. */
   public static Topology create(int quorumSize) {
-    return new Topology(quorumSize + 4, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true);
+    return new Topology(
+        quorumSize + 4, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true);
   }
 
   public static Topology draw(SplittableRandom random) {
@@ -47,11 +48,29 @@ public record Topology(
   }
 
   public Topology withBlockCapacity(int capacity) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, capacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        capacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages);
   }
 
   public Topology withLiquidity(long amount) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, amount, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        amount,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages);
   }
 
   List<Integer> listGenesisMembers(int ledger) {

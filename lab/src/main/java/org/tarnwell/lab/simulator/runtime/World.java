@@ -1,21 +1,20 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.cli.cluster.ClusterGenesis;
-import org.tarnwell.cli.cluster.ClusterKeys;
-import org.tarnwell.cli.cluster.ClusterSpec;
-import org.tarnwell.cli.cluster.LedgerSpec;
-import org.tarnwell.settlement.GenesisAccount;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.tarnwell.cli.cluster.ClusterGenesis;
+import org.tarnwell.cli.cluster.ClusterKeys;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.settlement.GenesisAccount;
 
 /** The simulated processes and their shared clock, randomness and network. */
 public final class World {
@@ -23,7 +22,8 @@ public final class World {
   private static final long ACCOUNT_BALANCE = 1_000_000;
 
   private final EventLoop loop = new EventLoop();
-  private final List<SimulationObserver> observers = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<SimulationObserver> observers =
+      new java.util.concurrent.CopyOnWriteArrayList<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final SplittableRandom random;
   private final Topology topology;
@@ -43,7 +43,9 @@ public final class World {
     network = new SimulatedNetwork(this, topology.operatorCount());
     chain = new SimulatedChain(this);
     for (int id = 0; id < topology.operatorCount(); id++) {
-      nodes.add(new SimulatedNode(this, id, genesis.keys().createOperatorSigner(FakeSignatureScheme.SCHEME, id)));
+      nodes.add(
+          new SimulatedNode(
+              this, id, genesis.keys().createOperatorSigner(FakeSignatureScheme.SCHEME, id)));
     }
   }
 
@@ -117,7 +119,8 @@ public final class World {
   }
 
   private Signer createSigner(int group, int index) {
-    byte[] seed = ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putInt(group).putInt(index).array();
+    byte[] seed =
+        ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putInt(group).putInt(index).array();
     return new Signer(FakeSignatureScheme.SCHEME, networkId, seed);
   }
 
@@ -126,17 +129,28 @@ public final class World {
     for (int ledger = 0; ledger < topology.operatorCount(); ledger++) {
       List<Entry.OpeningBalance> wallets = new ArrayList<>();
       for (int index = 0; index < Topology.WALLETS_PER_LEDGER; index++) {
-        wallets.add(new Entry.OpeningBalance(createWalletSigner(ledger, index).getPublicKey(), Topology.OPENING_BALANCE));
+        wallets.add(
+            new Entry.OpeningBalance(
+                createWalletSigner(ledger, index).getPublicKey(), Topology.OPENING_BALANCE));
       }
       ledgers.add(
-          new LedgerSpec(topology.listGenesisMembers(ledger), wallets, Topology.OPENING_BALANCE, topology.liquidity(), 1 + ledger % 3, 0));
+          new LedgerSpec(
+              topology.listGenesisMembers(ledger),
+              wallets,
+              Topology.OPENING_BALANCE,
+              topology.liquidity(),
+              1 + ledger % 3,
+              0));
     }
     return ClusterSpec.create(ledgers)
         .withBlockIntervalMs(EventLoop.BLOCK_INTERVAL_MS)
         .withBlockCapacity(topology.blockCapacity())
         .withAccounts(
             IntStream.range(0, ACCOUNT_COUNT)
-                .mapToObj(index -> new GenesisAccount(createAccountSigner(index).getPublicKey(), ACCOUNT_BALANCE))
+                .mapToObj(
+                    index ->
+                        new GenesisAccount(
+                            createAccountSigner(index).getPublicKey(), ACCOUNT_BALANCE))
                 .toList());
   }
 }

@@ -23,7 +23,11 @@ public final class RandomTraffic {
   /** Spreads operationCount operations over the next blocks block intervals. */
   public void scheduleOperations(int operationCount, double blocks) {
     for (int index = 0; index < operationCount; index++) {
-      world.getLoop().scheduleAfterBlocks(random.nextDouble(blocks), () -> startOperation(random.nextBoolean() ? 0 : drawLedger()));
+      world
+          .getLoop()
+          .scheduleAfterBlocks(
+              random.nextDouble(blocks),
+              () -> startOperation(random.nextBoolean() ? 0 : drawLedger()));
     }
   }
 
@@ -45,12 +49,22 @@ public final class RandomTraffic {
       case 2, 3 -> wallets.readBalance(wallet);
       case 4 -> wallets.readHistory(wallet, random.nextInt(1, 5), (_, _) -> {});
       case 5 -> wallets.pay(wallet, drawWallet(ledger), amount);
-      case 6 -> wallets.pay(wallet, wallets.getAddress(drawLedger(), Topology.WALLETS_PER_LEDGER), amount);
-      case 7 -> wallets.pay(wallet, drawWallet(drawLedger()), random.nextLong(1, 3) * Topology.OPENING_BALANCE - amount);
+      case 6 ->
+          wallets.pay(
+              wallet, wallets.getAddress(drawLedger(), Topology.WALLETS_PER_LEDGER), amount);
+      case 7 ->
+          wallets.pay(
+              wallet,
+              drawWallet(drawLedger()),
+              random.nextLong(1, 3) * Topology.OPENING_BALANCE - amount);
       case 8, 9 -> wallets.pay(wallet, drawWallet(drawLedger()), amount, random.nextInt(3));
       case 10 -> {
-        SignedRequest request = wallets.pay(wallet, drawWallet(drawLedger()), amount).getSignedRequest();
-        world.getLoop().scheduleAfterBlocks(random.nextBoolean() ? 0 : random.nextDouble(4), () -> wallets.submit(request));
+        SignedRequest request =
+            wallets.pay(wallet, drawWallet(drawLedger()), amount).getSignedRequest();
+        world
+            .getLoop()
+            .scheduleAfterBlocks(
+                random.nextBoolean() ? 0 : random.nextDouble(4), () -> wallets.submit(request));
       }
       case 11, 12, 13, 14 -> wallets.pay(drawWallet(drawLedger()), wallet, amount);
       default -> wallets.pay(wallet, drawWallet(drawLedger()), amount);

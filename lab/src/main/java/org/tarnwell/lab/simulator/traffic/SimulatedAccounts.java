@@ -40,7 +40,8 @@ public final class SimulatedAccounts implements SimulationObserver {
 
   /** Offers one payment per account and block, which overfills blocks of a small capacity. */
   public void congestChain(int blockCount) {
-    congestedUntilHeight = Math.max(congestedUntilHeight, world.getChain().getHeight() + blockCount);
+    congestedUntilHeight =
+        Math.max(congestedUntilHeight, world.getChain().getHeight() + blockCount);
     submitPending();
   }
 
@@ -49,7 +50,9 @@ public final class SimulatedAccounts implements SimulationObserver {
     if (getNonce(DEPOSITOR) < deposits.size()) {
       return "deposit nonce=" + getNonce(DEPOSITOR);
     }
-    return unpaidWithdrawals.isEmpty() ? null : "withdrawal " + unpaidWithdrawals.getFirst().result();
+    return unpaidWithdrawals.isEmpty()
+        ? null
+        : "withdrawal " + unpaidWithdrawals.getFirst().result();
   }
 
   void collectWithdrawal(ResultProof proof) {
@@ -60,7 +63,12 @@ public final class SimulatedAccounts implements SimulationObserver {
   @Override
   public void onBlock(Block block) {
     unpaidWithdrawals.removeIf(
-        proof -> world.getChain().getState().getPayout(proof.header().getHeader().ledger(), proof.result().computeHash()).paid());
+        proof ->
+            world
+                .getChain()
+                .getState()
+                .getPayout(proof.header().getHeader().ledger(), proof.result().computeHash())
+                .paid());
     submitPending();
   }
 
@@ -69,7 +77,8 @@ public final class SimulatedAccounts implements SimulationObserver {
     unpaidWithdrawals.forEach(proof -> submit(new Transaction.Withdrawal(proof)));
     if (world.getChain().getHeight() < congestedUntilHeight) {
       for (int account = DEPOSITOR + 1; account < signers.size(); account++) {
-        submit(createOrder(account, getNonce(account), new AccountOrder.Pay(getPayoutAccount(), 1)));
+        submit(
+            createOrder(account, getNonce(account), new AccountOrder.Pay(getPayoutAccount(), 1)));
       }
     }
   }
@@ -78,7 +87,8 @@ public final class SimulatedAccounts implements SimulationObserver {
     return world.getChain().getState().getAccount(signers.get(account).getPublicKey()).nonce();
   }
 
-  private Transaction.Order createOrder(int account, long nonce, AccountOrder.Instruction instruction) {
+  private Transaction.Order createOrder(
+      int account, long nonce, AccountOrder.Instruction instruction) {
     AccountOrder order = new AccountOrder(signers.get(account).getPublicKey(), nonce, instruction);
     return new Transaction.Order(order, signers.get(account).sign(order));
   }

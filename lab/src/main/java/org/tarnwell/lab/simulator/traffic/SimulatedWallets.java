@@ -1,12 +1,5 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import org.tarnwell.protocol.update.HeaderProof;
-import org.tarnwell.protocol.update.ResultProof;
-import org.tarnwell.protocol.verification.OutcomeChecks;
-import org.tarnwell.protocol.verification.PageChecks;
-import org.tarnwell.protocol.verification.ProofVerifier;
-import org.tarnwell.protocol.verification.VerificationException;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +19,13 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.verification.PageChecks;
+import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -45,16 +44,20 @@ public final class SimulatedWallets {
   private final Invariants invariants;
   private final SimulatedAccounts accounts;
   private final WalletCalls calls;
-private final ProofVerifier proofs;
+  private final ProofVerifier proofs;
   private final Map<Address, Signer> signers = new HashMap<>();
 
-  public SimulatedWallets(World world, FaultModel model, Invariants invariants, SimulatedAccounts accounts) {
+  public SimulatedWallets(
+      World world, FaultModel model, Invariants invariants, SimulatedAccounts accounts) {
     this.world = world;
     this.model = model;
     this.invariants = invariants;
     this.accounts = accounts;
     calls = new WalletCalls(world);
-proofs = new ProofVerifier((ledger, epoch) -> world.getChain().getReader().findEpoch(ledger, epoch), world.getVerifier());
+    proofs =
+        new ProofVerifier(
+            (ledger, epoch) -> world.getChain().getReader().findEpoch(ledger, epoch),
+            world.getVerifier());
   }
 
   /** Returns a genesis wallet; an index of WALLETS_PER_LEDGER or more is not open. */
@@ -74,15 +77,21 @@ proofs = new ProofVerifier((ledger, epoch) -> world.getChain().getReader().findE
   }
 
   public SimulatedRequest pay(Address sender, Address recipient, long amount, int expiryBlocks) {
-    return submit(signRequest(sender, new Action.Transfer(recipient, amount, MAX_FEE, ""), expiryBlocks));
+    return submit(
+        signRequest(sender, new Action.Transfer(recipient, amount, MAX_FEE, ""), expiryBlocks));
   }
 
   public SimulatedRequest withdraw(Address wallet, long amount) {
-    return submit(signRequest(wallet, new Action.Withdraw(accounts.getPayoutAccount(), amount), Limits.MAX_EXPIRY_BLOCKS / 2));
+    return submit(
+        signRequest(
+            wallet,
+            new Action.Withdraw(accounts.getPayoutAccount(), amount),
+            Limits.MAX_EXPIRY_BLOCKS / 2));
   }
 
   public SignedRequest signRequest(Address wallet, Action action, int expiryBlocks) {
-    Request request = new Request(wallet, createId(), world.getChain().getHeight() + expiryBlocks, action);
+    Request request =
+        new Request(wallet, createId(), world.getChain().getHeight() + expiryBlocks, action);
     return new SignedRequest(request, Objects.requireNonNull(signers.get(wallet)).sign(request));
   }
 
@@ -94,7 +103,8 @@ proofs = new ProofVerifier((ledger, epoch) -> world.getChain().getReader().findE
   }
 
   /** Reads the whole history in pages of pageSize, and passes it on with the last page's header. */
-  public void readHistory(Address wallet, int pageSize, BiConsumer<List<Result.WalletEntry>, Header> consumer) {
+  public void readHistory(
+      Address wallet, int pageSize, BiConsumer<List<Result.WalletEntry>, Header> consumer) {
     readPages(wallet, pageSize, new ArrayList<>(), consumer);
   }
 
@@ -112,12 +122,18 @@ proofs = new ProofVerifier((ledger, epoch) -> world.getChain().getReader().findE
             proveExpiry(pending);
             return true;
           }
-          if (!(answer instanceof Answer.Outcome outcome) || !acceptAnswer(node, outcome.proof().header(), () -> OutcomeChecks.verifyOutcome(proofs, request.wallet(), request.id(), outcome))) {
+          if (!(answer instanceof Answer.Outcome outcome)
+              || !acceptAnswer(
+                  node,
+                  outcome.proof().header(),
+                  () ->
+                      OutcomeChecks.verifyOutcome(
+                          proofs, request.wallet(), request.id(), outcome))) {
             return false;
           }
           invariants.getNoSilentLoss().checkOutcome(request, outcome.proof().result());
           handleOutcome(pending, outcome);
-return true;
+          return true;
         });
   }
 
@@ -134,22 +150,26 @@ return true;
     }
   }
 
-  private void awaitCredit(SimulatedRequest pending, Result.WalletEntry debit, ResultProof debitProof) {
+  private void awaitCredit(
+      SimulatedRequest pending, Result.WalletEntry debit, ResultProof debitProof) {
     int source = pending.getRequest().wallet().ledger();
     calls.startCall(
         Objects.requireNonNull(debit.counterparty()).ledger(),
         new Call.GetCredit(source, debit.channelSequence()),
         (node, answer) -> {
-          if (!(answer instanceof Answer.Outcome outcome) || !acceptAnswer(node, outcome.proof().header(), () -> OutcomeChecks.verifyDecision(proofs, debitProof, outcome.proof()))) {
+          if (!(answer instanceof Answer.Outcome outcome)
+              || !acceptAnswer(
+                  node,
+                  outcome.proof().header(),
+                  () -> OutcomeChecks.verifyDecision(proofs, debitProof, outcome.proof()))) {
             return false;
           }
           boolean refused = outcome.proof().result() instanceof Result.Refusal;
-          pending.setState(refused ? SimulatedRequest.State.REFUNDED : SimulatedRequest.State.COMPLETED);
+          pending.setState(
+              refused ? SimulatedRequest.State.REFUNDED : SimulatedRequest.State.COMPLETED);
           return true;
         });
   }
-
-  
 
   /** An EXPIRED answer proves nothing; a history past the expiry without the request does. */
   private void proveExpiry(SimulatedRequest pending) {
@@ -170,7 +190,10 @@ return true;
   }
 
   private void readPages(
-      Address wallet, int pageSize, List<Result.WalletEntry> entries, BiConsumer<List<Result.WalletEntry>, Header> consumer) {
+      Address wallet,
+      int pageSize,
+      List<Result.WalletEntry> entries,
+      BiConsumer<List<Result.WalletEntry>, Header> consumer) {
     readPage(
         wallet,
         entries.size(),
@@ -179,22 +202,29 @@ return true;
           entries.addAll(page.entries());
           if (entries.size() < page.state().sequence()) {
             readPages(wallet, pageSize, entries, consumer);
-          } else if (entries.equals(invariants.getLinearHistory().listEntries(wallet).subList(0, entries.size()))) {
+          } else if (entries.equals(
+              invariants.getLinearHistory().listEntries(wallet).subList(0, entries.size()))) {
             consumer.accept(entries, page.header().getHeader());
           } else {
-            throw new InvariantViolation("LinearHistory", "the pages of wallet=%s have a gap or an overlap", wallet);
+            throw new InvariantViolation(
+                "LinearHistory", "the pages of wallet=%s have a gap or an overlap", wallet);
           }
         });
   }
 
-  private void readPage(Address wallet, long after, int limit, Consumer<Answer.WalletPage> consumer) {
+  private void readPage(
+      Address wallet, long after, int limit, Consumer<Answer.WalletPage> consumer) {
     long minimumSequence = invariants.getLinearHistory().listEntries(wallet).size();
     Call.Read read = new Call.Read(wallet.key(), createId(), after, limit);
     calls.startCall(
         wallet.ledger(),
         read,
         (node, answer) -> {
-          if (!(answer instanceof Answer.WalletPage page) || !acceptAnswer(node, page.header(), () -> PageChecks.verifyRead(proofs, wallet.ledger(), read, page))) {
+          if (!(answer instanceof Answer.WalletPage page)
+              || !acceptAnswer(
+                  node,
+                  page.header(),
+                  () -> PageChecks.verifyRead(proofs, wallet.ledger(), read, page))) {
             return false;
           }
           invariants.getLinearHistory().checkPage(wallet, minimumSequence, page);
@@ -208,15 +238,14 @@ return true;
       verification.run();
     } catch (VerificationException exception) {
       if (!model.isByzantine(node)) {
-        throw new InvariantViolation("HonestAnswersVerify", "node=%d: %s", node, String.valueOf(exception.getMessage()));
+        throw new InvariantViolation(
+            "HonestAnswersVerify", "node=%d: %s", node, String.valueOf(exception.getMessage()));
       }
       return false;
     }
     invariants.getDurability().checkAcknowledged(header);
     return true;
   }
-
-  
 
   private UUID createId() {
     return new UUID(world.getRandom().nextLong(), world.getRandom().nextLong());

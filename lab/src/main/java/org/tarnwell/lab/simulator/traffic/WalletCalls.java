@@ -44,7 +44,8 @@ final class WalletCalls {
       return null;
     }
     PendingCall pending = pendingCalls.iterator().next();
-    return "ledger=%d call=%s lastAnswer=%s".formatted(pending.ledger, pending.call, pending.lastAnswer);
+    return "ledger=%d call=%s lastAnswer=%s"
+        .formatted(pending.ledger, pending.call, pending.lastAnswer);
   }
 
   private final class PendingCall {
@@ -78,7 +79,8 @@ final class WalletCalls {
       Consumer<Answer> reply =
           answer -> {
             if (answered[0]) {
-              throw new InvariantViolation("HostContract", "node=%d answered call=%s twice", node, call);
+              throw new InvariantViolation(
+                  "HostContract", "node=%d answered call=%s twice", node, call);
             }
             answered[0] = true;
             network.transmit(node, network.getWalletEndpoint(), () -> receive(node, answer));
@@ -86,7 +88,10 @@ final class WalletCalls {
       network.transmit(
           network.getWalletEndpoint(),
           node,
-          () -> world.getNode(node).post(events -> events.onCall(new LedgerCall(ledger, escalate, call), reply)));
+          () ->
+              world
+                  .getNode(node)
+                  .post(events -> events.onCall(new LedgerCall(ledger, escalate, call), reply)));
     }
 
     private void receive(int node, Answer answer) {
