@@ -43,7 +43,7 @@ final class Claimant {
       return;
     }
     Endorsement endorsement = new Endorsement(configuration, signature);
-    Deque<Endorsement> held = endorsements.computeIfAbsent(member, unused -> new ArrayDeque<>());
+    Deque<Endorsement> held = endorsements.computeIfAbsent(member, _ -> new ArrayDeque<>());
     if (held.remove(endorsement) || context.verify(member, configuration, signature)) {
       held.addFirst(endorsement);
       if (held.size() > KEPT_ENDORSEMENTS) {

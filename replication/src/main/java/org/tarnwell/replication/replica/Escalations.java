@@ -53,8 +53,8 @@ final class Escalations {
   void forwardAll(int currentOperator) {
     if (currentOperator != operator) {
       operator = currentOperator;
-      requests.replaceAll((request, micros) -> 0L);
-      nonces.replaceAll((nonce, micros) -> 0L);
+      requests.replaceAll((_, _) -> 0L);
+      nonces.replaceAll((_, _) -> 0L);
     }
     if (!requests.isEmpty() || !nonces.isEmpty()) {
       replica.context.send(
@@ -74,8 +74,8 @@ final class Escalations {
                 ledger == null
                     || ledger.checkRequest(signed.request(), replica.context.chain())
                         != Admission.APPLIED);
-    requests.replaceAll((request, micros) -> micros + watchedMicros);
-    nonces.replaceAll((nonce, micros) -> micros + watchedMicros);
+    requests.replaceAll((_, micros) -> micros + watchedMicros);
+    nonces.replaceAll((_, micros) -> micros + watchedMicros);
     return Stream.concat(requests.values().stream(), nonces.values().stream())
         .reduce(replica.inbound.advanceTimers(watchedMicros), Math::max);
   }

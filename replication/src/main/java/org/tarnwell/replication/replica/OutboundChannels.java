@@ -69,7 +69,7 @@ final class OutboundChannels {
     Set<Channel> changed = new LinkedHashSet<>();
     while (!unsaved.isEmpty() && unsaved.getFirst().height() <= replica.head.getCertifiedHeight()) {
       Head head = unsaved.removeFirst();
-      Channel channel = channels.computeIfAbsent(head.destination(), unused -> new Channel());
+      Channel channel = channels.computeIfAbsent(head.destination(), _ -> new Channel());
       if (channel.saved != null && channel.saved.epoch() != head.epoch()) {
         // The earlier epoch's certificates no longer count, so the backlog is proven again.
         channel.pushedSequence = 0;

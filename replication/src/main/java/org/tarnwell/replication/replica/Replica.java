@@ -82,7 +82,7 @@ public final class Replica {
     discardVoidUpdates();
     for (EpochRecord epoch : open) {
       if (isParticipant(epoch, context.self())) {
-        sessions.computeIfAbsent(epoch.epoch(), unused -> new EpochSession(this, epoch));
+        sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(this, epoch));
       }
     }
     for (EpochRecord epoch : open) {

@@ -50,7 +50,7 @@ final class SignatureCollector {
     }
     Map<Integer, Received> bySigner =
         (signed.attestation().kind() == Kind.VOTE ? votes : cosignatures)
-            .computeIfAbsent(height, unused -> new TreeMap<>());
+            .computeIfAbsent(height, _ -> new TreeMap<>());
     Received earlier = bySigner.get(signed.signer());
     if (earlier == null) {
       bySigner.put(signed.signer(), new Received(signed, signed.signer() == context.self()));

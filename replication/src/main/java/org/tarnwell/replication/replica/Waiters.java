@@ -18,7 +18,7 @@ final class Waiters<K, V> {
   private int count;
 
   void add(K key, Waiter<V> waiter) {
-    byKey.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(waiter);
+    byKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(waiter);
     count++;
   }
 
