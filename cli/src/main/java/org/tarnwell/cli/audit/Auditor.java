@@ -1,0 +1,239 @@
+package org.tarnwell.cli.audit;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.audit.AuditReport.Check;
+import org.tarnwell.cli.audit.AuditReport.Finding;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
+
+/**
+ * Replays a whole network from public data (docs/audit.md). One instance runs one audit.
+ *
+ * <p>The order of reads makes it exact under load: the audited block first, so that every head has
+ * booked what that block moved; then the heads; then the blocks that those heads may depend on.
+ */
+public final class Auditor {
+  private static final int THREAD_COUNT = 16;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+  private record NodeHead(OperatorRecord node, QuorumProof.@Nullable Certificate certificate) {}
+
+  private final AuditSource source;
+  private final Verifier verifier;
+  private final Consumer<String> progress;
+  private final ChainHistory chain;
+  private final List<Finding> findings = Collections.synchronizedList(new ArrayList<>());
+  private final Map<Integer, LedgerReplay.Outcome> outcomes = new ConcurrentSkipListMap<>();
+  private final AtomicLong updateCount = new AtomicLong();
+  private long lastProgressNanos = System.nanoTime();
+
+  /** The progress consumer gets one line at a time, about once a second. */
+  public Auditor(
+      AuditSource source, Verifier verifier, PublicKey chainKey, Consumer<String> progress) {
+    this.source = source;
+    this.verifier = verifier;
+    this.progress = progress;
+    chain = new ChainHistory(source, verifier, chainKey);
+  }
+
+  /** Throws IOException only if the chain is unreachable; every other failure is a finding. */
+  public AuditReport runAudit() throws IOException {
+    ChainFact.Summary summary = source.fetchSummary();
+    BalanceChecks checks = new BalanceChecks(findings);
+    List<AuditReport.Exposure> exposures = List.of();
+    try {
+      chain.advanceTo(summary.chainHeight());
+      exposures = Exposures.listExposures(chain);
+      checks.checkSupply(summary, chain.listLedgers(), chain.getPoolBalance());
+      auditLedgers(checks);
+    } catch (FindingException exception) {
+      findings.add(exception.getFinding());
+    }
+    findings.sort(
+        Comparator.comparing(Finding::ledger, Comparator.nullsFirst(Comparator.naturalOrder())));
+    return new AuditReport(
+        findings.isEmpty(),
+        summary.chainHeight(),
+        summary.totalSupply(),
+        checks.getChannelCount(),
+        checks.getMovingChannelCount(),
+        List.copyOf(findings),
+        outcomes.values().stream().map(LedgerReplay.Outcome::summary).toList(),
+        exposures);
+  }
+
+  private void auditLedgers(BalanceChecks checks) throws IOException {
+    long auditedHeight = chain.getHeight();
+    List<LedgerRecord> ledgers = chain.listLedgers();
+    progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
+    Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
+    Map<Integer, List<NodeHead>> heads = new ConcurrentSkipListMap<>();
+    forEachLedger(
+        ledgers,
+        id -> {
+          minimumHeights.put(
+              id, chain.getCheckpoints(id).stream().mapToLong(UpdateId::height).max().orElse(0));
+          heads.put(id, chain.listNodes(id).stream().map(node -> fetchHead(node, id)).toList());
+        });
+    chain.advanceTo(source.fetchSummary().chainHeight());
+    forEachLedger(
+        ledgers,
+        id ->
+            replayLedger(
+                id,
+                Objects.requireNonNull(heads.get(id)),
+                Objects.requireNonNull(minimumHeights.get(id))));
+    forEachLedger(ledgers, this::checkDeliveredProofs);
+    progress.accept("replayed " + updateCount + " updates of " + outcomes.size() + " ledgers");
+    for (LedgerRecord ledger : ledgers) {
+      LedgerReplay.Outcome outcome = outcomes.get(ledger.id());
+      if (outcome == null) {
+        continue;
+      }
+      long unbookedInflows =
+          chain.sumInflows(ledger.id(), auditedHeight)
+              - chain.sumInflows(ledger.id(), outcome.chainHeight());
+      checks.checkReserves(outcome, ledger.vault(), unbookedInflows);
+      for (LedgerReplay.Outcome peer : outcomes.values()) {
+        if (outcome.channels().containsKey(peer.summary().id())
+            || peer.channels().containsKey(ledger.id())) {
+          checks.checkChannel(outcome, peer);
+        }
+      }
+    }
+  }
+
+  private void forEachLedger(List<LedgerRecord> ledgers, IntConsumer action) {
+    Consumer<LedgerRecord> task =
+        ledger -> {
+          try {
+            action.accept(ledger.id());
+          } catch (FindingException exception) {
+            findings.add(exception.getFinding());
+          }
+        };
+    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      ledgers.stream()
+          .map(ledger -> CompletableFuture.runAsync(() -> task.accept(ledger), executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private NodeHead fetchHead(OperatorRecord node, int ledger) {
+    try {
+      Answer answer = source.callNode(node, ledger, new Call.GetHead());
+      return new NodeHead(node, answer instanceof Answer.Head head ? head.certificate() : null);
+    } catch (IOException _) {
+      return new NodeHead(node, null);
+    }
+  }
+
+  /** Returns the id of the node's head if its certificate is valid, and else the origin. */
+  private UpdateId verifyHead(int ledger, NodeHead head) {
+    QuorumProof.Certificate certificate = head.certificate();
+    if (certificate != null) {
+      EpochRecord epoch = chain.findEpoch(ledger, certificate.header().epoch());
+      if (epoch != null && QuorumChecks.isValid(certificate, epoch, verifier)) {
+        return certificate.header().computeId();
+      }
+    }
+    return UpdateId.createOrigin(ledger);
+  }
+
+  /**
+   * One node may serve a false history, so a ledger fails only if the history of every node does.
+   */
+  private void replayLedger(int ledger, List<NodeHead> heads, long minimumHeight) {
+    Map<OperatorRecord, UpdateId> headIds = new LinkedHashMap<>();
+    heads.forEach(head -> headIds.put(head.node(), verifyHead(ledger, head)));
+    Set<UpdateId> checkpoints = new HashSet<>(chain.getCheckpoints(ledger));
+    checkpoints.addAll(headIds.values());
+    long headHeight = headIds.values().stream().mapToLong(UpdateId::height).max().orElse(0);
+    if (headHeight == 0 && chain.getCurrentEpoch(ledger).state() != EpochRecord.State.FORMING) {
+      throw new FindingException(
+          Check.UNAVAILABLE, ledger, minimumHeight, "no node served a valid head certificate");
+    }
+    long targetHeight = Math.max(headHeight, minimumHeight);
+    List<FindingException> failures = new ArrayList<>();
+    Comparator<Map.Entry<OperatorRecord, UpdateId>> highestFirst =
+        Comparator.comparingLong(head -> -head.getValue().height());
+    for (Map.Entry<OperatorRecord, UpdateId> head :
+        headIds.entrySet().stream().sorted(highestFirst).toList()) {
+      try {
+        HeaderChain headers = new HeaderChain(source, ledger, head.getKey());
+        outcomes.put(
+            ledger,
+            new LedgerReplay(ledger, chain, verifier)
+                .replayHistory(headers, targetHeight, checkpoints, this::reportProgress));
+        return;
+      } catch (FindingException exception) {
+        failures.add(exception);
+      }
+    }
+    throw failures.stream()
+        .filter(failure -> failure.getFinding().check() != Check.UNAVAILABLE)
+        .findFirst()
+        .orElse(failures.getFirst());
+  }
+
+  /**
+   * Requires the certificates that other ledgers accepted from sourceId to be in its history. Those
+   * past its audited head need only the headers in between.
+   */
+  private void checkDeliveredProofs(int sourceId) {
+    LedgerReplay.Outcome outcome = outcomes.get(sourceId);
+    if (outcome == null) {
+      return;
+    }
+    for (LedgerReplay.Outcome destination : outcomes.values()) {
+      ChannelTally tally = destination.channels().get(sourceId);
+      UpdateId proof = tally == null ? null : tally.lastProof;
+      if (proof == null) {
+        continue;
+      }
+      outcome.headers().extendTo(proof.height(), _ -> {});
+      if (!outcome.headers().containsUpdate(proof)) {
+        String detail =
+            "ledger %d accepted messages under hash=%s, which is not in this history"
+                .formatted(destination.summary().id(), proof.hash());
+        findings.add(new Finding(Check.CHANNEL, sourceId, proof.height(), detail));
+      }
+    }
+  }
+
+  private synchronized void reportProgress(int pageUpdateCount) {
+    updateCount.addAndGet(pageUpdateCount);
+    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
+      lastProgressNanos = System.nanoTime();
+      progress.accept("replayed " + updateCount + " updates; " + outcomes.size() + " ledgers done");
+    }
+  }
+}

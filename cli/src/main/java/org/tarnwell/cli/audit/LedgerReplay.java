@@ -1,0 +1,180 @@
+package org.tarnwell.cli.audit;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.tarnwell.cli.audit.AuditReport.Check;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.ledger.InvalidUpdateException;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+
+/** Verifies and executes one ledger's updates, as one node serves them. */
+final class LedgerReplay {
+  /** What the checks between ledgers need; the wallets are not retained. */
+  record Outcome(
+      AuditReport.LedgerSummary summary,
+      long chainHeight,
+      HeaderChain headers,
+      Map<Integer, ChannelTally> channels) {}
+
+  private final int ledgerId;
+  private final ChainHistory chain;
+  private final Verifier verifier;
+  private final Ledger ledger;
+  private final Map<Integer, ChannelTally> channels = new TreeMap<>();
+  private long signatureCount;
+
+  LedgerReplay(int ledgerId, ChainHistory chain, Verifier verifier) {
+    this.ledgerId = ledgerId;
+    this.chain = chain;
+    this.verifier = verifier;
+    ledger = Ledger.createEmpty(ledgerId);
+  }
+
+  /** Replays up to targetHeight, and requires each checkpoint up to it to be in the history. */
+  Outcome replayHistory(
+      HeaderChain headers,
+      long targetHeight,
+      Collection<UpdateId> checkpoints,
+      IntConsumer progress) {
+    headers.extendTo(
+        targetHeight,
+        page -> {
+          replayPage(page);
+          progress.accept(page.size());
+        });
+    for (UpdateId checkpoint : checkpoints) {
+      if (checkpoint.height() <= targetHeight && !headers.containsUpdate(checkpoint)) {
+        throw createViolation(
+            checkpoint.height(), "the history lacks the saved update hash=" + checkpoint.hash());
+      }
+    }
+    channels.forEach(
+        (peer, tally) -> {
+          tally.inboundSequence = ledger.getInboundSequence(peer);
+          tally.acknowledgedSequence = ledger.getAcknowledgedSequence(peer);
+          tally.outbox = ledger.listOutbound(peer, 0, Long.MAX_VALUE);
+        });
+    AuditReport.LedgerSummary summary =
+        new AuditReport.LedgerSummary(
+            ledgerId,
+            ledger.getHeadId().epoch(),
+            targetHeight,
+            ledger.getWalletCount(),
+            signatureCount,
+            ledger.getTotals());
+    return new Outcome(summary, ledger.getChainHeight(), headers, channels);
+  }
+
+  private void replayPage(List<Update> page) {
+    // Signatures dominate the cost, and one ledger may carry most of the network's traffic.
+    List<Integer> signatureCounts = page.parallelStream().map(this::verifySignatures).toList();
+    for (int index = 0; index < page.size(); index++) {
+      Update update = page.get(index);
+      long height = update.header().height();
+      checkEpoch(update.header());
+      if (signatureCounts.get(index) < 0) {
+        throw createViolation(height, "the update has an invalid signature or body hash");
+      }
+      signatureCount += signatureCounts.get(index);
+      try {
+        ledger.execute(update, chain).results().forEach(this::tallyResult);
+      } catch (InvalidUpdateException exception) {
+        throw createViolation(height, "the update is invalid: " + exception.getMessage());
+      }
+      for (Entry entry : update.body().entries()) {
+        if (entry instanceof Entry.Delivery delivery) {
+          getTally(delivery.getSource()).lastProof =
+              delivery.proof().header().certificate().header().computeId();
+        }
+      }
+    }
+  }
+
+  /** Returns the number of signatures, or -1 if one of them or the body hash is invalid. */
+  private int verifySignatures(Update update) {
+    Header header = update.header();
+    List<SignatureCheck> checks = new ArrayList<>();
+    EpochRecord epoch = chain.findEpoch(ledgerId, header.epoch());
+    if (epoch != null) {
+      Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
+      checks.add(
+          new SignatureCheck(epoch.operatorKey(), Hashing.hash(proposal), update.signature()));
+    }
+    for (Entry entry : update.body().entries()) {
+      List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, chain);
+      if (entryChecks == null) {
+        return -1;
+      }
+      checks.addAll(entryChecks);
+    }
+    return Hashing.hash(update.body()).equals(header.bodyHash())
+            && checks.stream().allMatch(verifier::verify)
+        ? checks.size()
+        : -1;
+  }
+
+  private void checkEpoch(Header header) {
+    if (header.epoch() == 0) {
+      return;
+    }
+    EpochRecord epoch = chain.findEpoch(ledgerId, header.epoch());
+    if (epoch == null
+        || epoch.state() == EpochRecord.State.CANCELLED
+        || (epoch.end() != null && header.height() > epoch.end().height())
+        || header.chainHeight() > chain.getHeight()) {
+      throw createViolation(
+          header.height(),
+          "the chain has no epoch=%d at this height, or no block=%d"
+              .formatted(header.epoch(), header.chainHeight()));
+    }
+    if (header.epoch() == ledger.getHeadId().epoch()) {
+      return;
+    }
+    // The start of a rotation's successor is unknown until the handover reaches the chain.
+    Header parent = ledger.getHead();
+    boolean followsStart =
+        epoch.start() == null
+            ? parent != null && parent.handoverEpoch() == header.epoch()
+            : epoch.start().equals(ledger.getHeadId());
+    if (!followsStart) {
+      throw createViolation(
+          header.height(), "epoch=" + header.epoch() + " does not follow its recorded start");
+    }
+  }
+
+  private void tallyResult(Result result) {
+    if (result instanceof Result.Refusal refusal) {
+      getTally(refusal.source()).refusedSequences.add(refusal.channelSequence());
+    } else if (result instanceof Result.WalletEntry entry && entry.channelSequence() != 0) {
+      ChannelTally tally = getTally(Objects.requireNonNull(entry.counterparty()).ledger());
+      switch (entry.type()) {
+        case DEBIT -> tally.sentAmount += entry.amount();
+        case REFUND -> tally.sentAmount -= entry.amount();
+        default -> tally.creditedAmount += entry.amount();
+      }
+    }
+  }
+
+  private ChannelTally getTally(int peer) {
+    return channels.computeIfAbsent(peer, _ -> new ChannelTally());
+  }
+
+  private FindingException createViolation(long height, String detail) {
+    return new FindingException(Check.HISTORY, ledgerId, height, detail);
+  }
+}

@@ -1,0 +1,271 @@
+package org.tarnwell.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.cli.audit.AuditReport.Check;
+import org.tarnwell.cli.audit.AuditReport.Finding;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+final class AuditorTest {
+  private interface NodeFunction {
+    Answer callNode(OperatorRecord node, int ledger, Call call) throws IOException;
+  }
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private MemoryNetwork network = new MemoryNetwork(0);
+  private long supplyError;
+
+  private AuditReport runAudit() throws IOException {
+    return runAudit(network::callNode);
+  }
+
+  private AuditReport runAudit(NodeFunction nodes) throws IOException {
+    AuditSource source =
+        new AuditSource() {
+          @Override
+          public ChainFact.Summary fetchSummary() {
+            ChainFact.Summary real = network.fetchSummary();
+            return new ChainFact.Summary(
+                real.chainHeight(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                real.poolBalance(),
+                real.totalSupply(),
+                real.accountBalances() + supplyError,
+                real.stakeBalances());
+          }
+
+          @Override
+          public List<SignedBlock> fetchBlocks(long fromHeight) {
+            return network.fetchBlocks(fromHeight);
+          }
+
+          @Override
+          public Answer callNode(OperatorRecord node, int ledger, Call call) throws IOException {
+            return nodes.callNode(node, ledger, call);
+          }
+        };
+    return new Auditor(source, network.verifier, network.chainSigner.getPublicKey(), _ -> {})
+        .runAudit();
+  }
+
+  /** Some amounts exceed the headroom, so some transfers are refunded. */
+  private void runTraffic(int transferCount) {
+    synchronized (network) {
+      for (int count = 0; count < transferCount; count++) {
+        int source = random.nextInt(MemoryNetwork.LEDGER_COUNT);
+        int destination = (source + random.nextInt(1, 4)) % MemoryNetwork.LEDGER_COUNT;
+        network.transferAmount(source, destination, random.nextLong(1, 3000));
+        if (random.nextInt(4) == 0) {
+          network.anchorLedger(destination);
+        }
+      }
+    }
+  }
+
+  private void assertOnlyFinding(AuditReport report, Check check, Integer ledger, long height) {
+    assertThat(report.passed()).isFalse();
+    assertThat(report.findings())
+        .extracting(Finding::check, Finding::ledger, Finding::height)
+        .containsExactly(tuple(check, ledger, height));
+  }
+
+  private void replaceHead(int ledger, int epoch, long extraBalances) {
+    Update old = network.histories.get(ledger).removeLast();
+    Header head = old.header();
+    Totals totals =
+        new Totals(
+            head.totals().balances() + extraBalances, 0, head.totals().reserves(), 0, 0, 0, 0);
+    Header forged =
+        new Header(
+            ledger,
+            epoch,
+            head.height(),
+            head.parent(),
+            head.chainHeight(),
+            head.bodyHash(),
+            head.resultsRoot(),
+            head.stateRoot(),
+            head.readsRoot(),
+            totals,
+            0);
+    network.histories.get(ledger).add(network.signUpdate(forged, old.body()));
+  }
+
+  @Test
+  void passesAnIdleNetworkAndReportsExposure() throws IOException {
+    runTraffic(60);
+    network.saveUpdate(
+        1, network.createRequest(1, new Action.Withdraw(network.getAddress(1).key(), 9)));
+
+    AuditReport report = runAudit();
+
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.channelCount()).isEqualTo(12);
+    assertThat(report.ledgers()).hasSize(4).allMatch(ledger -> ledger.signatureCount() > 10);
+    assertThat(Json.writeString(report)).contains("\"passed\":true");
+    assertThat(AuditCommand.formatReport(report)).contains("Audit passed");
+  }
+
+  @Test
+  void countsEveryVaultThatAMajorityControls() throws IOException {
+    long vault = MemoryNetwork.OPENING_BALANCE + MemoryNetwork.LIQUIDITY;
+    assertThat(runAudit().exposures())
+        .hasSize(4)
+        .extracting(AuditReport.Exposure::controlledReserves, AuditReport.Exposure::stake)
+        .containsOnly(tuple(2 * vault, 2 * MemoryNetwork.STAKE));
+  }
+
+  @Test
+  void passesANetworkThatAdvancesBetweenAllReads() throws IOException {
+    runTraffic(10);
+    Map<Integer, Answer> heads = new HashMap<>();
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> {
+              synchronized (network) {
+                if (call instanceof Call.GetUpdates) {
+                  return network.callNode(node, ledger, call);
+                }
+                runTraffic(5);
+                return heads.computeIfAbsent(ledger, _ -> network.callNode(node, ledger, call));
+              }
+            });
+
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.movingChannelCount()).isPositive();
+  }
+
+  @Test
+  void passesIfOneNodeServesTheSavedHistory() throws IOException {
+    runTraffic(10);
+    Answer falsePage = new Answer.UpdatePage(network.histories.get(0).reversed());
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) ->
+                switch (node.id()) {
+                  case 0 -> throw new IOException("connection refused");
+                  case 3 -> network.callNode(node, ledger, call);
+                  default ->
+                      call instanceof Call.GetHead
+                          ? network.callNode(node, ledger, call)
+                          : falsePage;
+                });
+
+    assertThat(report.findings()).isEmpty();
+  }
+
+  @Test
+  void failsIfALedgerIsUnavailable() throws IOException {
+    Answer problem = Answer.Problem.create(ProblemCode.UNAVAILABLE, "down");
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> ledger == 2 ? problem : network.callNode(node, ledger, call));
+    assertOnlyFinding(report, Check.UNAVAILABLE, 2, 1);
+  }
+
+  @Test
+  void findsAForgedWalletSignature() throws IOException {
+    Request request = network.createRequest(1, new Action.Open()).request().request();
+    network.saveUpdate(
+        1, new Entry.Submission(new SignedRequest(request, network.getSigner(1).sign(request))));
+    network.saveUpdate(1);
+
+    AuditReport report = runAudit();
+
+    assertOnlyFinding(report, Check.HISTORY, 1, 3);
+    assertThat(AuditCommand.formatFinding(report.findings().getFirst()))
+        .contains("ledger 1 height 3", "signature");
+  }
+
+  @Test
+  void findsInflatedBalances() throws IOException {
+    replaceHead(2, 1, 1);
+    assertOnlyFinding(runAudit(), Check.HISTORY, 2, 2);
+  }
+
+  @Test
+  void findsAnUpdateOfAnUnregisteredEpoch() throws IOException {
+    network.saveUpdate(2);
+    network.anchorLedger(2);
+    Answer head = network.callNode(null, 2, new Call.GetHead());
+    replaceHead(2, 7, 0);
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) ->
+                ledger == 2 && call instanceof Call.GetHead
+                    ? head
+                    : network.callNode(node, ledger, call));
+
+    assertOnlyFinding(report, Check.HISTORY, 2, 3);
+    assertThat(report.findings().getFirst().detail()).contains("epoch=7");
+  }
+
+  @Test
+  void findsAHistoryRewrittenBelowAnAnchor() throws IOException {
+    network.saveUpdate(0, network.createRequest(0, new Action.Open()));
+    network.anchorLedger(0);
+    network.truncateHistory(0, 2);
+    network.saveUpdate(0);
+    assertOnlyFinding(runAudit(), Check.HISTORY, 0, 3);
+  }
+
+  @Test
+  void findsACreditWhoseDebitWasRewritten() throws IOException {
+    network.transferAmount(0, 1, 500);
+    network.truncateHistory(0, 2);
+    network.saveUpdate(0);
+
+    assertThat(runAudit().findings())
+        .extracting(Finding::check, Finding::ledger)
+        .containsExactly(
+            tuple(Check.CHANNEL, 0), tuple(Check.CHANNEL, 1), tuple(Check.CONSERVATION, 1));
+  }
+
+  @Test
+  void findsBalancesThatTheVaultDoesNotBack() throws IOException {
+    network = new MemoryNetwork(1);
+    assertOnlyFinding(runAudit(), Check.RESERVES, 0, 2);
+  }
+
+  @Test
+  void findsValueCreatedOnTheChain() throws IOException {
+    supplyError = 1;
+    assertOnlyFinding(runAudit(), Check.CONSERVATION, null, 1);
+  }
+
+  @Test
+  void findsAForgedBlock() throws IOException {
+    network.createBlock();
+    Block block = network.blocks.removeLast().block();
+    network.blocks.add(new SignedBlock(block, network.getSigner(0).sign(block)));
+    assertOnlyFinding(runAudit(), Check.CHAIN, null, 2);
+  }
+}

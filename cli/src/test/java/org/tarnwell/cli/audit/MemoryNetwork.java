@@ -1,0 +1,201 @@
+package org.tarnwell.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.GenesisUpdates;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.UpdateBuilder;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.SignatureScheme;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.settlement.Chain;
+import org.tarnwell.settlement.Genesis;
+import org.tarnwell.settlement.GenesisLedger;
+import org.tarnwell.settlement.GenesisOperator;
+
+/**
+ * A real chain and real ledgers with valid signatures. Operator i runs ledger i, and the other
+ * three are its quorum. Tests act as a dishonest majority by editing the histories.
+ */
+final class MemoryNetwork implements AuditSource {
+  static final int LEDGER_COUNT = 4;
+  static final long OPENING_BALANCE = 100_000;
+  static final long LIQUIDITY = 5000;
+  static final long STAKE = 700;
+
+  private static final Hash NETWORK_ID = Hashing.hashBytes(new byte[1]);
+  private static final int PAGE_SIZE = 3;
+
+  final Verifier verifier = new Verifier(Ed25519.SCHEME, NETWORK_ID);
+  final Signer chainSigner = createSigner(100);
+  final List<SignedBlock> blocks = new ArrayList<>();
+  final List<Ledger> ledgers = new ArrayList<>();
+  final List<List<Update>> histories = new ArrayList<>();
+  final Chain chain;
+  private final Map<Integer, Signer> signers = new HashMap<>();
+  private long requestCount;
+
+  /** Ledger 0's genesis vault lacks vaultShortfall. */
+  MemoryNetwork(long vaultShortfall) {
+    List<GenesisOperator> operators = new ArrayList<>();
+    List<GenesisLedger> genesisLedgers = new ArrayList<>();
+    for (int id = 0; id < LEDGER_COUNT; id++) {
+      operators.add(new GenesisOperator(getSigner(id).getPublicKey(), "node:1", "http://node"));
+      Entry.OpeningBalance wallet = new Entry.OpeningBalance(getAddress(id).key(), OPENING_BALANCE);
+      List<Update> history = new ArrayList<>(GenesisUpdates.create(id, List.of(wallet)));
+      histories.add(history);
+      List<Seat> seats =
+          listMembers(id).stream()
+              .map(member -> new Seat(member, getSigner(member).getPublicKey(), NETWORK_ID))
+              .toList();
+      long allocated = OPENING_BALANCE - (id == 0 ? vaultShortfall : 0);
+      UpdateId start = history.getLast().header().computeId();
+      genesisLedgers.add(new GenesisLedger(id, seats, 1, 0, start, allocated, LIQUIDITY));
+    }
+    Genesis genesis =
+        new Genesis(
+            Genesis.VERSION, NETWORK_ID, 1000, 50, STAKE, operators, List.of(), genesisLedgers);
+    chain = Chain.create(genesis, chainSigner, verifier);
+    createBlock();
+    for (int id = 0; id < LEDGER_COUNT; id++) {
+      ledgers.add(Ledger.createEmpty(id));
+      truncateHistory(id, 1);
+      saveUpdate(id);
+    }
+  }
+
+  private static Signer createSigner(int number) {
+    byte[] seed = new byte[SignatureScheme.SEED_LENGTH];
+    seed[0] = (byte) number;
+    return new Signer(Ed25519.SCHEME, NETWORK_ID, seed);
+  }
+
+  private static List<Integer> listMembers(int ledger) {
+    return IntStream.range(0, LEDGER_COUNT).filter(id -> id != ledger).boxed().toList();
+  }
+
+  Signer getSigner(int number) {
+    return signers.computeIfAbsent(number, MemoryNetwork::createSigner);
+  }
+
+  Address getAddress(int ledger) {
+    return new Address(ledger, getSigner(50 + ledger).getPublicKey());
+  }
+
+  void createBlock() {
+    blocks.add(chain.createBlock(0));
+  }
+
+  void anchorLedger(int ledger) {
+    assertThat(chain.submit(new Transaction.Anchor(certifyHead(ledger)))).isNull();
+    createBlock();
+  }
+
+  void truncateHistory(int ledger, int height) {
+    List<Update> history = histories.get(ledger);
+    history.subList(height, history.size()).clear();
+    ledgers.set(ledger, Ledger.createEmpty(ledger));
+    history.forEach(update -> ledgers.get(ledger).execute(update, chain.getReader()));
+  }
+
+  Entry.Submission createRequest(int ledger, Action action) {
+    Request request =
+        new Request(getAddress(ledger), new UUID(0, ++requestCount), blocks.size() + 9, action);
+    return new Entry.Submission(new SignedRequest(request, getSigner(50 + ledger).sign(request)));
+  }
+
+  Update signUpdate(Header header, UpdateBody body) {
+    Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
+    return new Update(header, getSigner(header.ledger()).sign(proposal), body);
+  }
+
+  Execution saveUpdate(int ledger, Entry... entries) {
+    UpdateBuilder builder = ledgers.get(ledger).beginUpdate(1, blocks.size(), chain.getReader());
+    for (Entry entry : entries) {
+      assertThat(builder.add(entry)).isEqualTo(Admission.APPLIED);
+    }
+    Execution execution = builder.finish(List.of(), 0);
+    histories.get(ledger).add(signUpdate(execution.header(), execution.body()));
+    return execution;
+  }
+
+  /** Saves the debit, then delivers the channel's backlog. */
+  void transferAmount(int source, int destination, long amount) {
+    Action transfer = new Action.Transfer(getAddress(destination), amount, 1, "");
+    Execution debit = saveUpdate(source, createRequest(source, transfer));
+    for (int index = 0; index < debit.results().size(); index++) {
+      if (debit.results().get(index) instanceof Result.ChannelHead head
+          && head.destination() == destination) {
+        HeaderProof header = new HeaderProof(List.of(), certifyHead(source));
+        ResultProof proof = new ResultProof(head, debit.resultsTree().getPath(index), header);
+        long cursor = ledgers.get(destination).getInboundSequence(source);
+        List<ChannelMessage> messages =
+            ledgers.get(source).listOutbound(destination, cursor, head.sequence());
+        saveUpdate(destination, new Entry.Delivery(messages, proof));
+      }
+    }
+  }
+
+  private QuorumProof.Certificate certifyHead(int ledger) {
+    Header header = histories.get(ledger).getLast().header();
+    Attestation cosign = new Attestation(Attestation.Kind.COSIGN, header.computeId());
+    return new QuorumProof.Certificate(
+        header,
+        listMembers(ledger).stream()
+            .limit(2)
+            .map(member -> new NodeSignature(member, getSigner(member).sign(cosign)))
+            .toList());
+  }
+
+  @Override
+  public synchronized ChainFact.Summary fetchSummary() {
+    return chain.getSummary();
+  }
+
+  @Override
+  public synchronized List<SignedBlock> fetchBlocks(long fromHeight) {
+    return blocks.stream().skip(fromHeight - 1).limit(PAGE_SIZE).toList();
+  }
+
+  @Override
+  public synchronized Answer callNode(OperatorRecord node, int ledger, Call call) {
+    return call instanceof Call.GetUpdates query
+        ? new Answer.UpdatePage(
+            histories.get(ledger).stream().skip(query.fromHeight() - 1).limit(PAGE_SIZE).toList())
+        : new Answer.Head(certifyHead(ledger));
+  }
+}
