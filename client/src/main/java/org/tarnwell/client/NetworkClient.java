@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -192,6 +193,14 @@ public final class NetworkClient implements AutoCloseable {
   /** As {@link #getStatus(Address, UUID)}, but can also prove an expiry or a conflict. */
   public CompletableFuture<RequestResult> getStatus(Request request) {
     return requests.getStatus(request.wallet(), request.id(), request, computeDeadlineNs());
+  }
+
+  /**
+   * Asks for the saved result of (wallet, id) in one call. A result is verified; an empty answer is
+   * only the node's word. {@link #getStatus(Address, UUID)} proves absence, by reading the history.
+   */
+  public CompletableFuture<Optional<Result>> findOutcome(Address wallet, UUID id) {
+    return requests.findOutcome(wallet, id, computeDeadlineNs());
   }
 
   /** Reads linearizably. Fails with NOT_FOUND if the wallet is not open. */

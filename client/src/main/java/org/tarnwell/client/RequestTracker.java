@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -93,6 +94,23 @@ final class RequestTracker {
                 Scheduler.unwrapFailure(failure) instanceof ClientException exception
                         && exception.getCode() == ProblemCode.NOT_FOUND
                     ? sendRequest(signed, deadlineNs) // A wallet that is not open has no history.
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  CompletableFuture<Optional<Result>> findOutcome(Address wallet, UUID id, long deadlineNs) {
+    AnswerHandler<Optional<Result>> handler =
+        answer -> Optional.of(verifyOutcome(wallet, id, answer).proof().result());
+    return caller
+        .startCall(
+            wallet.ledger(),
+            new Call.GetOutcome(wallet.key(), id),
+            deadlineNs,
+            handler.withDisposition(AnswerHandler.Disposition.FAIL, ProblemCode.NOT_FOUND))
+        .exceptionallyCompose(
+            failure ->
+                Scheduler.unwrapFailure(failure) instanceof ClientException exception
+                        && exception.getCode() == ProblemCode.NOT_FOUND
+                    ? CompletableFuture.completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(failure));
   }
 
