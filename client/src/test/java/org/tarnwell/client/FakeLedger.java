@@ -1,0 +1,277 @@
+package org.tarnwell.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/** A deterministic ledger that certifies whatever a test appends, with real keys and proofs. */
+final class FakeLedger {
+  static final Hash NETWORK_ID = Hashing.hashBytes(new byte[] {7});
+  static final long OPENING_BALANCE = 1_000_000;
+  static final List<Signer> NODES =
+      IntStream.range(0, 6).mapToObj(FakeLedger::createSigner).toList();
+
+  final int id;
+  final Map<Integer, EpochRecord> epochs = new ConcurrentHashMap<>();
+  final Map<UUID, Answer.Outcome> outcomes = new ConcurrentHashMap<>();
+  final Map<Long, Answer.Outcome> decisions = new ConcurrentHashMap<>();
+  volatile int currentEpoch;
+  volatile long chainHeight = 100;
+  private final Map<PublicKey, List<ResultProof>> histories = new HashMap<>();
+  private Header head;
+  private long channelSequence;
+
+  FakeLedger(int id) {
+    this.id = id;
+    startEpoch(id, List.of(2, 3, 4));
+  }
+
+  static Signer createSigner(int index) {
+    return new Signer(
+        Ed25519.SCHEME, NETWORK_ID, Hashing.hashBytes(new byte[] {(byte) index}).getArray());
+  }
+
+  synchronized void startEpoch(int operator, List<Integer> members) {
+    UpdateId start = head == null ? UpdateId.createOrigin(id) : head.computeId();
+    epochs.computeIfPresent(currentEpoch, (_, epoch) -> endEpoch(epoch, start));
+    List<Seat> seats =
+        members.stream()
+            .map(member -> new Seat(member, NODES.get(member).getPublicKey(), Hash.ZERO))
+            .toList();
+    int epoch = currentEpoch + 1;
+    epochs.put(
+        epoch,
+        new EpochRecord(
+            id,
+            epoch,
+            operator,
+            NODES.get(operator).getPublicKey(),
+            seats,
+            EpochRecord.State.ACTIVE,
+            1,
+            0,
+            Hash.ZERO,
+            start,
+            null));
+    currentEpoch = epoch;
+  }
+
+  static EpochRecord endEpoch(EpochRecord epoch, UpdateId end) {
+    return new EpochRecord(
+        epoch.ledger(),
+        epoch.epoch(),
+        epoch.operator(),
+        epoch.operatorKey(),
+        epoch.members(),
+        EpochRecord.State.ENDED,
+        1,
+        100,
+        Hash.ZERO,
+        epoch.start(),
+        end);
+  }
+
+  /** Applies a transfer once; destination refuses it if its memo is "refuse". */
+  synchronized Answer.Outcome applyTransfer(Request request, FakeLedger destination) {
+    if (outcomes.containsKey(request.id())) {
+      return outcomes.get(request.id());
+    }
+    Action.Transfer transfer = (Action.Transfer) request.action();
+    Address sender = request.wallet();
+    Address recipient = transfer.recipient();
+    long amount = transfer.amount();
+    long sequence = destination == this ? 0 : ++channelSequence;
+    Result debit =
+        createEntry(
+            sender.key(),
+            EntryType.DEBIT,
+            amount,
+            request.id(),
+            recipient,
+            sequence,
+            transfer.memo());
+    Result credit =
+        destination.createEntry(
+            recipient.key(),
+            EntryType.CREDIT,
+            amount,
+            request.id(),
+            sender,
+            sequence,
+            transfer.memo());
+    List<ResultProof> saved =
+        amount > OPENING_BALANCE
+            ? saveResults(new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS))
+            : destination == this ? saveResults(debit, credit) : saveResults(debit);
+    if (destination != this && amount <= OPENING_BALANCE) {
+      boolean isRefused = transfer.memo().equals("refuse");
+      Result decision =
+          isRefused ? new Result.Refusal(id, sequence, Reason.UNKNOWN_RECIPIENT) : credit;
+      destination.decisions.put(
+          sequence, new Answer.Outcome(destination.saveResults(decision).getFirst(), null));
+      if (isRefused) {
+        saveResults(
+            createEntry(
+                sender.key(),
+                EntryType.REFUND,
+                amount,
+                request.id(),
+                recipient,
+                sequence,
+                transfer.memo()));
+      }
+    }
+    outcomes.put(
+        request.id(),
+        new Answer.Outcome(saved.getFirst(), saved.size() > 1 ? saved.getLast() : null));
+    return outcomes.get(request.id());
+  }
+
+  synchronized void appendCredits(PublicKey wallet, int count) {
+    for (int index = 0; index < count; index++) {
+      saveResults(
+          createEntry(
+              wallet,
+              EntryType.CREDIT,
+              1 + index,
+              new UUID(9, index),
+              new Address(9, wallet),
+              1 + index,
+              ""));
+    }
+  }
+
+  synchronized Result.WalletEntry createEntry(
+      PublicKey wallet,
+      EntryType type,
+      long amount,
+      UUID requestId,
+      Address counterparty,
+      long sequence,
+      String memo) {
+    WalletState state = getState(wallet);
+    long fee = type == EntryType.DEBIT || type == EntryType.REFUND ? 1 : 0;
+    long balance = state.balance() + (type.isOutflow() ? -1 : 1) * (amount + fee);
+    return new Result.WalletEntry(
+        wallet,
+        state.sequence() + 1,
+        state.head(),
+        chainHeight,
+        type,
+        amount,
+        fee,
+        balance,
+        requestId,
+        counterparty,
+        sequence,
+        memo);
+  }
+
+  synchronized List<ResultProof> saveResults(Result... results) {
+    MerkleTree tree = new MerkleTree(Stream.of(results).map(Result::computeHash).toList());
+    HeaderProof header = saveHeader(tree.getRoot(), Hash.ZERO, Hash.ZERO);
+    List<ResultProof> proofs = new ArrayList<>();
+    for (Result result : results) {
+      proofs.add(new ResultProof(result, tree.getPath(proofs.size()), header));
+      if (result instanceof Result.WalletEntry entry) {
+        getHistory(entry.wallet()).add(proofs.getLast());
+      }
+    }
+    return proofs;
+  }
+
+  synchronized Answer.WalletPage readPage(Call.Read read) {
+    WalletState state = getState(read.wallet());
+    MerkleTree states = new MerkleTree(List.of(NETWORK_ID, Hashing.hash(state)));
+    MerkleTree nonces =
+        new MerkleTree(
+            read.nonce() == null
+                ? List.of()
+                : List.of(Hashing.hash(new ReadNonce(read.nonce())), NETWORK_ID));
+    long after =
+        read.after() == Call.Read.LATEST
+            ? Math.max(0, state.sequence() - read.limit())
+            : read.after();
+    List<ResultProof> proofs =
+        getHistory(read.wallet()).stream().skip(after).limit(read.limit()).toList();
+    return new Answer.WalletPage(
+        state,
+        states.getPath(1),
+        saveHeader(Hash.ZERO, states.getRoot(), nonces.getRoot()),
+        read.nonce() == null ? null : nonces.getPath(0),
+        proofs.stream().map(proof -> (Result.WalletEntry) proof.result()).toList(),
+        proofs.isEmpty() || after + proofs.size() == state.sequence() ? null : proofs.getLast());
+  }
+
+  synchronized HeaderProof saveHeader(Hash resultsRoot, Hash stateRoot, Hash readsRoot) {
+    head =
+        new Header(
+            id,
+            currentEpoch,
+            head == null ? 1 : head.height() + 1,
+            head == null ? Hash.ZERO : Hashing.hash(head),
+            chainHeight,
+            Hash.ZERO,
+            resultsRoot,
+            stateRoot,
+            readsRoot,
+            new Totals(0, 0, 0, 0, 0, 0, 0),
+            0);
+    List<Integer> signers =
+        epochs.get(currentEpoch).members().stream().limit(2).map(Seat::operator).toList();
+    return signHeader(head, Attestation.Kind.COSIGN, signers);
+  }
+
+  static HeaderProof signHeader(Header header, Attestation.Kind kind, List<Integer> signers) {
+    Attestation attestation = new Attestation(kind, header.computeId());
+    List<NodeSignature> signatures =
+        signers.stream()
+            .map(signer -> new NodeSignature(signer, NODES.get(signer).sign(attestation)))
+            .toList();
+    return new HeaderProof(List.of(), new QuorumProof.Certificate(header, signatures));
+  }
+
+  synchronized WalletState getState(PublicKey wallet) {
+    List<ResultProof> history = getHistory(wallet);
+    if (history.isEmpty()) {
+      return new WalletState(wallet, OPENING_BALANCE, 0, Hash.ZERO);
+    }
+    Result.WalletEntry last = (Result.WalletEntry) history.getLast().result();
+    return new WalletState(wallet, last.balance(), last.sequence(), last.computeHash());
+  }
+
+  private List<ResultProof> getHistory(PublicKey wallet) {
+    return histories.computeIfAbsent(wallet, _ -> new ArrayList<>());
+  }
+}

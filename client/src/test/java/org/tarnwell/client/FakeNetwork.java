@@ -1,0 +1,230 @@
+package org.tarnwell.client;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/**
+ * A chain and six nodes behind one loopback HTTP server. Nodes 0 and 1 operate two ledgers; 2 to 4
+ * are members.
+ */
+final class FakeNetwork implements AutoCloseable {
+  static final Signer CHAIN = FakeLedger.createSigner(99);
+
+  final List<FakeLedger> ledgers = List.of(new FakeLedger(0), new FakeLedger(1));
+
+  /** Replaces a node's honest answers. A null answer is withheld, and the response stays open. */
+  final Map<Integer, Function<LedgerCall, Answer>> behaviors = new ConcurrentHashMap<>();
+
+  final Queue<LedgerCall> receivedCalls = new ConcurrentLinkedQueue<>();
+  final Queue<Transaction> receivedTransactions = new ConcurrentLinkedQueue<>();
+  final AtomicInteger batchCount = new AtomicInteger();
+  final AtomicInteger routeQueryCount = new AtomicInteger();
+  volatile Signer factSigner = CHAIN;
+  volatile boolean chainDown;
+  private final HttpServer server;
+
+  FakeNetwork() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/nodes", this::serveBatch);
+    server.createContext("/v1", this::serveChain);
+    server.start();
+  }
+
+  NetworkClient openClient(int blockIntervalMs, ClientOptions options) {
+    return new NetworkClient(
+        new NetworkDescriptor(
+            1, FakeLedger.NETWORK_ID, CHAIN.getPublicKey(), getUrl(), blockIntervalMs),
+        options);
+  }
+
+  synchronized Answer answerHonestly(LedgerCall call) {
+    FakeLedger ledger = ledgers.get(call.ledger());
+    return switch (call.call()) {
+      case Call.Submit(SignedRequest(Request request, _)) -> {
+        if (ledger.chainHeight > request.expiry() && !ledger.outcomes.containsKey(request.id())) {
+          yield createProblem(ProblemCode.EXPIRED);
+        }
+        if (request.action() instanceof Action.Withdraw(PublicKey account, long amount)) {
+          yield ledger.outcomes.computeIfAbsent(
+              request.id(),
+              id ->
+                  new Answer.Outcome(
+                      ledger
+                          .saveResults(
+                              ledger.createEntry(
+                                  request.wallet().key(),
+                                  EntryType.WITHDRAWAL,
+                                  amount,
+                                  id,
+                                  new Address(ledger.id, account),
+                                  0,
+                                  ""))
+                          .getFirst(),
+                      null));
+        }
+        yield ledger.applyTransfer(
+            request, ledgers.get(((Action.Transfer) request.action()).recipient().ledger()));
+      }
+      case Call.GetOutcome get ->
+          ledger.outcomes.containsKey(get.id())
+              ? ledger.outcomes.get(get.id())
+              : createProblem(ProblemCode.NOT_FOUND);
+      case Call.GetCredit get -> ledger.decisions.get(get.channelSequence());
+      case Call.Read read -> ledger.readPage(read);
+      case Call.Watch watch ->
+          ledger.getState(watch.wallet()).sequence() > watch.after()
+              ? ledger.readPage(new Call.Read(watch.wallet(), null, watch.after(), 2))
+              : createProblem(ProblemCode.TIMEOUT);
+      case Call.GetHead _ ->
+          new Answer.Head(ledger.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO).certificate());
+      case Call.GetUpdates _ -> new Answer.UpdatePage(List.of());
+    };
+  }
+
+  static Answer createProblem(ProblemCode code) {
+    return Answer.Problem.create(code, "scripted");
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private void serveBatch(HttpExchange exchange) throws IOException {
+    int node = Integer.parseInt(exchange.getRequestURI().getPath().split("/")[2]);
+    WireFormat format = getFormat(exchange);
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    List<LedgerCall> calls = format.decode(Batch.class, body, 0, body.length).calls();
+    batchCount.incrementAndGet();
+    receivedCalls.addAll(calls);
+    exchange.sendResponseHeaders(200, 0);
+    DataOutputStream output = new DataOutputStream(exchange.getResponseBody());
+    boolean isComplete = true;
+    for (int index = calls.size() - 1; index >= 0; index--) {
+      Answer answer = behaviors.getOrDefault(node, this::answerHonestly).apply(calls.get(index));
+      isComplete &= answer != null;
+      if (answer != null) {
+        output.write(encodeItem(format, new Batch.Item(index, answer)));
+      }
+    }
+    output.flush();
+    if (isComplete) {
+      exchange.close();
+    }
+  }
+
+  static byte[] encodeItem(WireFormat format, Batch.Item item) {
+    byte[] bytes = format.encode(Batch.Item.class, item);
+    return format == WireFormat.BINARY
+        ? ByteBuffer.allocate(4 + bytes.length).putInt(bytes.length).put(bytes).array()
+        : ByteBuffer.allocate(1 + bytes.length).put(bytes).put((byte) '\n').array();
+  }
+
+  private void serveChain(HttpExchange exchange) throws IOException {
+    WireFormat format = getFormat(exchange);
+    String[] path = exchange.getRequestURI().getPath().split("/");
+    int status = 200;
+    byte[] body;
+    if (chainDown) {
+      status = 502;
+      body = "Bad Gateway".getBytes(StandardCharsets.UTF_8);
+    } else if (path[2].equals("transactions")) {
+      body = exchange.getRequestBody().readAllBytes();
+      receivedTransactions.add(format.decode(Transaction.class, body, 0, body.length));
+    } else if (findFact(path) instanceof ChainFact fact) {
+      body = format.encode(SignedFact.class, new SignedFact(fact, factSigner.sign((Record) fact)));
+    } else {
+      status = 404;
+      body = Json.write(Map.of("code", "NOT_FOUND", "detail", "no such record"));
+    }
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
+  }
+
+  private ChainFact findFact(String[] path) {
+    long height = ledgers.getFirst().chainHeight;
+    if (path[2].equals("chain")) {
+      return new ChainFact.Summary(height, 50, 0, ledgers.size(), 6, 0, 0, 0, 0, 0);
+    }
+    if (Integer.parseInt(path[3]) >= ledgers.size()) {
+      return null;
+    }
+    FakeLedger ledger = ledgers.get(Integer.parseInt(path[3]));
+    if (path.length > 4 && path[4].equals("payouts")) {
+      return new ChainFact.Payout(
+          height, ledger.id, Hash.parseHex(path[5]), !receivedTransactions.isEmpty());
+    }
+    if (path.length > 4) {
+      EpochRecord epoch = ledger.epochs.get(Integer.parseInt(path[5]));
+      return epoch == null ? null : new ChainFact.Epoch(height, epoch);
+    }
+    routeQueryCount.incrementAndGet();
+    int epoch = ledger.currentEpoch;
+    return new ChainFact.Route(
+        height,
+        new LedgerRecord(
+            ledger.id, 1, 0, 3, 1, epoch, 0, epoch + 1, 0, new Vault(0, 0, 0, 0, 0), null),
+        List.of(ledger.epochs.get(epoch)),
+        IntStream.range(0, 6)
+            .mapToObj(
+                id ->
+                    new OperatorRecord(
+                        id,
+                        FakeLedger.NODES.get(id).getPublicKey(),
+                        "",
+                        getUrl() + "/nodes/" + id,
+                        false,
+                        1,
+                        1))
+            .toList());
+  }
+
+  private static WireFormat getFormat(HttpExchange exchange) {
+    return WireFormat.JSON.getMediaType().equals(exchange.getRequestHeaders().getFirst("Accept"))
+        ? WireFormat.JSON
+        : WireFormat.BINARY;
+  }
+}

@@ -1,0 +1,378 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.client.FakeNetwork.createProblem;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NetworkClientTest {
+  private static final int SHORT_BLOCK_MS = 400;
+
+  /** No escalation timer fires within a test, so every escalation has another cause. */
+  private static final int LONG_BLOCK_MS = 3_600_000;
+
+  private static final Signer SENDER = FakeLedger.createSigner(10);
+  private static final Address RECIPIENT =
+      new Address(1, FakeLedger.createSigner(11).getPublicKey());
+  private static final UUID ID = new UUID(1, 2);
+
+  private FakeNetwork network;
+  private FakeLedger source;
+  private NetworkClient client;
+  private Wallet wallet;
+
+  @BeforeEach
+  void startNetwork() throws IOException {
+    network = new FakeNetwork();
+    source = network.ledgers.getFirst();
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    client.close();
+    network.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(WireFormat.class)
+  void reportsEachFinalStatus(WireFormat format) {
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withFormat(format));
+    RequestResult remote = wallet.pay(RECIPIENT, 5, "invoice\n\"7\"").join();
+    RequestResult local = wallet.pay(new Address(0, RECIPIENT.key()), 5, "").join();
+    for (RequestResult result : List.of(remote, local)) {
+      assertThat(result.status()).isEqualTo(Status.COMPLETED);
+      assertThat(client.verifyReceipt(result.getReceipt()).join()).isEqualTo(result.getReceipt());
+      assertThat(wallet.getStatus(result.id()).join()).isEqualTo(result);
+    }
+    RequestResult rejected = wallet.pay(RECIPIENT, FakeLedger.OPENING_BALANCE + 1, "").join();
+    assertThat(rejected.status()).isEqualTo(Status.REJECTED);
+    assertThat(rejected.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+    RequestResult refunded = wallet.pay(RECIPIENT, 5, "refuse").join();
+    assertThat(refunded.status()).isEqualTo(Status.REFUNDED);
+    assertThat(refunded.getReceipt()).isNull();
+    assertThat(wallet.getBalance().join().getBalance()).isEqualTo(FakeLedger.OPENING_BALANCE - 12);
+    assertThat(wallet.getStatus(ID).join().status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void repeatedIdIsNeverSignedOntoTheWireAgain() {
+    RequestResult first = wallet.pay(ID, RECIPIENT, 5, "").join();
+    source.chainHeight = 500;
+    network.behaviors.put(
+        0,
+        call ->
+            call.call() instanceof Call.GetOutcome
+                ? createProblem(ProblemCode.NOT_FOUND)
+                : network.answerHonestly(call));
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
+    assertThat(wallet.pay(ID, RECIPIENT, 5, "").join()).isEqualTo(first);
+    assertThatThrownBy(() -> wallet.pay(ID, RECIPIENT, 6, "").join())
+        .cause()
+        .isInstanceOfSatisfying(
+            ConflictException.class,
+            conflict -> assertThat(conflict.getProof()).isEqualTo(first.outcome()));
+    assertThat(listSubmissions().distinct()).hasSize(1);
+  }
+
+  @Test
+  void submitReportsConflict() {
+    client.send(signPayment(130)).join();
+    SignedRequest other =
+        wallet.signRequest(ID, 130, new Action.Transfer(RECIPIENT, 5, 1, "other"));
+    assertThatThrownBy(() -> client.send(other).join()).hasCauseInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void escalatesAtOnceOnForgedAndMismatchedOutcomes() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    RequestResult earlier = wallet.pay(RECIPIENT, 5, "").join();
+    network.behaviors.put(
+        0,
+        call -> {
+          Request request = ((Call.Submit) call.call()).request().request();
+          return new Answer.Outcome(
+              new ResultProof(
+                  new Result.Rejection(request, Reason.FEE_TOO_HIGH),
+                  earlier.outcome().path(),
+                  earlier.outcome().header()),
+              null);
+        });
+    network.behaviors.put(1, _ -> new Answer.Outcome(earlier.decision(), null));
+    network.behaviors.put(2, _ -> new Answer.Outcome(earlier.outcome(), null));
+    RequestResult result = client.send(signPayment(130)).join();
+    assertThat(result.status()).isEqualTo(Status.COMPLETED);
+    assertThat(((Result.WalletEntry) result.decision().result()).id()).isEqualTo(ID);
+  }
+
+  @Test
+  void resendsTheSameBytesOnOverloadWithoutEscalating() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    AtomicInteger attemptCount = new AtomicInteger();
+    network.behaviors.put(
+        0,
+        call ->
+            attemptCount.incrementAndGet() <= 3
+                ? createProblem(ProblemCode.OVERLOADED)
+                : network.answerHonestly(call));
+    SignedRequest request = signPayment(130);
+    assertThat(client.send(request).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(listSubmissions()).hasSize(4).containsOnly(request);
+    assertThat(network.receivedCalls).noneMatch(LedgerCall::escalate);
+  }
+
+  @ParameterizedTest
+  @EnumSource(ProblemCode.class)
+  void noProblemFromTheOperatorEndsAPayment(ProblemCode code) {
+    network.behaviors.put(0, _ -> createProblem(code));
+    network.behaviors.put(1, _ -> createProblem(code));
+    assertThat(wallet.pay(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void escalatesOnSilence() {
+    network.behaviors.put(0, _ -> null);
+    assertThat(wallet.pay(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void followsTakeoverWithBoundedRouteQueries() {
+    client.prefetchRoutes().join();
+    long startNs = System.nanoTime();
+    List.of(0, 2, 3, 4)
+        .forEach(node -> network.behaviors.put(node, _ -> createProblem(ProblemCode.UNAVAILABLE)));
+    List<CompletableFuture<RequestResult>> results =
+        IntStream.range(0, 200).mapToObj(_ -> wallet.pay(RECIPIENT, 5, "")).toList();
+    source.startEpoch(5, List.of(1, 3, 4));
+    assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
+    long pollCount =
+        (System.nanoTime() - startNs) / Duration.ofMillis(SHORT_BLOCK_MS / 20).toNanos();
+    assertThat((long) network.routeQueryCount.get()).isLessThanOrEqualTo(2 * (pollCount + 2));
+  }
+
+  @Test
+  void verifiesOutcomeOfAnEndedEpoch() {
+    RequestResult first = client.send(signPayment(130)).join();
+    source.startEpoch(5, List.of(1, 3, 4));
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
+    assertThat(wallet.getStatus(ID).join()).isEqualTo(first);
+  }
+
+  @Test
+  void paysWhileTheChainIsDown() throws InterruptedException {
+    openClient(20, ClientOptions.DEFAULTS);
+    client.prefetchRoutes().join();
+    network.chainDown = true;
+    Thread.sleep(20 * 40);
+    assertThat(wallet.pay(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(listSubmissions())
+        .isNotEmpty()
+        .allMatch(
+            signed -> signed.request().expiry() <= source.chainHeight + Limits.MAX_EXPIRY_BLOCKS);
+  }
+
+  @Test
+  void expiryNeedsAHeaderPastIt() {
+    IntStream.range(0, 5)
+        .forEach(
+            node ->
+                network.behaviors.put(
+                    node,
+                    call ->
+                        call.call() instanceof Call.Submit
+                            ? createProblem(ProblemCode.EXPIRED)
+                            : network.answerHonestly(call)));
+    SignedRequest request = signPayment(100);
+    assertThat(client.send(request, Duration.ofSeconds(1)).join().status())
+        .isEqualTo(Status.UNKNOWN);
+    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.UNKNOWN);
+    source.chainHeight = 101;
+    // Anyone can send the wallet a credit with the same id.
+    source.saveResults(
+        source.createEntry(SENDER.getPublicKey(), EntryType.CREDIT, 5, ID, RECIPIENT, 1, ""));
+    assertThat(client.send(request).join().status()).isEqualTo(Status.EXPIRED);
+    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void falseExpiryOfAnOldEntryCompletes() {
+    SignedRequest request = signPayment(100);
+    source.applyTransfer(request.request(), network.ledgers.get(1));
+    source.appendCredits(SENDER.getPublicKey(), 1200);
+    source.chainHeight = 101;
+    network.behaviors.put(
+        0,
+        call ->
+            call.call() instanceof Call.Read
+                ? network.answerHonestly(call)
+                : createProblem(
+                    call.call() instanceof Call.Submit
+                        ? ProblemCode.EXPIRED
+                        : ProblemCode.NOT_FOUND));
+    assertThat(client.send(request).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void refusesStaleAndTruncatedReads() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    Answer stale = source.readPage(new Call.Read(SENDER.getPublicKey(), ID, 0, 0));
+    source.appendCredits(SENDER.getPublicKey(), 5);
+    source.chainHeight = 107;
+    network.behaviors.put(0, _ -> stale);
+    assertThat(wallet.getBalance().join().getBalance()).isEqualTo(FakeLedger.OPENING_BALANCE + 15);
+    WalletView cached = wallet.getCachedBalance().join();
+    assertThat(cached.linearizable()).isFalse();
+    assertThat(cached.ageBlocks()).isEqualTo(7);
+    network.behaviors.put(
+        0,
+        call -> {
+          Call.Read read = (Call.Read) call.call();
+          return source.readPage(new Call.Read(read.wallet(), read.nonce(), read.after(), 1));
+        });
+    WalletView first = wallet.getHistory(0, 3).join();
+    WalletView second = wallet.getHistory(first.cursor(), 3).join();
+    assertThat(first.entries())
+        .extracting(Result.WalletEntry::sequence)
+        .containsExactly(1L, 2L, 3L);
+    assertThat(second.entries()).extracting(Result.WalletEntry::sequence).containsExactly(4L, 5L);
+    assertThat(List.of(first.hasMore(), second.hasMore())).containsExactly(true, false);
+  }
+
+  @Test
+  void absentWalletNeedsAMajorityOfMembers() {
+    List.of(0, 2)
+        .forEach(node -> network.behaviors.put(node, _ -> createProblem(ProblemCode.NOT_FOUND)));
+    assertThat(wallet.getBalance().join().getBalance()).isEqualTo(FakeLedger.OPENING_BALANCE);
+    List.of(3, 4)
+        .forEach(node -> network.behaviors.put(node, _ -> createProblem(ProblemCode.NOT_FOUND)));
+    assertFailsWith(wallet.getBalance(), ProblemCode.NOT_FOUND);
+    assertFailsWith(client.getBalance(new Address(7, RECIPIENT.key())), ProblemCode.NOT_FOUND);
+  }
+
+  @Test
+  void followDeliversEachEntryOnceDespiteAWithholdingOperator() throws InterruptedException {
+    source.appendCredits(SENDER.getPublicKey(), 3);
+    BlockingQueue<Long> sequences = new LinkedBlockingQueue<>();
+    CompletableFuture<?> stream = wallet.followHistory(1, entry -> sequences.add(entry.sequence()));
+    for (long expected = 2; expected <= 12; expected++) {
+      assertThat(sequences.take()).isEqualTo(expected);
+      if (expected == 8) {
+        network.behaviors.put(0, _ -> null);
+      }
+      if (expected % 5 == 3) {
+        source.appendCredits(SENDER.getPublicKey(), 5);
+      }
+    }
+    assertThat(stream.cancel(false)).isTrue();
+  }
+
+  @Test
+  void withdrawalSubmitsItsProofAndResumes() {
+    RequestResult result = wallet.withdraw(ID, RECIPIENT.key(), 9).join();
+    assertThat(result.status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.resumeWithdrawal(ID).join()).isEqualTo(result);
+    assertThat(network.receivedTransactions)
+        .containsExactly(new Transaction.Withdrawal(result.outcome()));
+  }
+
+  @Test
+  void neverContactsNodesOfAForgedRoute() {
+    network.factSigner = SENDER;
+    assertThatThrownBy(() -> client.getChain().getRoute(0).join())
+        .hasMessageContaining("not by chainKey");
+    assertThat(client.send(signPayment(130), Duration.ofMillis(500)).join().status())
+        .isEqualTo(Status.UNKNOWN);
+    assertThat(network.receivedCalls).isEmpty();
+  }
+
+  @Test
+  void refusesItsOwnBadSignature() {
+    network.behaviors.put(0, _ -> createProblem(ProblemCode.BAD_SIGNATURE));
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    assertFailsWith(
+        client.send(new SignedRequest(signPayment(130).request(), signPayment(131).signature())),
+        ProblemCode.BAD_SIGNATURE);
+  }
+
+  @Test
+  void closeEndsPendingOperations() {
+    IntStream.range(0, 5).forEach(node -> network.behaviors.put(node, _ -> null));
+    CompletableFuture<RequestResult> pending = client.send(signPayment(130));
+    client.close();
+    assertThatThrownBy(pending::join).hasRootCauseInstanceOf(CancellationException.class);
+    assertThatThrownBy(() -> wallet.getBalance().join()).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void combinesCallsToABusyNode() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withBatchSpacing(Duration.ofHours(1)));
+    client.prefetchRoutes().join();
+    List<CompletableFuture<WalletView>> reads;
+    synchronized (network) {
+      reads = IntStream.range(0, 300).mapToObj(_ -> wallet.getBalance()).toList();
+    }
+    assertThat(reads).allMatch(read -> read.join().getBalance() == FakeLedger.OPENING_BALANCE);
+    assertThat(network.batchCount).hasValue(2);
+  }
+
+  private void openClient(int blockIntervalMs, ClientOptions options) {
+    if (client != null) {
+      client.close();
+    }
+    client = network.openClient(blockIntervalMs, options);
+    wallet = client.getWallet(0, SENDER);
+  }
+
+  private SignedRequest signPayment(long expiry) {
+    return wallet.signRequest(ID, expiry, new Action.Transfer(RECIPIENT, 5, 1, ""));
+  }
+
+  private Stream<SignedRequest> listSubmissions() {
+    return network.receivedCalls.stream()
+        .map(LedgerCall::call)
+        .filter(Call.Submit.class::isInstance)
+        .map(call -> ((Call.Submit) call).request());
+  }
+
+  private static void assertFailsWith(CompletableFuture<?> future, ProblemCode code) {
+    assertThatThrownBy(future::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            ClientException.class, exception -> assertThat(exception.getCode()).isEqualTo(code));
+  }
+}
