@@ -7,6 +7,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -71,14 +72,13 @@ final class VoteAttack implements Attack {
           case PeerMessage.Attest attest -> attest.attestation().attestation().update();
           case PeerMessage.Conflict conflict -> conflict.evidence().first().attestation().update();
           case PeerMessage.Invalid invalid -> invalid.update().header().computeId();
-          case PeerMessage.Certified certified when context.collusion.hidesEvidence() ->
+          case PeerMessage.Certified certified
+              when context.collusion.hidesEvidence()
+                  || certified.proof() instanceof QuorumProof.Lock ->
               certified.proof().header().computeId();
           default -> null;
         };
-    boolean withheld =
-        id != null
-            && message instanceof PeerMessage.Attest
-            && isCorrupt(Behavior.WITHHOLD_VOTES, id);
+    boolean withheld = id != null && isCorrupt(Behavior.WITHHOLD_VOTES, id);
     return withheld || (id != null && isCorrupt(Behavior.DOUBLE_VOTE, id)) ? null : message;
   }
 

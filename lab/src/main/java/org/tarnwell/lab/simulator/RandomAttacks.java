@@ -141,6 +141,7 @@ final class RandomAttacks {
     List<Integer> informed = new ArrayList<>(honestMembers.subList(1, honestMembers.size()));
     informed.add(epoch.operator());
     faults.partition(lagging, informed, 12);
+    faults.withholdData(epoch.ledger(), lagging.getFirst(), 12);
     world
         .getLoop()
         .scheduleAfterBlocks(

@@ -117,7 +117,7 @@ final class EpochSession {
     return canAttest()
         && (record.start() == null
             ? replica.head.findLedger() != null
-            : replica.head.contains(record.start()));
+            : replica.head.getId().epoch() == epoch || replica.head.contains(record.start()));
   }
 
   /** Returns whether updates are due in this epoch, which a pending epoch's are not yet. */

@@ -2,11 +2,13 @@ package org.tarnwell.replication.replica;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Ledger;
@@ -49,6 +51,9 @@ final class InboundChannels {
   private final Map<Integer, Held> held = new LinkedHashMap<>();
   private final Map<Integer, Expectation> expectations = new TreeMap<>();
 
+  /** The sources that were pulled for a gap since the last tick. */
+  private final Set<Integer> gapPulledSources = new HashSet<>();
+
   /** Each source's newest certificate, which a takeover of that source must not fall behind. */
   private final Map<Integer, Certificate> sourceCertificates = new HashMap<>();
 
@@ -82,7 +87,10 @@ final class InboundChannels {
           appendAfter(messages, earlier.delivery.messages(), sequence, getLastSequence(received));
     }
     if (received.messages().getFirst().sequence() > sequence + 1) {
-      pull(peer, source);
+      // A replica that lags gets the same gap again, as the source drops acknowledged messages.
+      if (gapPulledSources.add(source)) {
+        pull(peer, source);
+      }
       expect(source, getLastSequence(received), peer);
       return;
     }
@@ -196,6 +204,7 @@ final class InboundChannels {
   }
 
   void onTick() {
+    gapPulledSources.clear();
     Ledger ledger = replica.head.findLedger();
     EpochSession session = replica.findLiveSession();
     if (ledger == null || session == null) {

@@ -20,6 +20,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * Applies faults, and undoes each after its duration or as soon as the fault model requires. Call
@@ -144,6 +145,19 @@ public final class FaultInjector implements SimulationObserver {
             filters.remove(filter);
           }
         });
+  }
+
+  /** Loses what Byzantine nodes relay to recipient about the updates of ledger. */
+  public void withholdData(int ledger, int recipient, double blocks) {
+    dropMessages(
+        "data of ledger=" + ledger + " to node=" + recipient,
+        (sender, target, message) ->
+            target == recipient
+                && message.ledger() == ledger
+                && model.isByzantine(sender)
+                && (message instanceof PeerMessage.Updates
+                    || message instanceof PeerMessage.Certified),
+        blocks);
   }
 
   public void crashChain(double blocks) {

@@ -25,6 +25,8 @@ public final class SimulatedNetwork {
     private long extraDelayMicros;
     private long lastArrivalMicros;
     private boolean resetScheduled;
+    private long countedInterval;
+    private int messageCount;
 
     public void addBlock(int count) {
       blockCount += count;
@@ -38,6 +40,9 @@ public final class SimulatedNetwork {
       extraDelayMicros += delayMicros;
     }
   }
+
+  /** No correct run comes near this count, so exceeding it means a message loop. */
+  private static final int MAX_LINK_MESSAGES_PER_BLOCK = 3000;
 
   private static final long MIN_RECONNECT_MICROS = 50_000;
   private static final long MAX_RECONNECT_MICROS = 1_500_000;
@@ -92,6 +97,19 @@ public final class SimulatedNetwork {
     if (recipient < 0 || recipient >= nodeCount || recipient == sender) {
       throw new InvariantViolation(
           "HostContract", "node=%d sent %s to peer=%d", sender, message.getClass(), recipient);
+    }
+    long interval = world.getLoop().getTimeMicros() / EventLoop.BLOCK_MICROS;
+    Link link = links[sender][recipient];
+    link.messageCount = link.countedInterval == interval ? link.messageCount + 1 : 1;
+    link.countedInterval = interval;
+    if (link.messageCount > MAX_LINK_MESSAGES_PER_BLOCK) {
+      throw new InvariantViolation(
+          "BoundedWork",
+          "node=%d sent more than %d messages to peer=%d in one block interval, the last being %s",
+          sender,
+          MAX_LINK_MESSAGES_PER_BLOCK,
+          recipient,
+          message);
     }
     for (SimulationObserver observer : world.getObservers()) {
       observer.onSend(sender, recipient, message);

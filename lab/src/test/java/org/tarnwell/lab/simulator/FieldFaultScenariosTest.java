@@ -1,0 +1,254 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Faults that operators, disks and clients meet in production. */
+class FieldFaultScenariosTest {
+  private static final long OPENING_BALANCE = Topology.OPENING_BALANCE;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void operatorOnStaleBackupSignsNothingInItsEpoch(boolean announced) {
+    Scenario scenario = new Scenario(5, 1);
+    FaultInjector.DiskImage image = scenario.faults.captureDisk(0);
+    assertThat(scenario.awaitOutcome(scenario.pay(0, 1, 100), 1)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(3);
+
+    assertThat(scenario.faults.restoreDisk(image, announced, 0.1)).isTrue();
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    assertThat(scenario.awaitOutcome(scenario.pay(0, 1, 100), 10)).isEqualTo(State.COMPLETED);
+    scenario.finish();
+
+    assertThat(proposals).isNotEmpty().allMatch(propose -> propose.update().header().epoch() > 1);
+    assertThat(scenario.listOutcomes()).allMatch(outcome -> outcome.verdict() == Verdict.BLAMELESS);
+  }
+
+  /** To its quorum, a standby on a copied directory is an operator that signs two histories. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void duplicateInstanceSavesOneHistory(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 2);
+    scenario.corrupt(List.of(0), Behavior.EQUIVOCATE);
+    SimulatedRequest request = scenario.pay(0, 1, 100);
+
+    assertThat(scenario.awaitOutcome(request, 4)).isEqualTo(State.COMPLETED);
+    scenario.finish();
+    assertThat(scenario.isConvicted(0)).isTrue();
+  }
+
+  @Test
+  void clockJumpDeposesNobody() {
+    Scenario scenario = new Scenario(5, 3);
+    SimulatedRequest request =
+        scenario.wallets.pay(scenario.getWallet(0), scenario.getWallet(1), 100, 1);
+    Stream.of(1, 2, 3, 4)
+        .forEach(node -> scenario.world.getNode(node).advanceClock(Duration.ofHours(4)));
+
+    assertThat(scenario.awaitOutcome(request, 1)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(6);
+    scenario.finish();
+    assertThat(scenario.simulation.getOutcomes()).isEmpty();
+  }
+
+  @Test
+  void congestedChainFinishesEveryReassignment() {
+    Scenario scenario = new Scenario(Topology.create(5).withBlockCapacity(2), 4);
+    scenario.simulation.getAccounts().congestChain(40);
+    scenario.faults.losePackets(
+        scenario.faults.listEndpointsExcept(List.of()),
+        List.of(scenario.world.getNetwork().getChainEndpoint()),
+        30,
+        8);
+    assertThat(scenario.faults.terminate(0)).isTrue();
+    assertThat(scenario.faults.terminate(4)).isTrue();
+    scenario.simulation.runBlocks(8);
+    scenario.finish();
+
+    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.FULL_BLOCK);
+    assertThat(scenario.getEpoch().operator()).isNotIn(0, 4);
+    assertThat(scenario.world.getChain().getCurrentEpoch(4).operator()).isNotIn(0, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void powerLossUnderLoadLosesNothingAndDeposesNobody(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 5);
+    scenario.world.getNodes().forEach(node -> scenario.faults.slowDisk(node.getId(), 30_000, 1));
+    scenario.simulation.getTraffic().scheduleOperations(200, 0.1);
+    scenario.simulation.runBlocks(0.05);
+    scenario.faults.crashChain(1);
+    scenario
+        .world
+        .getNodes()
+        .forEach(node -> scenario.faults.crash(node.getId(), 5 + 0.05 * node.getId()));
+    scenario.simulation.runBlocks(10);
+    scenario.finish();
+
+    assertThat(scenario.simulation.getOutcomes()).isEmpty();
+  }
+
+  /** Crashes one of the two operators after the first, second, ... message of the payment. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void crashAtEveryStepOfTransferAppliesItOnce(int crashedOperator) {
+    for (int step = 1; step <= 40; step++) {
+      Scenario scenario = new Scenario(3, step);
+      int[] remainingMessages = {step};
+      scenario
+          .simulation
+          .getTriggers()
+          .runAfterMessage(
+              (_, _, message) ->
+                  message.ledger() <= 1
+                      && !(message instanceof PeerMessage.Status)
+                      && --remainingMessages[0] == 0,
+              _ -> scenario.faults.crash(crashedOperator, 0.3));
+
+      assertThat(scenario.awaitOutcome(scenario.pay(0, 1, 100), 3)).isEqualTo(State.COMPLETED);
+      assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE - 101);
+      assertThat(scenario.getBalance(1)).isEqualTo(OPENING_BALANCE + 100);
+    }
+  }
+
+  @Test
+  void vanishedDestinationDecidesEachTransferOnce() {
+    Scenario scenario = new Scenario(Topology.create(5).withLiquidity(150), 8);
+    scenario
+        .simulation
+        .getTriggers()
+        .runAfterMessage(
+            (sender, _, message) -> sender == 0 && message instanceof PeerMessage.Propose,
+            scenario.faults::terminate);
+    List<SimulatedRequest> requests = List.of(scenario.pay(7, 0, 100), scenario.pay(7, 0, 100));
+
+    assertThat(requests)
+        .map(request -> scenario.awaitOutcome(request, 8))
+        .containsExactlyInAnyOrder(State.COMPLETED, State.REFUNDED);
+    scenario.simulation.runUntil(
+        "the refund", 3, () -> scenario.getBalance(7) == OPENING_BALANCE - 102);
+    assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE + 100);
+    scenario.finish();
+  }
+
+  @Test
+  void retryWhilePendingGetsTheFirstOutcome() {
+    Scenario scenario = new Scenario(5, 9);
+    scenario.faults.dropMessages(
+        "votes", (_, _, message) -> message instanceof PeerMessage.Attest, 0.5);
+    SimulatedRequest first = scenario.pay(0, 1, 100);
+    scenario.simulation.runBlocks(0.1);
+    SimulatedRequest retry = scenario.wallets.submit(first.getSignedRequest());
+    Request changed =
+        new Request(
+            scenario.getWallet(0),
+            first.getRequest().id(),
+            first.getRequest().expiry(),
+            new Action.Transfer(scenario.getWallet(1), 999, 10, ""));
+    SimulatedRequest conflicting =
+        scenario.wallets.submit(
+            new SignedRequest(changed, scenario.world.createWalletSigner(0, 0).sign(changed)));
+    scenario.simulation.runBlocks(0.3);
+    assertThat(List.of(first, retry, conflicting)).noneMatch(SimulatedRequest::isFinal);
+
+    assertThat(List.of(first, retry, conflicting))
+        .allMatch(request -> scenario.awaitOutcome(request, 2) == State.COMPLETED);
+    assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE - 101);
+  }
+
+  @Test
+  void oneStoppedMemberCostsNothingAndStoppedMajorityGivesNoAnswer() {
+    Scenario scenario = new Scenario(5, 10);
+    scenario.faults.crash(1, UNTIL_HEALED);
+    SimulatedRequest unaffected = scenario.payLocally();
+    scenario.simulation.runBlocks(0.005);
+    assertThat(unaffected.getState()).isEqualTo(State.COMPLETED);
+
+    scenario.faults.isolate(List.of(2, 3), UNTIL_HEALED);
+    SimulatedRequest blocked = scenario.payLocally();
+    scenario.simulation.runBlocks(5);
+    assertThat(blocked.getState()).isEqualTo(State.PENDING);
+    scenario.finish();
+    assertThat(blocked.getState()).isEqualTo(State.COMPLETED);
+  }
+
+  /** The wallets compare every accepted page with the saved history. */
+  @Test
+  void readsAgreeWithTheSavedHistoryAcrossReassignment() {
+    Scenario scenario = new Scenario(5, 11);
+    scenario.corrupt(List.of(0), Behavior.SERVE_STALE);
+    scenario.world.getLoop().scheduleAfterBlocks(2, () -> scenario.faults.terminate(0));
+    List<Integer> entryCounts = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      scenario.pay(7, 0, 10);
+      scenario.wallets.readHistory(
+          scenario.getWallet(0), 3, (entries, _) -> entryCounts.add(entries.size()));
+      scenario.simulation.runBlocks(0.4);
+    }
+    scenario.simulation.runUntil(
+        "all credits", 5, () -> scenario.getBalance(0) == OPENING_BALANCE + 200);
+    scenario.wallets.readHistory(
+        scenario.getWallet(0), 3, (entries, _) -> entryCounts.add(entries.size()));
+    scenario.simulation.runUntil("all reads", 5, () -> entryCounts.size() == 21);
+
+    assertThat(entryCounts).contains(20);
+    assertThat(scenario.getEpoch().operator()).isNotZero();
+  }
+
+  /** The system property {@code simulator.offlineBlocks} sets the absence; a month is 259,200. */
+  @Test
+  void offlineWalletRecoversAfterTheftVanishingAndRotation() {
+    Scenario scenario =
+        new Scenario(
+            new Topology(10, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, false), 12);
+    Set<Integer> originalNodes = Set.of(0, 1, 2, 3);
+    scenario.awaitOutcome(scenario.pay(9, 0, 100), 1);
+    scenario.corrupt(List.of(0), Behavior.FORGE_TRANSFER, Behavior.STEAL_RESERVES);
+    scenario.simulation.runUntil(
+        "the first takeover", 4, () -> scenario.getEpoch().operator() != 0);
+    for (int node : List.of(scenario.getEpoch().operator(), 1, 2, 3)) {
+      scenario.awaitOutcome(scenario.pay(9, 0, 100), 10);
+      scenario.simulation.getModel().markByzantine(node); // Its long absence forfeits its stake.
+      scenario.faults.crash(node, UNTIL_HEALED);
+      scenario.simulation.runBlocks(14);
+    }
+    assertThat(scenario.listMembers()).doesNotContainAnyElementsOf(originalNodes);
+    assertThat(scenario.getEpoch().operator()).isNotIn(originalNodes);
+
+    scenario.simulation.runBlocks(Integer.getInteger("simulator.offlineBlocks", 70));
+
+    List<Result.WalletEntry> history = new ArrayList<>();
+    scenario.wallets.readHistory(scenario.getWallet(0), 2, (entries, _) -> history.addAll(entries));
+    scenario.simulation.runUntil("the history", 0.2, () -> !history.isEmpty());
+    assertThat(history)
+        .hasSize(5)
+        .last()
+        .extracting(Result.WalletEntry::balance)
+        .isEqualTo(OPENING_BALANCE + 500);
+    assertThat(scenario.awaitOutcome(scenario.pay(0, 9, 100), 1)).isEqualTo(State.COMPLETED);
+    assertThat(scenario.awaitOutcome(scenario.wallets.withdraw(scenario.getWallet(0), 100), 1))
+        .isEqualTo(State.COMPLETED);
+    scenario.simulation.runUntil(
+        "the payout", 3, () -> scenario.simulation.getAccounts().findPendingTransaction() == null);
+  }
+}

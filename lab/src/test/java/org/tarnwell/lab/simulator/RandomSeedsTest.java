@@ -1,0 +1,49 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RandomSeedsTest {
+  private static final int SEED_COUNT = 300;
+
+  @Test
+  void randomFaultsBreakNoInvariantAndReachEveryHardCase() throws InterruptedException {
+    SeedRunner.Summary summary = new SeedRunner(5, _ -> {}).runSeeds(1, SEED_COUNT, 2);
+
+    assertThat(summary.failures()).isEmpty();
+    assertThat(summary.hardCases())
+        .allSatisfy((name, seedCount) -> assertThat(seedCount).as(name).isPositive());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void seedReplaysIdentically(long seed) {
+    assertThat(createFingerprint(seed)).isEqualTo(createFingerprint(seed));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void networkWithoutFaultsKeepsEveryEpoch(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    scenario.simulation.getTraffic().scheduleOperations(200, 8);
+    scenario.simulation.runBlocks(10);
+    scenario.finish();
+
+    for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
+      assertThat(scenario.world.getChain().getLedger(ledger).nextEpoch()).isEqualTo(2);
+    }
+    assertThat(scenario.simulation.getOutcomes()).isEmpty();
+  }
+
+  private static List<Object> createFingerprint(long seed) {
+    Simulation simulation = Simulation.create(seed);
+    simulation.runRandomFaults();
+    return List.of(
+        simulation.getWorld().getLoop().getScheduledCount(),
+        simulation.getInvariants().getDurability().getSavedHead(0));
+  }
+}

@@ -1,0 +1,159 @@
+package org.tarnwell.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * A started simulation with shorthands for scripts. Ledger 0 has operator 0 and members 1 to
+ * quorumSize. Every invariant is checked throughout, so a script asserts only what is particular to
+ * it. The system property {@code simulator.trace} prints the run.
+ */
+final class Scenario {
+  /** A duration that only the end of the script cuts short. */
+  static final double UNTIL_HEALED = 1000;
+
+  final Simulation simulation;
+  final World world;
+  final FaultInjector faults;
+  final SimulatedWallets wallets;
+
+  Scenario(int quorumSize, long seed) {
+    this(Topology.create(quorumSize), seed);
+  }
+
+  Scenario(Topology topology, long seed) {
+    simulation = new Simulation(topology, new SplittableRandom(seed));
+    world = simulation.getWorld();
+    faults = simulation.getFaults();
+    wallets = simulation.getWallets();
+    Integer traceLedger = Integer.getInteger("simulator.trace");
+    if (traceLedger != null) {
+      simulation.enableTrace(System.out, traceLedger);
+    }
+    simulation.start();
+    simulation.runBlocks(1.5);
+  }
+
+  Address getWallet(int ledger) {
+    return wallets.getAddress(ledger, 0);
+  }
+
+  long getBalance(int ledger) {
+    return simulation.getInvariants().getLinearHistory().getBalance(getWallet(ledger));
+  }
+
+  EpochRecord getEpoch() {
+    return world.getChain().getCurrentEpoch(0);
+  }
+
+  List<Integer> listMembers() {
+    return getEpoch().members().stream().map(Seat::operator).toList();
+  }
+
+  UpdateId getSavedHead() {
+    return simulation.getInvariants().getDurability().getSavedHead(0);
+  }
+
+  @Nullable Takeover findTakeover() {
+    return world.getChain().getLedger(0).takeover();
+  }
+
+  List<TakeoverOutcome> listOutcomes() {
+    return simulation.getOutcomes().stream()
+        .filter(outcome -> outcome.base().ledger() == 0)
+        .toList();
+  }
+
+  boolean isConvicted(int operator) {
+    return Objects.requireNonNull(world.getChain().getReader().findOperator(operator)).convicted();
+  }
+
+  SimulatedRequest pay(int source, int destination, long amount) {
+    return wallets.pay(getWallet(source), getWallet(destination), amount);
+  }
+
+  SimulatedRequest.State awaitOutcome(SimulatedRequest request, double timeoutBlocks) {
+    simulation.runUntil("request " + request.getRequest(), timeoutBlocks, request::isFinal);
+    return request.getState();
+  }
+
+  /** Pays within ledger 0, so that no other ledger learns of the certificate. */
+  SimulatedRequest payLocally() {
+    return wallets.pay(getWallet(0), wallets.getAddress(0, 1), 100);
+  }
+
+  void awaitFreeze() {
+    simulation.runUntil(
+        "a freeze of ledger 0", 12, () -> findTakeover() != null || !listOutcomes().isEmpty());
+  }
+
+  TakeoverOutcome awaitOutcome() {
+    simulation.runUntil("a closed report window on ledger 0", 25, () -> !listOutcomes().isEmpty());
+    return listOutcomes().getFirst();
+  }
+
+  /** Makes nodes Byzantine, as members only on ledger 0. */
+  void corrupt(List<Integer> nodes, Behavior... behaviors) {
+    nodes.forEach(node -> faults.corrupt(node, List.of(behaviors), ledger -> ledger == 0));
+  }
+
+  /** Loses the messages of ledger 0 that filter matches, outside the fault model's control. */
+  SimulatedNetwork.MessageFilter dropMessages(SimulatedNetwork.MessageFilter filter) {
+    SimulatedNetwork.MessageFilter scoped =
+        (sender, recipient, message) ->
+            message.ledger() == 0 && filter.matches(sender, recipient, message);
+    world.getNetwork().getDropFilters().add(scoped);
+    return scoped;
+  }
+
+  void blockChainAccess(Collection<Integer> nodes) {
+    faults.blockLinks(nodes, List.of(world.getNetwork().getChainEndpoint()), UNTIL_HEALED);
+  }
+
+  /** Returns the messages of one type that are sent on ledger 0 from now on. */
+  <T extends PeerMessage> List<T> recordMessages(Class<T> type) {
+    List<T> messages = new ArrayList<>();
+    world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onSend(int sender, int recipient, PeerMessage message) {
+                if (message.ledger() == 0 && type.isInstance(message)) {
+                  messages.add(type.cast(message));
+                }
+              }
+            });
+    return messages;
+  }
+
+  void finish() {
+    world.getNetwork().getDropFilters().clear();
+    simulation.finish();
+  }
+
+  static boolean isCosignature(PeerMessage message) {
+    return message instanceof PeerMessage.Attest attest
+        && attest.attestation().attestation().kind() == Attestation.Kind.COSIGN;
+  }
+}

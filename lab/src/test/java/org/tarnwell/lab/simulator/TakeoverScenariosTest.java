@@ -1,0 +1,485 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.FalseHead;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.Accusation;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Executions that break simpler versions of the report window, base selection and rotation. */
+class TakeoverScenariosTest {
+  private static final List<Integer> ACCOMPLICES = List.of(4, 5);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void omittedBlameStillConvictsTheEquivocator(long seed) {
+    Scenario scenario = new Scenario(5, seed);
+    scenario.corrupt(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
+    scenario.corrupt(List.of(0), Behavior.EQUIVOCATE);
+
+    assertThat(scenario.awaitOutcome().ranking()).doesNotContain(0);
+    scenario.finish();
+    assertThat(scenario.isConvicted(0)).isTrue();
+    assertThat(scenario.getEpoch().operator()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hiddenHeadSurvivesTheLongWindow(boolean memberReturns) {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 2
+                && (message instanceof PeerMessage.Attest
+                    || message instanceof PeerMessage.Certified
+                    || message instanceof PeerMessage.Updates));
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
+    UpdateId savedHead = scenario.getSavedHead();
+    // Direct pauses, because the fault injector would end them after the window's first block.
+    scenario.world.getNode(0).addPause(1);
+    scenario.world.getNode(1).addPause(1);
+    scenario.faults.setFalseHead(FalseHead.START);
+    scenario.corrupt(List.of(3), Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario.awaitFreeze();
+    scenario.simulation.runBlocks(9);
+    assertThat(scenario.listOutcomes()).isEmpty();
+
+    scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(savedHead);
+    scenario.world.getNode(memberReturns ? 0 : 1).addPause(-1);
+    scenario.finish();
+  }
+
+  /** The stale reports agree, so only the 3-block window lets the informed members report. */
+  @Test
+  void agreeingStaleReportsDoNotCloseTheWindowEarly() {
+    Scenario scenario = startHiddenHead(Topology.create(5));
+    UpdateId savedHead = scenario.getSavedHead();
+    scenario.awaitFreeze();
+
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
+    scenario.finish();
+  }
+
+  /** Blocks hold one transaction, and the freezes of other ledgers are ahead in the mempool. */
+  @Test
+  void queuedReportKeepsTheWindowOpen() {
+    Scenario scenario = startHiddenHead(Topology.create(5).withBlockCapacity(1));
+    UpdateId savedHead = scenario.getSavedHead();
+    Stream.of(6, 7, 8)
+        .forEach(
+            node ->
+                scenario
+                    .world
+                    .getLoop()
+                    .scheduleAfterBlocks(1.2, () -> scenario.faults.crash(node, UNTIL_HEALED)));
+    List<Long> deferredHeights = new ArrayList<>();
+    scenario
+        .world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onBlock(Block block) {
+                if (block.deferredLedgers().contains(0)) {
+                  deferredHeights.add(block.height());
+                }
+              }
+            });
+
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
+    assertThat(deferredHeights).isNotEmpty();
+    scenario.finish();
+  }
+
+  /** Only member 1 is honest and holds the lock; member 3 voted for the other fork. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void updateThatOnlyAccomplicesCertifySurvives(long seed) {
+    Scenario scenario = new Scenario(5, seed);
+    scenario.faults.setEvidenceHidden(true);
+    scenario.faults.setFalseHead(FalseHead.START);
+    scenario.corrupt(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
+    long branchHeight = scenario.getSavedHead().height();
+    // Honest members hear no conflicting vote, and no co-signature from which to build a
+    // certificate.
+    Map<Integer, Hash> firstVotes = new HashMap<>();
+    scenario.dropMessages(
+        (sender, recipient, message) -> {
+          if (sender == 0
+              || recipient == 0
+              || ACCOMPLICES.contains(sender)
+              || ACCOMPLICES.contains(recipient)) {
+            return false;
+          }
+          if (message instanceof PeerMessage.Attest attest && !Scenario.isCosignature(message)) {
+            firstVotes.putIfAbsent(sender, attest.attestation().attestation().update().hash());
+            return firstVotes.containsKey(recipient)
+                && !firstVotes.get(recipient).equals(firstVotes.get(sender));
+          }
+          return !(message instanceof PeerMessage.Reports || message instanceof PeerMessage.Accuse);
+        });
+    scenario.corrupt(List.of(0), Behavior.EQUIVOCATE);
+    scenario.simulation.runBlocks(0.01);
+    scenario.faults.terminate(0);
+    UpdateId savedHead = scenario.getSavedHead();
+    scenario.world.getNetwork().getDropFilters().clear();
+
+    assertThat(scenario.awaitOutcome().base().height())
+        .isGreaterThanOrEqualTo(savedHead.height())
+        .isGreaterThanOrEqualTo(branchHeight);
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void freezeOfTheOldEpochKeepsTransfersOfTheNewOne(long seed) {
+    Scenario scenario = new Scenario(5, seed);
+    scenario.corrupt(ACCOMPLICES, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario
+        .simulation
+        .getTriggers()
+        .runAfterMessage(
+            (_, _, message) ->
+                message.ledger() == 0
+                    && message instanceof PeerMessage.Propose propose
+                    && propose.update().header().handoverEpoch() != 0,
+            _ -> {
+              int successor = scenario.world.getChain().listOpenEpochs(0).getLast().operator();
+              int slowMember = successor == 1 ? 2 : 1;
+              List<Integer> others =
+                  IntStream.range(0, scenario.world.getNodes().size())
+                      .boxed()
+                      .filter(node -> node != slowMember)
+                      .toList();
+              scenario.dropMessages(
+                  (sender, recipient, message) ->
+                      recipient == slowMember
+                          && !(ACCOMPLICES.contains(sender)
+                              && (message instanceof PeerMessage.Status
+                                  || message instanceof PeerMessage.Accuse
+                                  || message instanceof PeerMessage.Reports)));
+              scenario.blockChainAccess(
+                  others.stream().filter(node -> !ACCOMPLICES.contains(node)).toList());
+            });
+    scenario.faults.resign(0);
+    scenario.simulation.runUntil(
+        "an update of the new epoch", 6, () -> scenario.getSavedHead().epoch() > 1);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+
+    scenario.awaitFreeze();
+    scenario.finish();
+    assertThat(scenario.simulation.getReachedCases()).doesNotContain(HardCase.FREEZE_WON_RACE);
+    assertThat(scenario.world.getChain().getEpoch(0, 2).state())
+        .isNotEqualTo(EpochRecord.State.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void handoverThatIsOnlyVotedActivatesItsConfiguration(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    scenario
+        .simulation
+        .getTriggers()
+        .runAfterMessage(
+            (_, _, message) ->
+                message.ledger() == 0
+                    && message instanceof PeerMessage.Propose propose
+                    && propose.update().header().handoverEpoch() != 0,
+            operator -> {
+              scenario.dropMessages(
+                  (_, _, message) ->
+                      Scenario.isCosignature(message) && scenario.getEpoch().epoch() == 1);
+              scenario.faults.crash(operator, UNTIL_HEALED);
+            });
+    scenario.faults.resign(0);
+    scenario.awaitOutcome();
+    scenario.finish();
+
+    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.HANDOVER_WON_RACE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void ledgerResumesAfterMostDisksAreLost(int quorumSize) {
+    for (boolean stalePrefix : new boolean[] {false, true}) {
+      Scenario scenario = new Scenario(quorumSize, 1);
+      SimulatedDisk staleDisk = scenario.world.getNode(0).getDisk().createCopy();
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
+      scenario.simulation.runBlocks(1);
+      UpdateId savedHead = scenario.getSavedHead();
+      scenario.faults.wipeDisks(scenario.listMembers().subList(0, quorumSize / 2 + 1), 0.1);
+      if (stalePrefix) {
+        scenario.corrupt(List.of(0));
+        scenario.faults.crash(0, 0.05);
+        scenario.world.getNode(0).replaceDisk(staleDisk, false);
+      }
+
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
+      assertThat(scenario.awaitOutcome().base().height())
+          .isGreaterThanOrEqualTo(savedHead.height());
+      scenario.finish();
+    }
+  }
+
+  @Test
+  void restartWithOneMemberDownFreezesWithoutBlame() {
+    Scenario scenario = new Scenario(3, 1);
+    assertThat(scenario.faults.terminate(3)).isTrue();
+    Stream.of(0, 1, 2).forEach(node -> scenario.faults.crash(node, 0.5));
+
+    assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.BLAMELESS);
+    scenario.finish();
+    assertThat(scenario.getEpoch().operator()).isZero();
+    assertThat(scenario.listMembers()).contains(1, 2).doesNotContain(3);
+  }
+
+  @Test
+  void mixedAccusationsAddUp() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corrupt(ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.WITHHOLD_REVEAL);
+    scenario.dropMessages(
+        (sender, _, message) ->
+            ACCOMPLICES.contains(sender) && message instanceof PeerMessage.Accuse);
+    List<Accusation.Kind> kinds = List.of(Accusation.Kind.values());
+    for (int member = 1; member <= 3; member++) {
+      deliverAccusation(scenario, member, kinds.get(member - 1), List.of(1, 2, 3));
+    }
+    scenario.simulation.runBlocks(1);
+
+    assertThat(scenario.getEpoch().state()).isEqualTo(EpochRecord.State.FROZEN);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void ledgerRecoversWhenOneMemberFreezesAlone(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 1 && message instanceof PeerMessage.Accuse);
+    for (int member = 2; member <= 2 + quorumSize / 2; member++) {
+      deliverAccusation(scenario, member, Accusation.Kind.STALL, List.of(1));
+    }
+    scenario.simulation.runBlocks(0.1);
+    assertThat(Objects.requireNonNull(scenario.world.getNode(1).findStatus()).replicas())
+        .anyMatch(replica -> replica.ledger() == 0 && replica.phase() == NodeStatus.Phase.FROZEN);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 10)).isEqualTo(State.COMPLETED);
+    scenario.finish();
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  @Test
+  void falseAccusersAndOneStallDeposeNobody() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corrupt(
+        ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario.payLocally();
+
+    assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.BLAMELESS);
+    scenario.finish();
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  @Test
+  void membersThatWithholdVotesLoseTheirSeats() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corrupt(ACCOMPLICES, Behavior.WITHHOLD_VOTES);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(30);
+    scenario.finish();
+    assertThat(scenario.listMembers()).contains(1, 2, 3).doesNotContainAnyElementsOf(ACCOMPLICES);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
+  /** The certificate reaches the chain, but its update reaches none of the reporters. */
+  @Test
+  void nobodyClaimsWithoutTheBaseData() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 3
+                && (message instanceof PeerMessage.Propose
+                    || message instanceof PeerMessage.Updates
+                    || message instanceof PeerMessage.SnapshotChunk));
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
+    // Only members 1, 2 and 3 can endorse, so a claim needs the member that lacks the data.
+    scenario.corrupt(ACCOMPLICES);
+    scenario.dropMessages(
+        (sender, _, message) ->
+            ACCOMPLICES.contains(sender)
+                && (message instanceof PeerMessage.Endorse
+                    || message instanceof PeerMessage.Accept));
+    scenario.blockChainAccess(ACCOMPLICES);
+    scenario.faults.crash(0, UNTIL_HEALED);
+    scenario.awaitOutcome();
+    scenario.simulation.runBlocks(8);
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+
+    scenario.finish();
+    assertThat(scenario.getEpoch().epoch()).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void refundsSucceedWithNoHeadroomInAnyDeliveryOrder(long seed) {
+    Scenario scenario = new Scenario(Topology.create(3).withLiquidity(0), seed);
+    SplittableRandom random = scenario.world.getRandom();
+    scenario.faults.dropMessages(
+        "half of all deliveries",
+        (_, _, message) -> message instanceof PeerMessage.Deliver && random.nextBoolean(),
+        3);
+    List<SimulatedRequest> requests = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      int source = random.nextInt(2);
+      requests.add(scenario.pay(source, 1 - source, random.nextLong(1, 200)));
+      scenario.simulation.runBlocks(random.nextDouble(0.1));
+    }
+    scenario.simulation.runUntil(
+        "all refunds",
+        6,
+        () ->
+            requests.stream().allMatch(SimulatedRequest::isFinal)
+                && scenario.simulation.getInvariants().findUnsettledValue() == null);
+
+    assertThat(requests).allMatch(request -> request.getState() == State.REFUNDED);
+    assertThat(List.of(scenario.getBalance(0), scenario.getBalance(1)))
+        .containsOnly(Topology.OPENING_BALANCE);
+  }
+
+  @Test
+  void newEpochCannotRewindTheChainHeight() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.simulation.runBlocks(2);
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Updates
+                || (message instanceof PeerMessage.Propose propose
+                    && propose.update().header().epoch() == 2));
+    scenario.faults.crash(0, UNTIL_HEALED);
+    scenario.simulation.runUntil("a proposal of epoch 2", 8, () -> !proposals.isEmpty());
+    Update first = proposals.getFirst().update();
+    Header header = first.header();
+    Header rewound =
+        new Header(
+            0,
+            2,
+            header.height(),
+            header.parent(),
+            2,
+            header.bodyHash(),
+            header.resultsRoot(),
+            header.stateRoot(),
+            header.readsRoot(),
+            header.totals(),
+            0);
+    int operator = scenario.getEpoch().operator();
+    scenario.corrupt(List.of(operator));
+    scenario.faults.crash(operator, UNTIL_HEALED);
+    Signature signature =
+        scenario
+            .world
+            .getNode(operator)
+            .getSigner()
+            .sign(new Attestation(Attestation.Kind.PROPOSE, rewound.computeId()));
+    List<PeerMessage.Attest> votes = scenario.recordMessages(PeerMessage.Attest.class);
+    scenario
+        .listMembers()
+        .forEach(
+            member ->
+                scenario
+                    .world
+                    .getNode(member)
+                    .post(
+                        node ->
+                            node.onPeerMessage(
+                                operator,
+                                new PeerMessage.Propose(
+                                    0, new Update(rewound, signature, first.body()), null))));
+    scenario.simulation.runUntil("the conviction", 4, () -> scenario.isConvicted(operator));
+
+    assertThat(votes)
+        .noneMatch(vote -> vote.attestation().attestation().update().equals(rewound.computeId()));
+  }
+
+  @Test
+  void overloadedOperatorKeepsItsLedger() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.faults.slowDisk(0, EventLoop.BLOCK_MICROS / 4, 8);
+    for (int round = 0; round < 60; round++) {
+      for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
+        scenario.pay(ledger, 0, 1);
+      }
+      scenario.simulation.runBlocks(0.1);
+    }
+    scenario.simulation.runBlocks(3);
+    scenario.finish();
+
+    assertThat(scenario.listOutcomes()).isEmpty();
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  /** Member 3 and two liars freeze ledger 0 on a stale head, unheard by those who know better. */
+  private static Scenario startHiddenHead(Topology topology) {
+    Scenario scenario = new Scenario(topology, 1);
+    scenario.faults.setEvidenceHidden(true);
+    scenario.faults.setFalseHead(FalseHead.ECHOED);
+    scenario.corrupt(
+        ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario.faults.partition(List.of(3), List.of(0, 1, 2), UNTIL_HEALED);
+    scenario.faults.withholdData(0, 3, UNTIL_HEALED);
+    scenario.blockChainAccess(List.of(0, 1, 2));
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
+    return scenario;
+  }
+
+  /** Signs an accusation with the key of member, as if member had observed its kind. */
+  private static void deliverAccusation(
+      Scenario scenario, int member, Accusation.Kind kind, List<Integer> recipients) {
+    Accusation accusation =
+        new Accusation(0, 1, member, kind, scenario.world.getChain().getHeight() + 2);
+    PeerMessage message =
+        new PeerMessage.Accuse(
+            0,
+            List.of(
+                new Accusation.Signed(
+                    accusation, scenario.world.getNode(member).getSigner().sign(accusation))));
+    for (int recipient : recipients) {
+      int sender = recipient == member ? ACCOMPLICES.getFirst() : member;
+      scenario.world.getNode(recipient).post(node -> node.onPeerMessage(sender, message));
+    }
+  }
+}
