@@ -23,7 +23,7 @@ public enum WireFormat {
     return this == BINARY ? Encoding.encode(type, value) : Json.write(value);
   }
 
-  <T> T decode(Class<T> type, byte[] bytes, int offset, int length) {
+  public <T> T decode(Class<T> type, byte[] bytes, int offset, int length) {
     return this == BINARY
         ? Encoding.decode(type, bytes, offset, length)
         : Json.read(type, Arrays.copyOfRange(bytes, offset, offset + length));

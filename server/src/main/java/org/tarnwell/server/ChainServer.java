@@ -1,0 +1,52 @@
+package org.tarnwell.server;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.runtime.ConfigFiles;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.ProcessLifecycle;
+import org.tarnwell.server.storage.CorruptStoreException;
+import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.RocksStore;
+
+/** Runs the chain process. */
+public final class ChainServer {
+  private ChainServer() {}
+
+  /**
+   * Runs the chain on the calling thread until SIGTERM. Throws if it cannot start; a later failure
+   * halts the process. A corrupt store is never replaced, because no other process can restore it.
+   */
+  public static void run(Path configFile) throws IOException {
+    try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
+      serve(configFile, lifecycle::runLoop, ProcessLifecycle::haltProcess);
+    }
+  }
+
+  static void serve(
+      Path configFile,
+      Function<CoreLoop, @Nullable Throwable> runLoop,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    ChainConfig config = ConfigFiles.readJson(ChainConfig.class, configFile);
+    Path dataDirectory = configFile.resolveSibling(config.dataDirectory());
+    ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
+    try (DirectoryLock _ = new DirectoryLock(dataDirectory);
+        CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(dataDirectory.resolve("store"), limits, loop)) {
+      var _ = new ChainRuntime(loop, configFile, config, store);
+      Throwable failure = runLoop.apply(loop);
+      if (failure != null) {
+        onFailure.accept(failure);
+      }
+    } catch (CorruptStoreException exception) {
+      throw new IOException(
+          exception.getMessage() + "; restore the data directory from a current copy", exception);
+    }
+  }
+}

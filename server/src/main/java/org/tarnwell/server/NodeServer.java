@@ -1,0 +1,136 @@
+package org.tarnwell.server;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.replication.host.NodeFactory;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.server.node.NodeRuntime;
+import org.tarnwell.server.runtime.ConfigFiles;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.ProcessLifecycle;
+import org.tarnwell.server.storage.CorruptStoreException;
+import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.DurableFiles;
+import org.tarnwell.server.storage.RocksStore;
+
+/** Runs a node process. */
+public final class NodeServer {
+  private static final String STORE_DIRECTORY = "store";
+  private static final String RESTORED_FILE = "restored";
+
+  private final Path configFile;
+  private final NodeConfig config;
+  private final Path dataDirectory;
+  private final NetworkDescriptor network;
+  private final Signer signer;
+  private final NodeFactory factory;
+
+  NodeServer(Path configFile, NodeFactory factory) throws IOException {
+    this.configFile = configFile;
+    this.config = ConfigFiles.readJson(NodeConfig.class, configFile);
+    this.dataDirectory = configFile.resolveSibling(config.dataDirectory());
+    this.network =
+        ConfigFiles.readJson(
+            NetworkDescriptor.class, configFile.resolveSibling(config.networkFile()));
+    if (network.version() != NetworkDescriptor.VERSION) {
+      throw new IOException(
+          "network_file has version="
+              + network.version()
+              + "; expected "
+              + NetworkDescriptor.VERSION);
+    }
+    this.signer =
+        ConfigFiles.readSigner(configFile.resolveSibling(config.keyFile()), network.networkId());
+    this.factory = factory;
+  }
+
+  /**
+   * Runs the node on the calling thread until SIGTERM. Throws if it cannot start; a later failure
+   * halts the process.
+   */
+  public static void run(Path configFile, NodeFactory factory) throws IOException {
+    try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
+      new NodeServer(configFile, factory).serve(lifecycle::runLoop, ProcessLifecycle::haltProcess);
+    }
+  }
+
+  /** Starts again with an empty store whenever the store proves corrupt. */
+  void serve(Function<CoreLoop, @Nullable Throwable> runLoop, Consumer<Throwable> onFailure)
+      throws IOException {
+    try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
+      while (true) {
+        try {
+          serveStore(runLoop, onFailure);
+          return;
+        } catch (CorruptStoreException exception) {
+          quarantineStore(exception);
+        }
+      }
+    }
+  }
+
+  private void serveStore(
+      Function<CoreLoop, @Nullable Throwable> runLoop, Consumer<Throwable> onFailure)
+      throws IOException {
+    Path restoredFile = dataDirectory.resolve(RESTORED_FILE);
+    boolean restored = Files.exists(restoredFile);
+    NodeSettings settings =
+        new NodeSettings(
+            network,
+            signer,
+            new Verifier(Ed25519.SCHEME, network.networkId()),
+            new SecureRandom().nextLong(),
+            restored);
+    ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
+        NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
+      runtime.startNode(
+          store.isEmpty() && !restored ? GenesisFiles.read(dataDirectory) : List.of());
+      // Nothing is sent before the loop runs, so these deletions precede the node's first
+      // signature.
+      GenesisFiles.delete(dataDirectory);
+      DurableFiles.delete(restoredFile);
+      Log.logInfo(
+          "node_started",
+          "key="
+              + signer.getPublicKey()
+              + " peer_listen="
+              + config.peerListen()
+              + " api_listen="
+              + config.apiListen());
+      Throwable failure = runLoop.apply(loop);
+      if (failure instanceof CorruptStoreException corruption) {
+        throw corruption;
+      } else if (failure != null) {
+        onFailure.accept(failure);
+      } else {
+        store.syncBlocking();
+        Log.logInfo("node_stopped", "");
+      }
+    }
+  }
+
+  private void quarantineStore(CorruptStoreException exception) throws IOException {
+    Path target = dataDirectory.resolve(STORE_DIRECTORY + "-corrupt-" + UUID.randomUUID());
+    GenesisFiles.delete(dataDirectory);
+    Files.move(dataDirectory.resolve(STORE_DIRECTORY), target);
+    DurableFiles.syncParent(target);
+    Log.logWarning(
+        "store_corrupt",
+        exception.getMessage() + "; moved to " + target + "; the node recovers from its peers");
+  }
+}

@@ -1,0 +1,173 @@
+package org.tarnwell.server.chain;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.WireFormat;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.server.http.ApiException;
+import org.tarnwell.server.http.Exchange;
+import org.tarnwell.server.http.Router;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.settlement.Chain;
+
+/** The routes of the chain (docs/api.md). Responses are signed and encoded once per block. */
+public final class ChainApi {
+  /** The longest that a long poll waits for a block. */
+  public static final int MAX_WAIT_MS = 25_000;
+
+  private static final int MAX_CACHE_BYTES = 16 << 20;
+
+  private record CacheKey(String resource, WireFormat format) {}
+
+  private record LongPoll(long fromHeight, Future<?> timeout) {}
+
+  private final CoreLoop loop;
+  private final BlockLog log;
+  private final Signer signer;
+  private final Map<CacheKey, byte[]> cache = new HashMap<>();
+  private final Map<Exchange, LongPoll> longPolls = new LinkedHashMap<>();
+  private long cacheBytes;
+
+  ChainApi(CoreLoop loop, BlockLog log, Signer signer) {
+    this.loop = loop;
+    this.log = log;
+    this.signer = signer;
+  }
+
+  void addRoutes(Router router) {
+    Chain chain = log.getChain();
+    router.addRoute("GET", "/v1/blocks", this::handleBlocks);
+    router.addRoute("POST", "/v1/transactions", this::handleTransaction);
+    addFactRoute(router, "/v1/chain", _ -> chain.getSummary());
+    addFactRoute(
+        router, "/v1/ledgers/{ledger}", exchange -> chain.findRoute(parseLedger(exchange)));
+    addFactRoute(
+        router,
+        "/v1/ledgers/{ledger}/epochs/{epoch}",
+        exchange ->
+            chain.findEpochFact(
+                parseLedger(exchange), exchange.parsePathParameter("epoch", Integer::parseInt)));
+    addFactRoute(
+        router,
+        "/v1/accounts/{key}",
+        exchange -> chain.getAccount(exchange.parsePathParameter("key", PublicKey::parseHex)));
+    addFactRoute(
+        router,
+        "/v1/ledgers/{ledger}/payouts/{hash}",
+        exchange ->
+            chain.getPayout(
+                parseLedger(exchange), exchange.parsePathParameter("hash", Hash::parseHex)));
+  }
+
+  /** Call it after each new block, within the same event. */
+  void publishBlock() {
+    clearCache();
+    for (Map.Entry<Exchange, LongPoll> entry : List.copyOf(longPolls.entrySet())) {
+      if (entry.getValue().fromHeight() <= log.getHeight()) {
+        entry.getValue().timeout().cancel(false);
+        respondPage(entry.getKey(), entry.getValue().fromHeight());
+      }
+    }
+  }
+
+  private void handleBlocks(Exchange exchange) {
+    long fromHeight = exchange.parseQueryParameter("from", Long::parseLong).orElse(1L);
+    if (fromHeight < 1) {
+      throw new ApiException(ProblemCode.MALFORMED, "from=" + fromHeight + " must be at least 1");
+    }
+    if (exchange.parseQueryFlag("wait") && fromHeight > log.getHeight()) {
+      LongPoll poll =
+          new LongPoll(
+              fromHeight,
+              loop.schedule(
+                  MAX_WAIT_MS, TimeUnit.MILLISECONDS, () -> respondPage(exchange, fromHeight)));
+      longPolls.put(exchange, poll);
+      exchange.setCloseHandler(
+          () -> {
+            poll.timeout().cancel(false);
+            longPolls.remove(exchange);
+          });
+    } else {
+      respondPage(exchange, fromHeight);
+    }
+  }
+
+  private void respondPage(Exchange exchange, long fromHeight) {
+    longPolls.remove(exchange);
+    respondCached(
+        exchange, "blocks " + fromHeight, BlockPage.class, () -> log.readPage(fromHeight));
+  }
+
+  private void handleTransaction(Exchange exchange) {
+    Answer.Problem problem = log.getChain().submit(exchange.parseBody(Transaction.class));
+    if (problem == null) {
+      exchange.respondEmpty(202);
+    } else {
+      exchange.respondProblem(problem);
+    }
+  }
+
+  private void addFactRoute(
+      Router router, String template, Function<Exchange, @Nullable ChainFact> lookup) {
+    router.addRoute(
+        "GET",
+        template,
+        exchange ->
+            respondCached(
+                exchange,
+                exchange.getPath(),
+                SignedFact.class,
+                () -> {
+                  ChainFact fact = lookup.apply(exchange);
+                  if (fact == null) {
+                    throw new ApiException(
+                        ProblemCode.NOT_FOUND,
+                        "no record for path="
+                            + exchange.getPath()
+                            + " at height="
+                            + log.getHeight());
+                  }
+                  return new SignedFact(fact, signer.sign((Record) fact));
+                }));
+  }
+
+  private <T> void respondCached(
+      Exchange exchange, String resource, Class<T> type, Supplier<T> supplier) {
+    WireFormat format = exchange.getResponseFormat();
+    CacheKey key = new CacheKey(resource, format);
+    byte[] content = cache.get(key);
+    if (content == null) {
+      content = format.encode(type, supplier.get());
+      if (cacheBytes > MAX_CACHE_BYTES) {
+        clearCache();
+      }
+      cache.put(key, content);
+      cacheBytes += content.length + resource.length() + 128;
+    }
+    exchange.respondBytes(200, format.getMediaType(), content);
+  }
+
+  private void clearCache() {
+    cache.clear();
+    cacheBytes = 0;
+  }
+
+  private static int parseLedger(Exchange exchange) {
+    return exchange.parsePathParameter("ledger", Integer::parseInt);
+  }
+}

@@ -1,0 +1,109 @@
+package org.tarnwell.server.chain;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.server.ChainConfig;
+import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.http.Exchange;
+import org.tarnwell.server.http.Health;
+import org.tarnwell.server.http.HttpListener;
+import org.tarnwell.server.http.MetricsPage;
+import org.tarnwell.server.http.Router;
+import org.tarnwell.server.runtime.ConfigFiles;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.storage.RocksStore;
+import org.tarnwell.settlement.Genesis;
+
+/** Produces a block per interval and serves the chain's API. Confined to the core loop. */
+public final class ChainRuntime {
+  /** The JSON form of a transaction is several times its binary limit. */
+  private static final int MAX_BODY_BYTES = 8 * Limits.MAX_TRANSACTION_BYTES;
+
+  private final CoreLoop loop;
+  private final RocksStore store;
+  private final BlockLog log;
+  private final ChainApi api;
+  private final Router router = new Router();
+  private final HttpListener listener;
+  private final long intervalNanos;
+  private long deadlineNanos;
+  private long transactionCount;
+
+  public ChainRuntime(CoreLoop loop, Path configFile, ChainConfig config, RocksStore store)
+      throws IOException {
+    Genesis genesis =
+        ConfigFiles.readJson(Genesis.class, configFile.resolveSibling(config.genesisFile()));
+    Signer signer =
+        ConfigFiles.readSigner(configFile.resolveSibling(config.keyFile()), genesis.networkId());
+    this.loop = loop;
+    this.store = store;
+    this.log = new BlockLog(store, genesis, signer);
+    this.api = new ChainApi(loop, log, signer);
+    this.listener =
+        new HttpListener(
+            loop,
+            new HttpListener.Settings(
+                config.listen(),
+                HttpListener.loadTls(configFile, config.tls()),
+                Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS),
+                MAX_BODY_BYTES,
+                true),
+            router);
+    this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(genesis.blockIntervalMs());
+    this.deadlineNanos = System.nanoTime();
+    api.addRoutes(router);
+    router.addRoute("GET", "/health", this::handleHealth);
+    router.addRoute("GET", "/ready", this::handleHealth);
+    router.addRoute("GET", "/metrics", this::handleMetrics);
+    router.setFallback(StaticFiles::serveFile);
+    scheduleBlock();
+    Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
+  }
+
+  /** Returns "METHOD template" for each route. */
+  public List<String> listRoutes() {
+    return router.listRoutes();
+  }
+
+  /**
+   * Keeps a fixed rate through small delays, but never shortens an interval to catch up after a
+   * pause.
+   */
+  private void scheduleBlock() {
+    long nowNanos = System.nanoTime();
+    deadlineNanos =
+        (nowNanos - deadlineNanos > intervalNanos / 20 ? nowNanos : deadlineNanos) + intervalNanos;
+    loop.runAfter(deadlineNanos - nowNanos, TimeUnit.NANOSECONDS, this::produceBlock);
+  }
+
+  private void produceBlock() {
+    transactionCount += log.appendBlock().block().transactions().size();
+    api.publishBlock();
+    scheduleBlock();
+  }
+
+  private void handleHealth(Exchange exchange) {
+    exchange.respondJson(200, new Health(log.getHeight()));
+  }
+
+  private void handleMetrics(Exchange exchange) {
+    ChainFact.Summary summary = log.getChain().getSummary();
+    MetricsPage page = new MetricsPage(listener, store);
+    page.addGauge("chain_height", "Newest block", summary.chainHeight());
+    page.addGauge(
+        "chain_mempool_transactions", "Transactions waiting for a block", summary.mempoolSize());
+    page.addGauge("chain_ledgers", "Ledgers", summary.ledgerCount());
+    page.addGauge("chain_operators", "Registered operators", summary.operatorCount());
+    page.addGauge("chain_pool_balance", "Clearing pool, in minor units", summary.poolBalance());
+    page.addCounter(
+        "chain_transactions", "Transactions included since the process started", transactionCount);
+    page.respondTo(exchange);
+  }
+}

@@ -1,0 +1,37 @@
+package org.tarnwell.server.http;
+
+import java.util.function.Supplier;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.MalformedException;
+
+/** Refuses a request. Any other exception from a handler is a bug and stops the process. */
+public final class ApiException extends RuntimeException {
+  private final ProblemCode code;
+  private final int status;
+
+  public ApiException(ProblemCode code, String detail) {
+    this(code, code.getHttpStatus(), detail);
+  }
+
+  ApiException(ProblemCode code, int status, String detail) {
+    super(detail, null, false, false);
+    this.code = code;
+    this.status = status;
+  }
+
+  /** Runs a parser or a validating constructor on client input. */
+  public static <T> T parseInput(String name, Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException | MalformedException exception) {
+      throw new ApiException(
+          ProblemCode.MALFORMED, "invalid " + name + ": " + exception.getMessage());
+    }
+  }
+
+  ProblemDocument toDocument() {
+    return ProblemDocument.create(
+        Answer.Problem.create(code, String.valueOf(getMessage())), status, null);
+  }
+}

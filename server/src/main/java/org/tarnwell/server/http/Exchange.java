@@ -1,0 +1,230 @@
+package org.tarnwell.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.*;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.WireFormat;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.Json;
+
+/** One request and its response. Output to a closed connection is discarded. */
+public final class Exchange {
+  private final HttpConnection connection;
+  private final HttpRequest request;
+  private final QueryStringDecoder uri;
+  private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+  private byte[] body;
+  private Map<String, String> pathParameters = Map.of();
+  private ByteArrayOutputStream streamBuffer = new ByteArrayOutputStream(0);
+  private boolean streamHeadersSent;
+  private boolean streamFlushRequested;
+  private boolean finished;
+
+  Exchange(HttpConnection connection, HttpRequest request, byte[] body) {
+    this.connection = connection;
+    this.request = request;
+    this.uri = new QueryStringDecoder(request.uri());
+    this.body = body;
+  }
+
+  public String getMethod() {
+    return request.method().name();
+  }
+
+  /** Returns the path without percent-decoding; no route needs it. */
+  public String getPath() {
+    return uri.rawPath();
+  }
+
+  public @Nullable String findHeader(String name) {
+    return request.headers().get(name);
+  }
+
+  void setPathParameters(Map<String, String> parameters) {
+    pathParameters = parameters;
+  }
+
+  public <T> T parsePathParameter(String name, Function<String, T> parser) {
+    String text = Objects.requireNonNull(pathParameters.get(name), name);
+    return ApiException.parseInput(name, () -> parser.apply(text));
+  }
+
+  public <T> Optional<T> parseQueryParameter(String name, Function<String, T> parser) {
+    List<String> values =
+        ApiException.parseInput("query", () -> uri.parameters().getOrDefault(name, List.of()));
+    if (values.size() > 1) {
+      throw new ApiException(ProblemCode.MALFORMED, "query parameter=" + name + " is repeated");
+    }
+    return values.stream()
+        .findFirst()
+        .map(text -> ApiException.parseInput(name, () -> parser.apply(text)));
+  }
+
+  public boolean parseQueryFlag(String name) {
+    return parseQueryParameter(
+            name,
+            text ->
+                switch (text) {
+                  case "true" -> true;
+                  case "false" -> false;
+                  default -> throw new IllegalArgumentException("expected true or false");
+                })
+        .orElse(false);
+  }
+
+  /** Decodes the body according to its Content-Type. */
+  public <T> T parseBody(Class<T> type) {
+    String contentType =
+        Objects.requireNonNullElse(findHeader("content-type"), WireFormat.JSON.getMediaType())
+            .toLowerCase(Locale.ROOT);
+    for (WireFormat format : WireFormat.values()) {
+      if (contentType.startsWith(format.getMediaType())) {
+        return ApiException.parseInput("body", () -> format.decode(type, body, 0, body.length));
+      }
+    }
+    throw new ApiException(
+        ProblemCode.MALFORMED,
+        415,
+        "content type="
+            + contentType
+            + " is unsupported; expected "
+            + WireFormat.JSON.getMediaType()
+            + " or "
+            + WireFormat.BINARY.getMediaType());
+  }
+
+  /** Frees the body and returns its length. */
+  int releaseBody() {
+    int length = body.length;
+    body = new byte[0];
+    return length;
+  }
+
+  public WireFormat getResponseFormat() {
+    String accept = findHeader("accept");
+    return accept != null && accept.contains(WireFormat.BINARY.getMediaType())
+        ? WireFormat.BINARY
+        : WireFormat.JSON;
+  }
+
+  /** Counts calls against the rate limit of the client's address, or refuses the request. */
+  public void chargeCalls(int count) {
+    connection.chargeCalls(count);
+  }
+
+  /** Runs handler if the connection closes before the response is complete, or has closed. */
+  public void setCloseHandler(Runnable handler) {
+    if (isOpen()) {
+      connection.setCloseHandler(handler);
+    } else {
+      handler.run();
+    }
+  }
+
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  /** Returns false while the client is too far behind in reading. */
+  public boolean isWritable() {
+    return connection.isWritable(streamBuffer.size());
+  }
+
+  public void setHeader(String name, String value) {
+    responseHeaders.set(name, value);
+  }
+
+  public <T> void respond(int status, Class<T> type, T value) {
+    WireFormat format = getResponseFormat();
+    respondBytes(status, format.getMediaType(), format.encode(type, value));
+  }
+
+  public void respondJson(int status, Record value) {
+    respondBytes(status, WireFormat.JSON.getMediaType(), Json.write(value));
+  }
+
+  public void respondProblem(Answer.Problem problem) {
+    respondProblem(ProblemDocument.create(problem, problem.code().getHttpStatus(), null));
+  }
+
+  public void respondProblem(ProblemDocument document) {
+    if (document.status() == 429 || document.status() == 503) {
+      setHeader("retry-after", "1");
+    }
+    respondBytes(document.status(), ProblemDocument.MEDIA_TYPE, Json.write(document));
+  }
+
+  public void respondEmpty(int status) {
+    writeFullResponse(status, new byte[0]);
+  }
+
+  /** Does not copy content, so many responses can share it. */
+  public void respondBytes(int status, String mediaType, byte[] content) {
+    setHeader("content-type", mediaType);
+    writeFullResponse(status, content);
+  }
+
+  private void writeFullResponse(int status, byte[] content) {
+    finished = true;
+    responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+    connection.writeHead(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.wrappedBuffer(content),
+            responseHeaders,
+            EmptyHttpHeaders.INSTANCE),
+        isKeepAlive());
+    connection.finishExchange(isKeepAlive());
+  }
+
+  /** Appends to a chunked 200 response. The headers and all data of one turn share a packet. */
+  public void writeStream(String mediaType, byte[] data) {
+    if (finished || !isOpen()) {
+      return;
+    }
+    streamBuffer.writeBytes(data);
+    if (!streamFlushRequested) {
+      streamFlushRequested = true;
+      connection.getLoop().runBeforeFlush(() -> flushStream(mediaType));
+    }
+  }
+
+  /** Ends the stream after data. */
+  public void finishStream(String mediaType, byte[] data) {
+    writeStream(mediaType, data);
+    finished = true;
+  }
+
+  private void flushStream(String mediaType) {
+    streamFlushRequested = false;
+    byte[] data = streamBuffer.toByteArray();
+    streamBuffer = new ByteArrayOutputStream(0);
+    if (!streamHeadersSent) {
+      streamHeadersSent = true;
+      setHeader("content-type", mediaType);
+      responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+      connection.writeHead(
+          new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders),
+          isKeepAlive());
+    }
+    if (finished) {
+      connection.writeContent(new DefaultLastHttpContent(Unpooled.wrappedBuffer(data)));
+      connection.finishExchange(isKeepAlive());
+    } else {
+      connection.writeContent(new DefaultHttpContent(Unpooled.wrappedBuffer(data)));
+    }
+  }
+
+  private boolean isKeepAlive() {
+    return request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
+  }
+}

@@ -1,0 +1,231 @@
+package org.tarnwell.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.*;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Sockets;
+
+/**
+ * One HTTP/1.1 connection. It serves one exchange at a time, and stops reading while others wait.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final int MAX_PIPELINED_REQUESTS = 64;
+  private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Closing with unread input sends a reset, which can discard the last response. */
+  private static final int LINGER_MS = 1000;
+
+  private final HttpListener listener;
+  private final Channel channel;
+  private final ClientQuota quota;
+  private final ArrayDeque<Exchange> pipelined = new ArrayDeque<>();
+  private @Nullable HttpRequest receiving;
+  private ByteArrayOutputStream receivedBody = new ByteArrayOutputStream(0);
+  private @Nullable ApiException refusal;
+  private @Nullable Runnable closeHandler;
+  private boolean busy;
+  private boolean closing;
+  private long activityNanos = System.nanoTime();
+  private long drainedNanos = System.nanoTime();
+
+  HttpConnection(HttpListener listener, Channel channel, ClientQuota quota) {
+    this.listener = listener;
+    this.channel = channel;
+    this.quota = quota;
+  }
+
+  CoreLoop getLoop() {
+    return listener.getLoop();
+  }
+
+  boolean isOpen() {
+    return channel.isActive();
+  }
+
+  boolean isWritable(int additionalBytes) {
+    return channel.bytesBeforeUnwritable() > additionalBytes;
+  }
+
+  void setCloseHandler(Runnable handler) {
+    closeHandler = handler;
+  }
+
+  void chargeCalls(int count) {
+    quota.chargeCalls(count);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (refusal != null || closing) {
+      return;
+    }
+    try {
+      if (message.decoderResult().isFailure()) {
+        Throwable cause = message.decoderResult().cause();
+        throw new ApiException(
+            cause instanceof TooLongFrameException ? ProblemCode.TOO_LARGE : ProblemCode.MALFORMED,
+            "invalid HTTP request: " + cause.getMessage());
+      }
+      if (message instanceof HttpRequest request) {
+        beginRequest(request);
+      }
+      if (message instanceof HttpContent content) {
+        appendContent(content);
+      }
+    } catch (ApiException exception) {
+      refuseConnection(exception);
+    }
+  }
+
+  private void beginRequest(HttpRequest request) {
+    requireBodyWithinLimit(HttpUtil.getContentLength(request, 0L));
+    if (pipelined.size() >= MAX_PIPELINED_REQUESTS) {
+      throw new ApiException(
+          ProblemCode.OVERLOADED, "more than " + MAX_PIPELINED_REQUESTS + " pipelined requests");
+    }
+    receiving = request;
+    activityNanos = System.nanoTime();
+    if (!busy && HttpUtil.is100ContinueExpected(request)) {
+      writeContent(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void appendContent(HttpContent content) {
+    int length = content.content().readableBytes();
+    requireBodyWithinLimit((long) receivedBody.size() + length);
+    listener.reserveBodyBytes(length);
+    receivedBody.writeBytes(ByteBufUtil.getBytes(content.content()));
+    if (content instanceof LastHttpContent && receiving != null) {
+      pipelined.add(new Exchange(this, receiving, receivedBody.toByteArray()));
+      receiving = null;
+      receivedBody = new ByteArrayOutputStream(0);
+      startNextExchange();
+    }
+  }
+
+  private void requireBodyWithinLimit(long bytes) {
+    if (bytes > listener.getMaxBodyBytes()) {
+      throw new ApiException(
+          ProblemCode.TOO_LARGE,
+          "body has at least " + bytes + " bytes; the limit is " + listener.getMaxBodyBytes());
+    }
+  }
+
+  /** Answers the requests already received, then reports exception and closes. */
+  void refuseConnection(ApiException exception) {
+    refusal = exception;
+    discardPartialRequest();
+    startNextExchange();
+  }
+
+  private void startNextExchange() {
+    if (!busy && !closing && channel.isWritable()) {
+      if (!pipelined.isEmpty()) {
+        busy = true;
+        listener.enqueueExchange(pipelined.remove());
+      } else if (refusal != null) {
+        // An HTTP/1.0 request closes its connection after the response.
+        new Exchange(
+                this,
+                new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/"),
+                new byte[0])
+            .respondProblem(refusal.toDocument());
+      }
+    }
+    channel.config().setAutoRead(closing || pipelined.isEmpty());
+  }
+
+  void writeHead(HttpResponse response, boolean keepAlive) {
+    if (!keepAlive) {
+      response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    }
+    listener.finishHead(response);
+    writeContent(response);
+  }
+
+  void writeContent(HttpObject message) {
+    if (isOpen()) {
+      getLoop().write(channel, message);
+    }
+  }
+
+  void finishExchange(boolean keepAlive) {
+    busy = false;
+    closeHandler = null;
+    activityNanos = System.nanoTime();
+    if (!keepAlive && isOpen()) {
+      closing = true;
+      int lingerMs = refusal == null ? 0 : LINGER_MS;
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(_ -> getLoop().runAfter(lingerMs, TimeUnit.MILLISECONDS, channel::close));
+    }
+    startNextExchange();
+  }
+
+  long getUnsentBytes() {
+    ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+    return buffer == null ? 0 : buffer.totalPendingWriteBytes();
+  }
+
+  /** Closes the connection if it is idle, or slow to send a request or to read a response. */
+  void enforceTimeouts(long nowNanos, long idleTimeoutNanos) {
+    if (getUnsentBytes() == 0) {
+      drainedNanos = nowNanos;
+    }
+    long timeoutNanos =
+        receiving == null ? idleTimeoutNanos : Math.min(idleTimeoutNanos, TRANSFER_TIMEOUT_NANOS);
+    if (!busy && nowNanos - activityNanos > timeoutNanos) {
+      abortConnection();
+    } else if (nowNanos - Math.max(drainedNanos, activityNanos) > TRANSFER_TIMEOUT_NANOS) {
+      abortConnection();
+    }
+  }
+
+  void abortConnection() {
+    Sockets.abort(channel);
+  }
+
+  private void discardPartialRequest() {
+    listener.releaseBodyBytes(receivedBody.size());
+    receivedBody = new ByteArrayOutputStream(0);
+    receiving = null;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      getLoop().defer(this::startNextExchange);
+    }
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    closing = true;
+    discardPartialRequest();
+    pipelined.forEach(exchange -> listener.releaseBodyBytes(exchange.releaseBody()));
+    pipelined.clear();
+    quota.connectionCount--;
+    listener.removeConnection(this);
+    if (closeHandler != null) {
+      getLoop().runEvent(closeHandler);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    abortConnection();
+  }
+}

@@ -1,0 +1,224 @@
+package org.tarnwell.server.http;
+
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.TlsConfig;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Sockets;
+
+/** An HTTP server on the core loop, for the node and the chain. Handlers run as background work. */
+public final class HttpListener implements CoreLoop.BackgroundWork {
+  private static final int MAX_BUFFERED_BODY_BYTES = 32 << 20;
+  private static final int MAX_UNSENT_BYTES = 64 << 20;
+  private static final long SLICE_NANOS = 500_000;
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
+
+  /** Connections over a limit are told so, until this many of them are open. */
+  private static final int MAX_REFUSED_CONNECTIONS = 256;
+
+  /**
+   * The settings of one listener.
+   *
+   * @param crossOrigin whether pages of any origin may call it
+   */
+  public record Settings(
+      String address,
+      @Nullable SslContext tls,
+      ResourceLimits limits,
+      int maxBodyBytes,
+      boolean crossOrigin) {}
+
+  private final CoreLoop loop;
+  private final Settings settings;
+  private final Router router;
+  private final int port;
+  private final Set<HttpConnection> connections = new HashSet<>();
+  private final Map<InetAddress, ClientQuota> quotas = new HashMap<>();
+  private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
+  private final Map<Integer, Long> responseCounts = new TreeMap<>();
+  private long bufferedBodyBytes;
+
+  public HttpListener(CoreLoop loop, Settings settings, Router router) throws IOException {
+    this.loop = loop;
+    this.settings = settings;
+    this.router = router;
+    this.port = Sockets.listen(loop, settings.address(), this::acceptChannel);
+    loop.addBackgroundWork(this);
+    sweepConnections();
+  }
+
+  /** Loads the PEM files that config names, relative to configFile. */
+  public static @Nullable SslContext loadTls(Path configFile, @Nullable TlsConfig config)
+      throws IOException {
+    if (config == null) {
+      return null;
+    }
+    try {
+      return SslContextBuilder.forServer(
+              configFile.resolveSibling(config.certificateFile()).toFile(),
+              configFile.resolveSibling(config.privateKeyFile()).toFile())
+          .build();
+    } catch (IllegalArgumentException exception) {
+      throw new IOException("cannot load TLS files: " + exception.getMessage(), exception);
+    }
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  /** Returns the number of responses by status. */
+  public Map<Integer, Long> getResponseCounts() {
+    return Collections.unmodifiableMap(responseCounts);
+  }
+
+  private void acceptChannel(EpollSocketChannel channel) {
+    ResourceLimits limits = settings.limits();
+    ClientQuota quota =
+        quotas.computeIfAbsent(
+            channel.remoteAddress().getAddress(),
+            _ -> new ClientQuota(limits.getCallsPerSecondPerAddress()));
+    int excess =
+        Math.max(
+            connections.size() - limits.getMaxConnections(),
+            quota.connectionCount - limits.getMaxConnectionsPerAddress());
+    if (excess >= MAX_REFUSED_CONNECTIONS) {
+      Sockets.abort(channel);
+      return;
+    }
+    HttpConnection connection = new HttpConnection(this, channel, quota);
+    quota.connectionCount++;
+    connections.add(connection);
+    channel.config().setWriteBufferWaterMark(WATER_MARK).setTcpUserTimeout(30_000);
+    if (settings.tls() != null) {
+      channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 * 1024)), connection);
+    if (excess >= 0) {
+      loop.defer(
+          () ->
+              connection.refuseConnection(
+                  new ApiException(
+                      ProblemCode.OVERLOADED,
+                      "too many connections: max_connections="
+                          + limits.getMaxConnections()
+                          + " max_connections_per_address="
+                          + limits.getMaxConnectionsPerAddress())));
+    }
+  }
+
+  /** One timer for all connections costs less than one for each request. */
+  private void sweepConnections() {
+    long nowNanos = System.nanoTime();
+    int idleTimeoutMs = settings.limits().getIdleTimeoutMs();
+    long unsentBytes = connections.stream().mapToLong(HttpConnection::getUnsentBytes).sum();
+    long fairShareBytes = MAX_UNSENT_BYTES / Math.max(1, connections.size());
+    for (HttpConnection connection : List.copyOf(connections)) {
+      if (unsentBytes > MAX_UNSENT_BYTES && connection.getUnsentBytes() > fairShareBytes) {
+        connection.abortConnection();
+      } else {
+        connection.enforceTimeouts(nowNanos, TimeUnit.MILLISECONDS.toNanos(idleTimeoutMs));
+      }
+    }
+    quotas.values().removeIf(ClientQuota::isUnused);
+    loop.runAfter(Math.min(1000, idleTimeoutMs), TimeUnit.MILLISECONDS, this::sweepConnections);
+  }
+
+  @Override
+  public boolean hasRunnableWork() {
+    return !queue.isEmpty();
+  }
+
+  @Override
+  public void runSlice() {
+    long startNanos = System.nanoTime();
+    do {
+      Exchange exchange = queue.remove();
+      loop.runEvent(() -> handleExchange(exchange));
+      releaseBodyBytes(exchange.releaseBody());
+    } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+  }
+
+  private void handleExchange(Exchange exchange) {
+    try {
+      exchange.chargeCalls(1);
+      if (settings.crossOrigin() && exchange.getMethod().equals("OPTIONS")) {
+        exchange.setHeader("access-control-allow-methods", "GET, POST");
+        exchange.setHeader("access-control-allow-headers", "accept, content-type, last-event-id");
+        exchange.setHeader("access-control-max-age", "86400");
+        exchange.respondEmpty(204);
+      } else {
+        router.dispatch(exchange);
+      }
+    } catch (ApiException exception) {
+      exchange.respondProblem(exception.toDocument());
+    }
+  }
+
+  void finishHead(HttpResponse response) {
+    responseCounts.merge(response.status().code(), 1L, Long::sum);
+    response.headers().set("cache-control", "no-store").set("x-content-type-options", "nosniff");
+    if (settings.crossOrigin()) {
+      response.headers().set("access-control-allow-origin", "*");
+      if (response.headers().contains("retry-after")) {
+        response.headers().set("access-control-expose-headers", "retry-after");
+      }
+    }
+  }
+
+  void reserveBodyBytes(int bytes) {
+    if (bytes > 0 && bufferedBodyBytes + bytes > MAX_BUFFERED_BODY_BYTES) {
+      throw new ApiException(
+          ProblemCode.OVERLOADED,
+          "request bodies fill the buffer of " + MAX_BUFFERED_BODY_BYTES + " bytes");
+    }
+    bufferedBodyBytes += bytes;
+  }
+
+  void releaseBodyBytes(int bytes) {
+    bufferedBodyBytes -= bytes;
+  }
+
+  void enqueueExchange(Exchange exchange) {
+    queue.add(exchange);
+  }
+
+  void removeConnection(HttpConnection connection) {
+    connections.remove(connection);
+  }
+
+  int getMaxBodyBytes() {
+    return settings.maxBodyBytes();
+  }
+
+  CoreLoop getLoop() {
+    return loop;
+  }
+}

@@ -1,0 +1,105 @@
+package org.tarnwell.server.node;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.server.http.ApiException;
+import org.tarnwell.server.http.Exchange;
+import org.tarnwell.server.http.ProblemDocument;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/** Server-sent events of one wallet's history: a loop of {@link Call.Watch} calls. */
+final class EventStream {
+  private static final String MEDIA_TYPE = "text/event-stream";
+  private static final int RETRY_DELAY_MS = 500;
+
+  private final CoreLoop loop;
+  private final CallQueue calls;
+  private final Exchange exchange;
+  private final Address address;
+  private final boolean escalate;
+  private long cursor;
+
+  EventStream(CoreLoop loop, CallQueue calls, Exchange exchange, Address address) {
+    this.loop = loop;
+    this.calls = calls;
+    this.exchange = exchange;
+    this.address = address;
+    this.escalate = exchange.parseQueryFlag("escalate");
+    // A browser reconnects to the original URL, so the header has precedence.
+    String lastEventId = exchange.findHeader("last-event-id");
+    this.cursor =
+        lastEventId != null
+            ? ApiException.parseInput("Last-Event-ID", () -> Long.parseLong(lastEventId))
+            : exchange.parseQueryParameter("after", Long::parseLong).orElse(0L);
+    if (cursor < 0) {
+      throw new ApiException(ProblemCode.MALFORMED, "after=" + cursor + " must not be negative");
+    }
+  }
+
+  /** Reads the balance first, so that a wrong node or an unknown wallet gets an error status. */
+  void startStream() {
+    submitCall(
+        new Call.Read(address.key(), null, Call.Read.LATEST, 0),
+        answer -> {
+          if (answer instanceof Answer.Problem problem) {
+            exchange.respondProblem(problem);
+          } else {
+            writeText("retry: 1000\n\n");
+            loop.defer(this::watchWallet);
+          }
+        });
+  }
+
+  private void watchWallet() {
+    if (!exchange.isOpen()) {
+      return;
+    }
+    try {
+      submitCall(new Call.Watch(address.key(), cursor), this::handleAnswer);
+    } catch (ApiException overloaded) {
+      watchLater();
+    }
+  }
+
+  private void handleAnswer(Answer answer) {
+    if (answer instanceof Answer.WalletPage page && !page.entries().isEmpty()) {
+      cursor = page.entries().getLast().sequence();
+      writeText("id: " + cursor + "\nevent: page\ndata: " + Json.writeString(page) + "\n\n");
+      loop.defer(this::watchWallet);
+    } else if (answer instanceof Answer.Problem problem
+        && problem.code() != ProblemCode.TIMEOUT
+        && problem.code() != ProblemCode.OVERLOADED) {
+      String document =
+          Json.writeString(ProblemDocument.create(problem, problem.code().getHttpStatus(), null));
+      exchange.finishStream(
+          MEDIA_TYPE,
+          ("event: problem\ndata: " + document + "\n\n").getBytes(StandardCharsets.UTF_8));
+    } else {
+      writeText(": keep-alive\n\n");
+      watchLater();
+    }
+  }
+
+  private void watchLater() {
+    loop.runAfter(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::watchWallet);
+  }
+
+  private void submitCall(Call call, Consumer<Answer> reply) {
+    calls.submitCalls(
+        exchange,
+        List.of(new LedgerCall(address.ledger(), escalate, call)),
+        (_, answer) -> reply.accept(answer));
+  }
+
+  private void writeText(String text) {
+    exchange.writeStream(MEDIA_TYPE, text.getBytes(StandardCharsets.UTF_8));
+  }
+}

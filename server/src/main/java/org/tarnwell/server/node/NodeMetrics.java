@@ -1,0 +1,116 @@
+package org.tarnwell.server.node;
+
+import java.util.Locale;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.Shape;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.http.MetricsPage;
+import org.tarnwell.server.peer.PeerTransport;
+
+/** Converts a node's state to Prometheus samples. */
+final class NodeMetrics {
+  private NodeMetrics() {}
+
+  static void addStatus(MetricsPage page, NodeStatus status) {
+    page.addGauge("chain_height", "Newest block applied", status.chainHeight());
+    for (NodeStatus.ReplicaStatus replica : status.replicas()) {
+      String[] ledger = {"ledger", Integer.toString(replica.ledger())};
+      page.addGauge(
+          "replica_state",
+          "1 for the current role and phase",
+          1,
+          ledger[0],
+          ledger[1],
+          "role",
+          formatConstant(replica.role()),
+          "phase",
+          formatConstant(replica.phase()));
+      page.addGauge("replica_epoch", "Current epoch", replica.epoch(), ledger);
+      page.addGauge("replica_head_height", "Newest update executed", replica.headHeight(), ledger);
+      page.addGauge(
+          "replica_certified_height", "Newest update saved", replica.certifiedHeight(), ledger);
+      page.addGauge(
+          "replica_lag_updates", "Updates behind the peers", replica.lagUpdates(), ledger);
+      page.addGauge(
+          "replica_backfill_height",
+          "Highest update whose history is missing",
+          replica.backfillHeight(),
+          ledger);
+      page.addGauge(
+          "replica_accusations", "Unexpired accusations", replica.accusationCount(), ledger);
+      page.addGauge("ledger_wallets", "Open wallets", replica.walletCount(), ledger);
+      page.addGauge(
+          "ledger_balances",
+          "Sum of balances, in minor units",
+          replica.totals().balances(),
+          ledger);
+      page.addGauge(
+          "ledger_pending_outbound",
+          "Unacknowledged debits, in minor units",
+          replica.totals().pendingOutbound(),
+          ledger);
+      page.addGauge(
+          "ledger_reserves",
+          "Booked reserves, in minor units",
+          replica.totals().reserves(),
+          ledger);
+      page.addGauge(
+          "ledger_headroom",
+          "Reserves above liabilities, in minor units",
+          replica.totals().getHeadroom(),
+          ledger);
+      page.addGauge(
+          "ledger_channel_backlog",
+          "Most unacknowledged messages on one channel",
+          replica.channelBacklog(),
+          ledger);
+    }
+  }
+
+  static void addCalls(MetricsPage page, CallQueue calls) {
+    page.addGauge("pending_calls", "Calls admitted and not yet answered", calls.getPendingCalls());
+    calls
+        .getStatistics()
+        .forEach(
+            (type, statistics) -> {
+              String kind = ((Shape.RecordShape) Shape.getShape(type)).getKind();
+              page.addHistogram(
+                  "call_duration_seconds",
+                  "Time from admission to answer",
+                  statistics.latency,
+                  "call",
+                  kind);
+              for (ProblemCode code : ProblemCode.values()) {
+                long count = statistics.problemCounts[code.ordinal()];
+                if (count > 0) {
+                  page.addCounter(
+                      "call_problems",
+                      "Calls answered with a problem",
+                      count,
+                      "call",
+                      kind,
+                      "code",
+                      formatConstant(code));
+                }
+              }
+            });
+  }
+
+  static void addPeers(MetricsPage page, PeerTransport.Statistics peers) {
+    page.addGauge("peer_connections", "Connected peers", peers.connectedPeers());
+    page.addCounter("peer_sent_messages", "Messages sent to peers", peers.sentMessages());
+    page.addCounter("peer_sent_bytes", "Bytes sent to peers, before TLS", peers.sentBytes());
+    page.addCounter(
+        "peer_received_messages", "Messages received from peers", peers.receivedMessages());
+    page.addCounter(
+        "peer_resets", "Times that messages to a peer may have been lost", peers.resets());
+    page.addCounter(
+        "peer_rejections",
+        "Connections closed for a protocol or identity error",
+        peers.rejections());
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

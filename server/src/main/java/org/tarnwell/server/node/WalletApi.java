@@ -1,0 +1,198 @@
+package org.tarnwell.server.node;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.tarnwell.client.WireFormat;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.server.http.ApiException;
+import org.tarnwell.server.http.Exchange;
+import org.tarnwell.server.http.ProblemDocument;
+import org.tarnwell.server.http.Router;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/** The wallet routes of a node (docs/api.md). Each translates HTTP to {@link LedgerCall}s. */
+final class WalletApi {
+  private static final int DEFAULT_HISTORY_LIMIT = 100;
+
+  private final CoreLoop loop;
+  private final CallQueue calls;
+
+  WalletApi(CoreLoop loop, CallQueue calls) {
+    this.loop = loop;
+    this.calls = calls;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute("POST", "/v1/batch", this::handleBatch);
+    router.addRoute("POST", "/v1/ledgers/{ledger}/requests", this::handleSubmit);
+    router.addRoute(
+        "GET",
+        "/v1/wallets/{address}/requests/{id}",
+        exchange -> {
+          Address address = parseAddress(exchange);
+          answerCall(
+              exchange,
+              address.ledger(),
+              new Call.GetOutcome(
+                  address.key(), exchange.parsePathParameter("id", WalletApi::parseUuid)));
+        });
+    router.addRoute(
+        "GET",
+        "/v1/ledgers/{ledger}/channels/{source}/{sequence}",
+        exchange ->
+            answerCall(
+                exchange,
+                parseLedger(exchange),
+                new Call.GetCredit(
+                    exchange.parsePathParameter("source", Integer::parseInt),
+                    exchange.parsePathParameter("sequence", Long::parseLong))));
+    router.addRoute(
+        "GET",
+        "/v1/wallets/{address}/balance",
+        exchange -> handleRead(exchange, Call.Read.LATEST, 0));
+    router.addRoute(
+        "GET",
+        "/v1/wallets/{address}/history",
+        exchange ->
+            handleRead(
+                exchange,
+                exchange.parseQueryParameter("after", Long::parseLong).orElse(0L),
+                exchange
+                    .parseQueryParameter("limit", Integer::parseInt)
+                    .orElse(DEFAULT_HISTORY_LIMIT)));
+    router.addRoute(
+        "GET",
+        "/v1/wallets/{address}/events",
+        exchange -> new EventStream(loop, calls, exchange, parseAddress(exchange)).startStream());
+    router.addRoute(
+        "GET",
+        "/v1/ledgers/{ledger}/updates",
+        exchange ->
+            answerCall(
+                exchange,
+                parseLedger(exchange),
+                new Call.GetUpdates(
+                    exchange.parseQueryParameter("from", Long::parseLong).orElse(1L))));
+    router.addRoute(
+        "GET",
+        "/v1/ledgers/{ledger}/head",
+        exchange -> answerCall(exchange, parseLedger(exchange), new Call.GetHead()));
+  }
+
+  private void handleBatch(Exchange exchange) {
+    List<LedgerCall> batch = exchange.parseBody(Batch.class).calls();
+    WireFormat format = exchange.getResponseFormat();
+    String mediaType = format == WireFormat.JSON ? "application/x-ndjson" : format.getMediaType();
+    if (batch.isEmpty()) {
+      exchange.respondBytes(200, mediaType, new byte[0]);
+      return;
+    }
+    // The request itself has been charged as one call.
+    exchange.chargeCalls(batch.size() - 1);
+    int[] unanswered = {batch.size()};
+    calls.submitCalls(
+        exchange,
+        batch,
+        (index, answer) -> {
+          byte[] item = encodeItem(format, new Batch.Item(index, answer));
+          if (--unanswered[0] == 0) {
+            exchange.finishStream(mediaType, item);
+          } else {
+            exchange.writeStream(mediaType, item);
+          }
+        });
+  }
+
+  /** Returns a line of JSON, or a u32 length and the binary encoding. */
+  private static byte[] encodeItem(WireFormat format, Batch.Item item) {
+    byte[] bytes = format.encode(Batch.Item.class, item);
+    return format == WireFormat.JSON
+        ? ByteBuffer.allocate(bytes.length + 1).put(bytes).put((byte) '\n').array()
+        : ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).array();
+  }
+
+  private void handleSubmit(Exchange exchange) {
+    int ledger = parseLedger(exchange);
+    SignedRequest signed = exchange.parseBody(SignedRequest.class);
+    Request request = signed.request();
+    if (request.wallet().ledger() != ledger) {
+      throw new ApiException(
+          ProblemCode.MALFORMED,
+          "wallet is on ledger="
+              + request.wallet().ledger()
+              + ", but the path names ledger="
+              + ledger);
+    }
+    submitCall(
+        exchange,
+        ledger,
+        new Call.Submit(signed),
+        answer -> {
+          if (answer instanceof Answer.Outcome outcome
+              && !OutcomeChecks.hasSameContent(request, outcome.proof().result())) {
+            Answer.Problem conflict =
+                Answer.Problem.create(
+                    ProblemCode.CONFLICT, "id=" + request.id() + " was used for different content");
+            exchange.respondProblem(
+                ProblemDocument.create(conflict, ProblemCode.CONFLICT.getHttpStatus(), outcome));
+          } else {
+            respondAnswer(exchange, answer);
+          }
+        });
+  }
+
+  private void handleRead(Exchange exchange, long after, int limit) {
+    Address address = parseAddress(exchange);
+    UUID nonce = exchange.parseQueryParameter("nonce", WalletApi::parseUuid).orElse(null);
+    answerCall(
+        exchange,
+        address.ledger(),
+        ApiException.parseInput("query", () -> new Call.Read(address.key(), nonce, after, limit)));
+  }
+
+  private void answerCall(Exchange exchange, int ledger, Call call) {
+    submitCall(exchange, ledger, call, answer -> respondAnswer(exchange, answer));
+  }
+
+  private void submitCall(Exchange exchange, int ledger, Call call, Consumer<Answer> reply) {
+    calls.submitCalls(
+        exchange,
+        List.of(new LedgerCall(ledger, exchange.parseQueryFlag("escalate"), call)),
+        (_, answer) -> reply.accept(answer));
+  }
+
+  private static void respondAnswer(Exchange exchange, Answer answer) {
+    if (answer instanceof Answer.Problem problem) {
+      exchange.respondProblem(problem);
+    } else {
+      exchange.respond(200, Answer.class, answer);
+    }
+  }
+
+  static int parseLedger(Exchange exchange) {
+    return exchange.parsePathParameter("ledger", Integer::parseInt);
+  }
+
+  private static Address parseAddress(Exchange exchange) {
+    return exchange.parsePathParameter("address", Address::parse);
+  }
+
+  /** {@link UUID#fromString} alone accepts abbreviated groups. */
+  private static UUID parseUuid(String text) {
+    UUID value = UUID.fromString(text);
+    if (!value.toString().equalsIgnoreCase(text)) {
+      throw new IllegalArgumentException("expected a UUID of 36 characters");
+    }
+    return value;
+  }
+}

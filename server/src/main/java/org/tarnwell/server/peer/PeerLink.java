@@ -1,0 +1,220 @@
+package org.tarnwell.server.peer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.server.runtime.Sockets;
+
+/**
+ * The single connection to one operator, and the choice among competing connections.
+ *
+ * <p>An incoming connection that competes with the active one, or with a dial that has precedence,
+ * waits as the candidate. It is refused if the other proves alive, and promoted if the other
+ * closes.
+ */
+@SuppressWarnings("ReferenceEquality")
+final class PeerLink {
+  private static final int MAX_QUEUED_BYTES = 256 * 1024;
+  private static final int MIN_BACKOFF_MS = 25;
+  private static final int MAX_BACKOFF_MS = 1000;
+  private static final int PROBE_TIMEOUT_MS = 2000;
+
+  private final PeerTransport transport;
+  private final int id;
+  private final List<byte[]> queue = new ArrayList<>();
+  private @Nullable OperatorRecord operator;
+  private @Nullable PeerConnection active;
+  private @Nullable PeerConnection dialing;
+  private @Nullable PeerConnection candidate;
+  private long queuedBytes;
+  private int backoffMs = MIN_BACKOFF_MS;
+  private boolean backingOff;
+
+  /** While set, later messages are dropped too, until the reset is reported. */
+  private boolean dropping;
+
+  PeerLink(PeerTransport transport, int id) {
+    this.transport = transport;
+    this.id = id;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  boolean isConnected() {
+    return active != null;
+  }
+
+  void setOperator(OperatorRecord operator) {
+    this.operator = operator;
+  }
+
+  void sendFrame(byte[] frame) {
+    if (dropping || (active != null ? !active.isWritable() : queuedBytes >= MAX_QUEUED_BYTES)) {
+      dropping = true;
+    } else if (active != null) {
+      active.writeFrame(frame);
+    } else {
+      queue.add(frame);
+      queuedBytes += frame.length;
+      dialIfNeeded();
+    }
+  }
+
+  private void dialIfNeeded() {
+    if (active != null || dialing != null || backingOff || queue.isEmpty()) {
+      return;
+    }
+    if (operator == null) {
+      handleLoss();
+      return;
+    }
+    java.net.InetSocketAddress address;
+    try {
+      address = Sockets.parseAddress(operator.peerAddress());
+    } catch (IllegalArgumentException exception) {
+      transport.reportRejection("peer=" + id + " reason=" + exception.getMessage());
+      handleLoss();
+      return;
+    }
+    Sockets.connect(
+        transport.getLoop(),
+        address,
+        channel -> dialing = new PeerConnection(transport, channel, this));
+    // No channel exists if the process is out of file descriptors.
+    if (dialing == null) {
+      handleLoss();
+    }
+  }
+
+  void handleDialAccepted(PeerConnection connection) {
+    if (connection == dialing) {
+      dialing = null;
+      activateConnection(connection);
+    } else {
+      connection.close();
+    }
+  }
+
+  void handleIncoming(PeerConnection connection) {
+    // Of two simultaneous dials, both ends keep that of the lower key.
+    boolean dialWins =
+        dialing != null
+            && dialing.isHelloSent()
+            && operator != null
+            && transport.getSigner().getPublicKey().compareTo(operator.key()) < 0;
+    if (active == null && !dialWins) {
+      activateConnection(connection);
+      return;
+    }
+    boolean probing = candidate != null;
+    closeCandidate();
+    candidate = connection;
+    PeerConnection competitor = active != null ? active : dialing;
+    if (active != null && !probing) {
+      active.writeFrame(PeerConnection.encodeFrame(PeerConnection.PING, new byte[0]));
+    }
+    transport
+        .getLoop()
+        .runAfter(
+            PROBE_TIMEOUT_MS,
+            TimeUnit.MILLISECONDS,
+            () -> {
+              if (candidate == connection && competitor != null) {
+                competitor.close();
+              }
+            });
+  }
+
+  void handlePong(PeerConnection connection) {
+    if (connection == active && candidate != null) {
+      transport.reportRejection("peer=" + id + " reason=another connection under its key is live");
+      closeCandidate();
+    }
+  }
+
+  void handleWritable(PeerConnection connection) {
+    if (connection == active && dropping && connection.isWritable()) {
+      reportReset();
+    }
+  }
+
+  void handleClose(PeerConnection connection) {
+    if (connection == candidate) {
+      candidate = null;
+      return;
+    }
+    if (connection == active) {
+      active = null;
+      dropping = true;
+    } else if (connection == dialing) {
+      dialing = null;
+    } else {
+      return;
+    }
+    PeerConnection successor = candidate;
+    candidate = null;
+    if (successor != null && successor.isOpen()) {
+      activateConnection(successor);
+    } else {
+      handleLoss();
+    }
+  }
+
+  private void activateConnection(PeerConnection connection) {
+    if (dialing != null) {
+      dialing.close();
+      dialing = null;
+    }
+    closeCandidate();
+    active = connection;
+    backoffMs = MIN_BACKOFF_MS;
+    connection.markEstablished();
+    if (!connection.isHelloSent()) {
+      connection.sendHello();
+    }
+    queue.forEach(connection::writeFrame);
+    clearQueue();
+    if (dropping) {
+      reportReset();
+    }
+  }
+
+  private void handleLoss() {
+    clearQueue();
+    reportReset();
+    if (!backingOff) {
+      backingOff = true;
+      transport
+          .getLoop()
+          .runAfter(
+              backoffMs,
+              TimeUnit.MILLISECONDS,
+              () -> {
+                backingOff = false;
+                dialIfNeeded();
+              });
+      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+    }
+  }
+
+  private void reportReset() {
+    dropping = false;
+    transport.reportReset(id);
+  }
+
+  private void closeCandidate() {
+    if (candidate != null) {
+      candidate.close();
+      candidate = null;
+    }
+  }
+
+  private void clearQueue() {
+    queue.clear();
+    queuedBytes = 0;
+  }
+}

@@ -1,0 +1,171 @@
+package org.tarnwell.server.peer;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.Sockets;
+
+/** Authenticated, encrypted, ordered messages between operators. Confined to the core loop. */
+public final class PeerTransport {
+  private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
+  private static final long REJECTION_LOG_INTERVAL_NANOS = 1_000_000_000;
+
+  /** Receives the transport's events, each as an event of the core loop. */
+  public interface Listener {
+    void onPeerMessage(int peer, PeerMessage message);
+
+    void onPeerReset(int peer);
+  }
+
+  /** Totals since the start, and the current number of connected peers. */
+  public record Statistics(
+      int connectedPeers,
+      long sentMessages,
+      long sentBytes,
+      long receivedMessages,
+      long resets,
+      long rejections) {}
+
+  private final CoreLoop loop;
+  private final Signer signer;
+  private final Verifier verifier;
+  private final Listener listener;
+  private final PeerTls tls = new PeerTls();
+  private final Map<Integer, PeerLink> linksById = new HashMap<>();
+  private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
+  private final LinkedHashSet<PeerConnection> unauthenticated = new LinkedHashSet<>();
+  private int ownId = -1;
+  private @Nullable PeerMessage lastMessage;
+  private byte[] lastFrame = new byte[0];
+  private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
+  private long sentMessages;
+  private long sentBytes;
+  private long receivedMessages;
+  private long resets;
+  private long rejections;
+
+  public PeerTransport(CoreLoop loop, Signer signer, Verifier verifier, Listener listener)
+      throws IOException {
+    this.loop = loop;
+    this.signer = signer;
+    this.verifier = verifier;
+    this.listener = listener;
+  }
+
+  /** Returns the bound port. */
+  public int listen(String address) throws IOException {
+    return Sockets.listen(loop, address, this::acceptChannel);
+  }
+
+  private void acceptChannel(EpollSocketChannel channel) {
+    // Evicting the oldest, not refusing the newest, keeps idle sockets from locking peers out.
+    if (unauthenticated.size() >= MAX_UNAUTHENTICATED_CONNECTIONS) {
+      unauthenticated.removeFirst().close();
+    }
+    unauthenticated.add(new PeerConnection(this, channel, null));
+  }
+
+  public void updatePeer(OperatorRecord operator) {
+    if (operator.key().equals(signer.getPublicKey())) {
+      ownId = operator.id();
+    } else {
+      PeerLink link = getLink(operator.id());
+      link.setOperator(operator);
+      linksByKey.put(operator.key(), link);
+    }
+  }
+
+  /** Consecutive sends of one message instance share its encoding. */
+  @SuppressWarnings("ReferenceEquality")
+  public void send(int peer, PeerMessage message) {
+    if (peer == ownId) {
+      loop.defer(() -> listener.onPeerMessage(peer, message));
+      return;
+    }
+    if (message != lastMessage) {
+      lastFrame =
+          PeerConnection.encodeFrame(
+              PeerConnection.MESSAGE, Encoding.encode(PeerMessage.class, message));
+      lastMessage = message;
+    }
+    if (lastFrame.length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
+      // A peer's request can determine the size of a reply, so this must not stop the node.
+      reportRejection(
+          "peer="
+              + peer
+              + " reason=outgoing "
+              + message.getClass().getSimpleName()
+              + " has bytes="
+              + lastFrame.length);
+      return;
+    }
+    sentMessages++;
+    sentBytes += lastFrame.length;
+    getLink(peer).sendFrame(lastFrame);
+  }
+
+  public Statistics getStatistics() {
+    int connected = (int) linksById.values().stream().filter(PeerLink::isConnected).count();
+    return new Statistics(connected, sentMessages, sentBytes, receivedMessages, resets, rejections);
+  }
+
+  private PeerLink getLink(int peer) {
+    return linksById.computeIfAbsent(peer, id -> new PeerLink(this, id));
+  }
+
+  @Nullable PeerLink findLink(PublicKey key) {
+    return linksByKey.get(key);
+  }
+
+  void removeUnauthenticated(PeerConnection connection) {
+    unauthenticated.remove(connection);
+  }
+
+  void deliverMessage(int peer, PeerMessage message) {
+    receivedMessages++;
+    loop.runEvent(() -> listener.onPeerMessage(peer, message));
+  }
+
+  void reportReset(int peer) {
+    resets++;
+    loop.defer(() -> listener.onPeerReset(peer));
+  }
+
+  /** Counts every rejection but logs one a second, because any host can cause them. */
+  void reportRejection(String detail) {
+    rejections++;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastRejectionLogNanos >= REJECTION_LOG_INTERVAL_NANOS) {
+      lastRejectionLogNanos = nowNanos;
+      Log.logWarning("peer_rejected", detail);
+    }
+  }
+
+  CoreLoop getLoop() {
+    return loop;
+  }
+
+  PeerTls getTls() {
+    return tls;
+  }
+
+  Signer getSigner() {
+    return signer;
+  }
+
+  Verifier getVerifier() {
+    return verifier;
+  }
+}

@@ -1,0 +1,187 @@
+package org.tarnwell.server.runtime;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that owns all sockets and the state machine. One turn polls the sockets, which handles
+ * peer messages at once, runs deferred events, flushes, and then runs one bounded slice of client
+ * work. Create it on the thread that will call {@link #runUntilStopped}; methods belong to that
+ * thread unless they say otherwise.
+ */
+public final class CoreLoop implements AutoCloseable {
+  /** How long deferred events may run before the sockets are polled again. */
+  private static final long DEFERRED_BUDGET_NANOS = 2_000_000;
+
+  /** Work that yields to peer traffic. */
+  public interface BackgroundWork {
+    boolean hasRunnableWork();
+
+    /** Runs for about a millisecond at most. */
+    void runSlice();
+  }
+
+  private final ManualIoEventLoop eventLoop =
+      new ManualIoEventLoop(Thread.currentThread(), EpollIoHandler.newFactory());
+  private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
+  private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
+  private final List<BackgroundWork> backgroundWork = new ArrayList<>();
+  private volatile boolean stopped;
+  private volatile @Nullable Throwable failure;
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  public void addBackgroundWork(BackgroundWork work) {
+    backgroundWork.add(work);
+  }
+
+  /** Runs event now. An exception stops the loop, because it may leave the state inconsistent. */
+  public void runEvent(Runnable event) {
+    if (isRunning()) {
+      try {
+        event.run();
+      } catch (Throwable error) {
+        fail(error);
+      }
+    }
+  }
+
+  /** Runs event after the deferred events that are already queued. */
+  public void defer(Runnable event) {
+    deferred.add(event);
+  }
+
+  public Future<?> schedule(long delay, TimeUnit unit, Runnable event) {
+    return eventLoop.schedule(() -> runEvent(event), delay, unit);
+  }
+
+  /** Schedules an event that is never cancelled. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void runAfter(long delay, TimeUnit unit, Runnable event) {
+    if (isRunning()) {
+      schedule(delay, unit, event);
+    }
+  }
+
+  /** Runs event on the loop, unless it has stopped. Thread-safe. */
+  public void post(Runnable event) {
+    try {
+      eventLoop.execute(() -> runEvent(event));
+    } catch (RejectedExecutionException exception) {
+      if (isRunning()) {
+        throw exception;
+      }
+    }
+  }
+
+  /** Runs task once between events, before the next flush of the channels. */
+  public void runBeforeFlush(Runnable task) {
+    flushTasks.add(task);
+  }
+
+  /** Queues message; all writes of a turn to one channel share a flush. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  public void write(Channel channel, Object message) {
+    channel.write(message, channel.voidPromise());
+    unflushedChannels.add(channel);
+  }
+
+  /** Runs until {@link #stop} or a failure, and returns the failure if there is one. */
+  public @Nullable Throwable runUntilStopped() {
+    while (isRunning()) {
+      try {
+        runTurn();
+      } catch (Throwable error) {
+        fail(error);
+      }
+    }
+    return failure;
+  }
+
+  private void runTurn() {
+    if (hasPendingWork()) {
+      eventLoop.runNow();
+    } else {
+      eventLoop.run(0);
+    }
+    runDeferredAndFlush();
+    boolean ranSlice = false;
+    for (BackgroundWork work : backgroundWork) {
+      if (isRunning() && work.hasRunnableWork()) {
+        work.runSlice();
+        ranSlice = true;
+      }
+    }
+    if (ranSlice) {
+      runDeferredAndFlush();
+    }
+  }
+
+  private boolean hasPendingWork() {
+    for (BackgroundWork work : backgroundWork) {
+      if (work.hasRunnableWork()) {
+        return true;
+      }
+    }
+    return !deferred.isEmpty() || !flushTasks.isEmpty() || !unflushedChannels.isEmpty();
+  }
+
+  private void runDeferredAndFlush() {
+    long startNanos = System.nanoTime();
+    while (!deferred.isEmpty() && System.nanoTime() - startNanos < DEFERRED_BUDGET_NANOS) {
+      runEvent(deferred.remove());
+    }
+    while (!flushTasks.isEmpty()) {
+      runEvent(flushTasks.remove());
+    }
+    if (isRunning() && !unflushedChannels.isEmpty()) {
+      // A flush can run listeners that write again.
+      List<Channel> channels = new ArrayList<>(unflushedChannels);
+      unflushedChannels.clear();
+      channels.forEach(Channel::flush);
+    }
+  }
+
+  public boolean isRunning() {
+    return !stopped;
+  }
+
+  /** Thread-safe. No event runs afterwards. */
+  public void stop() {
+    stopped = true;
+    post(() -> {});
+  }
+
+  /** Stops the loop, and keeps the first error. Thread-safe. */
+  public synchronized void fail(Throwable error) {
+    if (failure == null) {
+      failure = error;
+    }
+    stop();
+  }
+
+  /** Closes every socket. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void close() {
+    stopped = true;
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    while (!eventLoop.isTerminated()) {
+      eventLoop.runNow();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.tarnwell.server.runtime;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Json;
+
+/** Writes one JSON object per line to standard error. Thread-safe. */
+public final class Log {
+  private record Line(
+      String time, String level, String event, @Nullable Integer ledger, String detail) {}
+
+  private Log() {}
+
+  public static void logInfo(String event, String detail) {
+    writeLine("info", event, null, detail);
+  }
+
+  /** Omits a negative ledger id. */
+  public static void logLedgerEvent(String event, int ledger, String detail) {
+    writeLine("info", event, ledger < 0 ? null : ledger, detail);
+  }
+
+  public static void logWarning(String event, String detail) {
+    writeLine("warning", event, null, detail);
+  }
+
+  public static void logError(String event, Throwable error) {
+    java.io.StringWriter trace = new java.io.StringWriter();
+    error.printStackTrace(new java.io.PrintWriter(trace));
+    writeLine("error", event, null, trace.toString());
+  }
+
+  private static void writeLine(
+      String level, String event, @Nullable Integer ledger, String detail) {
+    System.err.println(
+        Json.writeString(new Line(Instant.now().toString(), level, event, ledger, detail)));
+  }
+}

@@ -1,0 +1,121 @@
+package org.tarnwell.server.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.function.Consumer;
+
+/** Opens TCP sockets on the core loop. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Sockets {
+  /**
+   * One arena of 1 MiB chunks: only the core thread allocates, and Netty's default is far larger.
+   */
+  public static final PooledByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 16, true);
+
+  private static final int CONNECT_TIMEOUT_MS = 2500;
+
+  private Sockets() {}
+
+  /** Parses host:port, or a port alone for loopback, without resolving the host. */
+  public static InetSocketAddress parseAddress(String text) {
+    String authority = text.contains(":") ? text : "127.0.0.1:" + text;
+    URI uri = URI.create("tcp://" + authority);
+    if (uri.getHost() == null || uri.getPort() < 0) {
+      throw new IllegalArgumentException("address=" + text + " must have the form host:port");
+    }
+    return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+  }
+
+  /** Binds at once; connections are accepted when the loop runs. Returns the bound port. */
+  public static int listen(CoreLoop loop, String address, Consumer<EpollSocketChannel> initializer)
+      throws IOException {
+    InetSocketAddress parsed = parseAddress(address);
+    Channel listener =
+        new ServerBootstrap()
+            .group(loop.getEventLoop())
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .childHandler(wrapInitializer(initializer))
+            .register()
+            .channel();
+    // On the loop's own thread, registration and binding complete within the call.
+    ChannelFuture bound =
+        listener.bind(new InetSocketAddress(parsed.getHostString(), parsed.getPort()));
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on address=" + address + ": " + bound.cause(), bound.cause());
+    }
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Connects without blocking. The initializer receives the channel before it connects; if the
+   * connection fails the channel is closed.
+   */
+  public static void connect(
+      CoreLoop loop, InetSocketAddress address, Consumer<EpollSocketChannel> initializer) {
+    Channel channel =
+        new Bootstrap()
+            .group(loop.getEventLoop())
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(wrapInitializer(initializer))
+            .register()
+            .channel();
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.getHostString());
+    if (literal != null) {
+      loop.defer(() -> connectChannel(channel, new InetSocketAddress(literal, address.getPort())));
+    } else {
+      // Name resolution blocks.
+      Thread.ofPlatform()
+          .daemon()
+          .name("resolver")
+          .start(
+              () -> {
+                InetSocketAddress resolved =
+                    new InetSocketAddress(address.getHostString(), address.getPort());
+                loop.post(() -> connectChannel(channel, resolved));
+              });
+    }
+  }
+
+  private static void connectChannel(Channel channel, InetSocketAddress address) {
+    channel.connect(address).addListener(io.netty.channel.ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** Closes the socket at once, without waiting for a TLS close alert to be sent. */
+  public static void abort(Channel channel) {
+    io.netty.channel.ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first == null) {
+      channel.close();
+    } else {
+      first.close();
+    }
+  }
+
+  private static ChannelInitializer<EpollSocketChannel> wrapInitializer(
+      Consumer<EpollSocketChannel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(EpollSocketChannel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+}

@@ -1,0 +1,198 @@
+package org.tarnwell.server.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.*;
+import org.tarnwell.server.ResourceLimits;
+
+/** One RocksDB instance. Reads are thread-safe; one thread writes at a time. */
+final class Database implements AutoCloseable {
+  private static final long MIB = 1024 * 1024;
+
+  /** Marks a deletion in a map of writes, by identity. */
+  static final byte[] TOMBSTONE = new byte[0];
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Path directory;
+  private final SyncMarker marker;
+  private final LRUCache cache;
+  private final BloomFilter filter = new BloomFilter(10);
+  private final Options options = new Options();
+  private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
+  private final WriteOptions unsyncedWrite = new WriteOptions();
+  private final RocksDB rocks;
+
+  Database(Path directory, ResourceLimits limits) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    DurableFiles.syncParent(directory);
+    marker = new SyncMarker(directory);
+    cache = new LRUCache(limits.getBlockCacheMib() * MIB, 0, false, 0.5);
+    configureOptions(limits.getMemtableMib() * MIB);
+    List<String> logFiles = listLogFiles();
+    if (marker.getSequence() > 0 && !Files.exists(directory.resolve("CURRENT"))) {
+      throw new CorruptStoreException(directory, "file=CURRENT is missing", null);
+    }
+    try {
+      rocks = RocksDB.open(options, directory.toString());
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+    long recovered = rocks.getLatestSequenceNumber();
+    if (recovered < marker.getSequence()) {
+      close();
+      throw new CorruptStoreException(
+          directory,
+          "log files="
+              + logFiles
+              + " are readable up to sequence="
+              + recovered
+              + ", but sequence="
+              + marker.getSequence()
+              + " was synced",
+          null);
+    }
+  }
+
+  private void configureOptions(long memtableBytes) {
+    options
+        .setCreateIfMissing(true)
+        .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+        // Overwriting an old log file needs no metadata sync.
+        .setRecycleLogFileNum(2)
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(3)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMemtableWholeKeyFiltering(true)
+        // Keys, hashes and signatures do not compress. Universal compaction rewrites history least.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0SlowdownWritesTrigger(32)
+        .setLevel0StopWritesTrigger(48)
+        .setMaxBackgroundJobs(2)
+        .setMaxFileOpeningThreads(1)
+        .setAllowConcurrentMemtableWrite(false)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(4)
+        .setManifestPreallocationSize(64 * 1024)
+        // Partitioned indexes and filters live in the cache, so memory does not grow with history.
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(filter)
+                .setPartitionFilters(true)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setBlockSize(8 * 1024));
+  }
+
+  private List<String> listLogFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(".log"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  boolean isEmpty() {
+    return rocks.getLatestSequenceNumber() == 0;
+  }
+
+  byte @Nullable [] readValue(byte[] key) {
+    try {
+      return rocks.get(key);
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  /** Visits the rows with fromKey <= key < toKey in order, until visitor returns false. */
+  void visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    try (Slice upperBound = new Slice(toKey);
+        ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
+        RocksIterator iterator = rocks.newIterator(readOptions)) {
+      iterator.seek(fromKey);
+      while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+        iterator.next();
+      }
+      iterator.status();
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  /** Applies writes atomically. With sync, they and all earlier writes are durable on return. */
+  void writeBatch(NavigableMap<byte[], byte[]> writes, boolean sync) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+        if (isTombstone(write.getValue())) {
+          batch.delete(write.getKey());
+        } else {
+          batch.put(write.getKey(), write.getValue());
+        }
+      }
+      if (!writes.isEmpty()) {
+        rocks.write(sync ? syncedWrite : unsyncedWrite, batch);
+      } else if (sync) {
+        rocks.syncWal();
+      }
+      if (sync) {
+        marker.setSequence(rocks.getLatestSequenceNumber());
+      }
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  /** Writes a consistent copy that opens as a store. Table files are hard links. */
+  void createCheckpoint(Path target) throws IOException {
+    try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+      checkpoint.createCheckpoint(target.toString());
+    } catch (RocksDBException exception) {
+      throw new IOException(exception.getMessage(), exception);
+    }
+    SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME));
+  }
+
+  @SuppressWarnings({"ArrayEquals", "ReferenceEquality"})
+  static boolean isTombstone(byte[] value) {
+    return value == TOMBSTONE;
+  }
+
+  private RuntimeException translateException(RocksDBException exception) {
+    Status status = exception.getStatus();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      return new CorruptStoreException(
+          directory, String.valueOf(exception.getMessage()), exception);
+    }
+    return new UncheckedIOException(
+        new IOException("store=" + directory + " failed: " + exception.getMessage(), exception));
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    syncedWrite.close();
+    unsyncedWrite.close();
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

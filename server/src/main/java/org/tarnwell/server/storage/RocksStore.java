@@ -1,0 +1,283 @@
+package org.tarnwell.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.LatencyHistogram;
+
+/**
+ * A {@link Store} with group commit. Writes collect in memory. Between events they go to the writer
+ * thread as one atomic batch; while it is in flight the next batch collects. Reads consult both
+ * batches, then the database. Any storage error stops the core loop, and no callback runs after it.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+  /** Writes that nobody syncs are handed over at this size or age. */
+  private static final int WRITE_THRESHOLD_BYTES = 1 << 20;
+
+  private static final int WRITE_DELAY_MS = 1000;
+
+  /** Past this size the core thread waits for the disk, which pushes back on every socket. */
+  private static final int MAX_BUFFERED_BYTES = 32 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private record Batch(
+      NavigableMap<byte[], byte[]> writes,
+      List<Runnable> callbacks,
+      long startNanos,
+      CompletableFuture<Void> written) {}
+
+  private final CoreLoop loop;
+  private final Database database;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("store-writer").factory());
+  private final LatencyHistogram syncLatency = new LatencyHistogram();
+  private NavigableMap<byte[], byte[]> writes = createWriteMap();
+  private List<Runnable> callbacks = new ArrayList<>();
+  private @Nullable Batch inFlight;
+  private long bufferedBytes;
+  private boolean commitRequested;
+  private boolean timerArmed;
+  private boolean writesOverdue;
+
+  /** True at first, because records recovered from the page cache may not be durable. */
+  private boolean unsyncedInDatabase = true;
+
+  /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
+  public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
+    this.loop = loop;
+    this.database = new Database(directory, limits);
+  }
+
+  private static NavigableMap<byte[], byte[]> createWriteMap() {
+    return new TreeMap<>(Arrays::compareUnsigned);
+  }
+
+  /** Returns whether nothing has ever been written. */
+  public boolean isEmpty() {
+    return writes.isEmpty() && inFlight == null && database.isEmpty();
+  }
+
+  public LatencyHistogram getSyncLatency() {
+    return syncLatency;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = writes.get(key);
+    if (value == null && inFlight != null) {
+      value = inFlight.writes().get(key);
+    }
+    if (value != null) {
+      return Database.isTombstone(value) ? null : value;
+    }
+    try {
+      return database.readValue(key);
+    } catch (RuntimeException exception) {
+      throw stopLoop(exception);
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    writes.put(key, value);
+    bufferedBytes += key.length + value.length + ENTRY_OVERHEAD_BYTES;
+    if (bufferedBytes >= WRITE_THRESHOLD_BYTES) {
+      requestCommit();
+    }
+    if (!timerArmed) {
+      timerArmed = true;
+      loop.runAfter(
+          WRITE_DELAY_MS,
+          TimeUnit.MILLISECONDS,
+          () -> {
+            timerArmed = false;
+            writesOverdue = !writes.isEmpty();
+            requestCommit();
+          });
+    }
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    put(key, Database.TOMBSTONE);
+  }
+
+  @Override
+  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+    List<Row> rows = new ArrayList<>();
+    if (limit <= 0 || Arrays.compareUnsigned(fromKey, toKey) >= 0) {
+      return rows;
+    }
+    NavigableMap<byte[], byte[]> overlay = createWriteMap();
+    if (inFlight != null) {
+      overlay.putAll(inFlight.writes().subMap(fromKey, toKey));
+    }
+    overlay.putAll(writes.subMap(fromKey, toKey));
+    try {
+      database.visitRows(
+          fromKey,
+          toKey,
+          (key, value) -> {
+            overlay.putIfAbsent(key, value);
+            moveRows(overlay.headMap(key, true), rows, limit);
+            return rows.size() < limit;
+          });
+    } catch (RuntimeException exception) {
+      throw stopLoop(exception);
+    }
+    moveRows(overlay, rows, limit);
+    return rows;
+  }
+
+  private static void moveRows(NavigableMap<byte[], byte[]> source, List<Row> rows, int limit) {
+    while (rows.size() < limit && !source.isEmpty()) {
+      Map.Entry<byte[], byte[]> entry = source.pollFirstEntry();
+      if (!Database.isTombstone(entry.getValue())) {
+        rows.add(new Row(Bytes.wrap(entry.getKey()), Bytes.wrap(entry.getValue())));
+      }
+    }
+  }
+
+  /** Stops the loop even if the state machine catches the exception. */
+  private RuntimeException stopLoop(RuntimeException exception) {
+    loop.fail(exception);
+    return exception;
+  }
+
+  /** Runs callback as a later event, in order, once all earlier writes are durable. */
+  public void sync(Runnable callback) {
+    if (writes.isEmpty()
+        && callbacks.isEmpty()
+        && inFlight != null
+        && !inFlight.callbacks().isEmpty()) {
+      inFlight.callbacks().add(callback);
+    } else {
+      callbacks.add(callback);
+      requestCommit();
+    }
+  }
+
+  /**
+   * Makes all writes durable before it returns. Call it only where a crash may split the writes.
+   */
+  public void syncBlocking() {
+    finishBatch();
+    callbacks.add(() -> {});
+    commitWrites();
+    finishBatch();
+  }
+
+  /**
+   * Copies the store, with all earlier writes, to a new directory. callback gets null on success.
+   */
+  public void createCheckpoint(Path target, Consumer<@Nullable IOException> callback) {
+    sync(
+        () ->
+            writer.execute(
+                () -> {
+                  try {
+                    database.createCheckpoint(target);
+                    loop.post(() -> callback.accept(null));
+                  } catch (IOException exception) {
+                    loop.post(() -> callback.accept(exception));
+                  }
+                }));
+  }
+
+  private void requestCommit() {
+    if (!commitRequested) {
+      commitRequested = true;
+      loop.runBeforeFlush(
+          () -> {
+            commitRequested = false;
+            commitWrites();
+          });
+    }
+  }
+
+  private void commitWrites() {
+    if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      finishBatch();
+    }
+    boolean sync = !callbacks.isEmpty();
+    if (inFlight != null || !(sync || writesOverdue || bufferedBytes >= WRITE_THRESHOLD_BYTES)) {
+      return;
+    }
+    if (writes.isEmpty() && !unsyncedInDatabase) {
+      callbacks.forEach(loop::defer);
+      callbacks.clear();
+      return;
+    }
+    Batch batch = new Batch(writes, callbacks, System.nanoTime(), new CompletableFuture<>());
+    inFlight = batch;
+    writes = createWriteMap();
+    callbacks = new ArrayList<>();
+    bufferedBytes = 0;
+    writesOverdue = false;
+    unsyncedInDatabase = !sync;
+    writer.execute(() -> writeBatch(batch, sync));
+  }
+
+  /** Runs on the writer thread. */
+  @SuppressWarnings("ReferenceEquality")
+  private void writeBatch(Batch batch, boolean sync) {
+    try {
+      database.writeBatch(batch.writes(), sync);
+      batch.written().complete(null);
+      loop.post(
+          () -> {
+            if (inFlight == batch) {
+              finishBatch();
+            }
+          });
+    } catch (Throwable error) {
+      // A retried sync can succeed although the kernel has discarded the data.
+      loop.fail(error);
+      batch.written().completeExceptionally(error);
+    }
+  }
+
+  /** Waits for the batch in flight, if any, and queues its callbacks. */
+  private void finishBatch() {
+    Batch batch = inFlight;
+    if (batch == null) {
+      return;
+    }
+    try {
+      batch.written().join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+    inFlight = null;
+    if (!batch.callbacks().isEmpty()) {
+      syncLatency.recordNanos(System.nanoTime() - batch.startNanos());
+      batch.callbacks().forEach(loop::defer);
+    }
+    requestCommit();
+  }
+
+  /** Discards buffered writes, which may be part of an event that failed. */
+  @Override
+  public void close() {
+    writer.close();
+    database.close();
+  }
+}

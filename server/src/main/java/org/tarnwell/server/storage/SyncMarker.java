@@ -1,0 +1,70 @@
+package org.tarnwell.server.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * The file that holds a store's format version and the newest sequence number known to be synced.
+ * Log recovery stops at the first damaged record; this number tells a torn, never acknowledged tail
+ * from lost data. It is written after each sync and never synced itself, so after power loss it can
+ * be too low but never too high (journal/storage.md).
+ */
+final class SyncMarker {
+  static final String FILE_NAME = "SYNCED";
+  private static final long FORMAT_VERSION = 1;
+  private static final int SEQUENCE_OFFSET = Long.BYTES;
+  private static final int SIZE_BYTES = 2 * Long.BYTES;
+
+  private final MappedByteBuffer content;
+
+  SyncMarker(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      if (Files.exists(directory.resolve("CURRENT"))) {
+        throw new CorruptStoreException(directory, "file=" + FILE_NAME + " is missing", null);
+      }
+      createFile(file);
+    }
+    if (Files.size(file) != SIZE_BYTES) {
+      throw new CorruptStoreException(
+          directory,
+          "file=" + FILE_NAME + " has size=" + Files.size(file) + "; expected " + SIZE_BYTES,
+          null);
+    }
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      content = channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
+    }
+    if (content.getLong(0) != FORMAT_VERSION) {
+      throw new IOException(
+          "file="
+              + file
+              + " has format version="
+              + content.getLong(0)
+              + "; this release reads version "
+              + FORMAT_VERSION);
+    }
+  }
+
+  static void createFile(Path file) throws IOException {
+    Path temporary = file.resolveSibling(FILE_NAME + ".tmp");
+    Files.write(temporary, ByteBuffer.allocate(SIZE_BYTES).putLong(FORMAT_VERSION).array());
+    DurableFiles.syncPath(temporary);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncParent(file);
+  }
+
+  long getSequence() {
+    return content.getLong(SEQUENCE_OFFSET);
+  }
+
+  void setSequence(long sequence) {
+    content.putLong(SEQUENCE_OFFSET, sequence);
+  }
+}
