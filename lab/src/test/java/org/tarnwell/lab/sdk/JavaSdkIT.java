@@ -1,0 +1,187 @@
+package org.tarnwell.lab.sdk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tarnwell.cli.cluster.ClusterBuilder;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.client.WireFormat;
+import org.tarnwell.lab.transport.NettyTransport;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
+
+/** Runs the SDK and its examples against real processes. */
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class JavaSdkIT {
+  private static final Path ROOT = Path.of(System.getProperty("tarnwell.root"));
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        new ClusterBuilder(ClusterSpec.create(5, 3).withBlockIntervalMs(2000))
+            .build(directory.resolve("cluster"));
+    cluster.startAll(Duration.ofSeconds(180));
+    cluster.waitUntilServing(Duration.ofSeconds(180));
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.destroy();
+  }
+
+  @ParameterizedTest
+  @EnumSource(WireFormat.class)
+  void reachesEveryFinalStatus(WireFormat format) throws IOException {
+    try (NetworkClient client =
+        NetworkClient.open(cluster.getNetworkFile(), ClientOptions.DEFAULTS.withFormat(format))) {
+      Wallet sender = client.getWallet(0, KeyFiles.generateSeed());
+      Wallet recipient = client.getWallet(1, KeyFiles.generateSeed());
+      openWallet(client, sender, 1000);
+      long fee = client.getRoute(0).join().ledger().fee();
+      assertThat(sender.pay(recipient.getAddress(), 100, "").join().status())
+          .isEqualTo(Status.REFUNDED);
+      assertThat(sender.getBalance().join().getBalance()).isEqualTo(1000);
+      assertThat(recipient.getBalance().handle((_, failure) -> failure).join())
+          .hasMessageContaining("NOT_FOUND");
+      openWallet(client, recipient, 1);
+      RequestResult paid = sender.pay(recipient.getAddress(), 100, "").join();
+      assertThat(client.verifyReceipt(paid.getReceipt()).join()).isNotNull();
+      assertThat(sender.getStatus(paid.id()).join().getEntry()).isEqualTo(paid.getEntry());
+      assertThat(sender.pay(recipient.getAddress(), 1000, "").join().getReason())
+          .isEqualTo(Reason.INSUFFICIENT_FUNDS);
+      assertThat(
+              client
+                  .send(sender.signRequest(UUID.randomUUID(), 0, new Action.Open()))
+                  .join()
+                  .status())
+          .isEqualTo(Status.EXPIRED);
+      assertThat(sender.getHistory(1, 2).join().entries())
+          .extracting(Result.WalletEntry::type)
+          .containsExactly(EntryType.CREDIT, EntryType.DEBIT);
+      assertThat(sender.getBalance().join().getBalance()).isEqualTo(900 - fee);
+      assertThat(recipient.getCachedBalance().join().getBalance()).isEqualTo(101);
+    }
+  }
+
+  @Test
+  void withdrawsAndDeposits() throws IOException {
+    try (NetworkClient client = NetworkClient.open(cluster.getNetworkFile())) {
+      Wallet wallet = client.getWallet(2, KeyFiles.generateSeed());
+      PublicKey account = wallet.getAddress().key();
+      openWallet(client, wallet, 1000);
+      assertThat(wallet.withdraw(UUID.randomUUID(), account, 300).join().status())
+          .isEqualTo(Status.COMPLETED);
+      assertThat(client.getChain().getAccount(account).join().balance()).isEqualTo(300);
+      long balance = wallet.getBalance().join().getBalance();
+      assertThat(wallet.deposit(wallet.getSigner(), 120).join().balance()).isEqualTo(balance + 120);
+      assertThat(client.getChain().getAccount(account).join().balance()).isEqualTo(180);
+    }
+  }
+
+  @Test
+  void appliesConcurrentDuplicatesOnceOverEpoll() throws IOException {
+    try (NetworkClient client =
+        NetworkClient.open(
+            cluster.getNetworkFile(),
+            ClientOptions.DEFAULTS.withTransport(new NettyTransport(2)))) {
+      Wallet sender = client.getWallet(3, KeyFiles.generateSeed());
+      Wallet recipient = client.getWallet(4, KeyFiles.generateSeed());
+      openWallet(client, sender, 100_000);
+      openWallet(client, recipient, 1);
+      List<CompletableFuture<RequestResult>> results =
+          IntStream.range(0, 1500)
+              .mapToObj(
+                  _ ->
+                      sender
+                          .preparePayment(UUID.randomUUID(), recipient.getAddress(), 2, "")
+                          .join())
+              .flatMap(request -> Stream.of(client.send(request), client.send(request)))
+              .toList();
+      assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
+      assertThat(recipient.getBalance().join().getBalance()).isEqualTo(3001);
+      assertThat(sender.getStatus(UUID.randomUUID()).join().detail()).contains("has no entry");
+    }
+  }
+
+  @Test
+  void examplesPayOnceAndAcceptThePayment() throws Exception {
+    try (NetworkClient client = NetworkClient.open(cluster.getNetworkFile())) {
+      Path keyFile = directory.resolve("alice.key");
+      KeyFiles.create(keyFile, 0);
+      Wallet merchant = client.getWallet(1, KeyFiles.generateSeed());
+      openWallet(client, client.loadWallet(keyFile), 1000);
+      openWallet(client, merchant, 1);
+      UUID id = UUID.randomUUID();
+      for (int run = 0; run < 2; run++) {
+        assertThat(readFirstLine("Pay.java", keyFile, merchant.getAddress(), 70, id))
+            .isEqualTo("COMPLETED");
+      }
+      assertThat(readFirstLine("AcceptPayments.java", merchant.getAddress(), 2))
+          .isEqualTo("sequence=3 amount=70 id=" + id);
+      assertThat(merchant.getBalance().join().getBalance()).isEqualTo(71);
+    }
+  }
+
+  private static void openWallet(NetworkClient client, Wallet wallet, long balance)
+      throws IOException {
+    assertThat(wallet.open().join().status()).isEqualTo(Status.COMPLETED);
+    Wallet operator =
+        client.loadWallet(cluster.getNode(wallet.getAddress().ledger()).getFiles().getKeyFile());
+    assertThat(operator.pay(wallet.getAddress(), balance, "").join().status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
+  private static String readFirstLine(String exampleName, Object... arguments) throws IOException {
+    Path example = ROOT.resolve("examples/java").resolve(exampleName);
+    assertThat(Files.readString(ROOT.resolve("docs/java-sdk.md")))
+        .contains(Files.readString(example));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                example.toString(),
+                cluster.getNetworkFile().toString()));
+    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try (BufferedReader output = process.inputReader()) {
+      return output.readLine();
+    } finally {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+}
