@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * A client's timers, and virtual threads for procedures off the payment path. All times are
  * monotonic.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
+@SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
 final class Scheduler {
   /** Every call sets and cancels a timer, so a single queue's lock would serialize the client. */
   private final List<ScheduledThreadPoolExecutor> timers = new ArrayList<>();

@@ -51,7 +51,6 @@ class JavaSdkIT {
         new ClusterBuilder(ClusterSpec.create(5, 3).withBlockIntervalMs(2000))
             .build(directory.resolve("cluster"));
     cluster.startAll(Duration.ofSeconds(180));
-    cluster.waitUntilServing(Duration.ofSeconds(180));
   }
 
   @AfterAll
