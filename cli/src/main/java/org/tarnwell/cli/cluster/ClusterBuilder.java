@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
-import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.ChainConfig;
 import org.tarnwell.server.GenesisFiles;
@@ -91,7 +91,7 @@ public final class ClusterBuilder {
   private static void writeChain(
       ProcessFiles files, ClusterGenesis genesis, ClusterAddresses assigned) throws IOException {
     Files.createDirectories(files.getDataDirectory());
-    writeKey(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
+    KeyFiles.write(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
     Files.write(files.directory().resolve(GENESIS_FILE), Json.write(genesis.genesis()));
     Files.writeString(
         files.getConfigFile(),
@@ -109,7 +109,7 @@ public final class ClusterBuilder {
       throws IOException {
     ClusterAddresses.NodeAddresses node = assigned.nodes().get(index);
     Files.createDirectories(files.getDataDirectory());
-    writeKey(files.getKeyFile(), genesis.keys().operatorSeeds().get(index).getArray(), index);
+    KeyFiles.write(files.getKeyFile(), genesis.keys().operatorSeeds().get(index).getArray(), index);
     files.createAdminToken();
     Files.writeString(
         files.getConfigFile(),
@@ -142,16 +142,6 @@ public final class ClusterBuilder {
           }
         });
     FileTrees.deleteTree(staging);
-  }
-
-  private static void writeKey(Path file, byte[] seed, @Nullable Integer ledger)
-      throws IOException {
-    record KeyFile(int version, Bytes seed, @Nullable Integer ledger) {}
-    Files.createFile(
-        file,
-        java.nio.file.attribute.PosixFilePermissions.asFileAttribute(
-            java.nio.file.attribute.PosixFilePermissions.fromString("rw-------")));
-    Files.write(file, Json.write(new KeyFile(1, Bytes.wrap(seed), ledger)));
   }
 
   private void runInParallel(IndexedTask task) throws IOException {

@@ -1,9 +1,9 @@
 package org.tarnwell.cli.cluster;
 
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureScheme;
@@ -12,7 +12,6 @@ import org.tarnwell.protocol.encoding.Bytes;
 
 /** The network id and the secret seeds of a new network. */
 public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorSeeds) {
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Returns the same keys for the same spec if it has a seed, and else random ones. */
   public static ClusterKeys create(ClusterSpec spec) {
@@ -22,12 +21,6 @@ public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorS
         IntStream.range(0, spec.getOperatorCount())
             .mapToObj(index -> createSeed(spec, "operator/" + index))
             .toList());
-  }
-
-  public static byte[] createRandomSeed() {
-    byte[] seed = new byte[SignatureScheme.SEED_LENGTH];
-    RANDOM.nextBytes(seed);
-    return seed;
   }
 
   public Signer createChainSigner(SignatureScheme scheme) {
@@ -40,7 +33,7 @@ public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorS
 
   private static Bytes createSeed(ClusterSpec spec, String purpose) {
     if (spec.seed() == null) {
-      return Bytes.wrap(createRandomSeed());
+      return Bytes.wrap(KeyFiles.generateSeed());
     }
     String label = "tarnwell/cluster/" + spec.seed() + "/" + purpose;
     return Bytes.wrap(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());

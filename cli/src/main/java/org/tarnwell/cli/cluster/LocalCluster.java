@@ -12,13 +12,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.ChainQueries;
+import org.tarnwell.cli.common.Errors;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.encoding.Json;
 
@@ -125,6 +132,36 @@ public final class LocalCluster {
   public void startAll(Duration timeout) throws IOException, InterruptedException {
     runForEach(listProcesses(), ManagedProcess::start);
     waitUntilReady(listProcesses(), timeout);
+  }
+
+  /** Waits until every ledger answers a linearizable read, which takes a newly saved update. */
+  public void waitUntilServing(Duration timeout) throws IOException {
+    try (NetworkClient client =
+        new NetworkClient(network, ClientOptions.DEFAULTS.withTimeout(timeout))) {
+      CompletableFuture<?> serving =
+          CompletableFuture.allOf(
+              ChainQueries.listRoutes(client.getChain()).stream()
+                  .map(ChainQueries::getCurrentEpoch)
+                  // A ledger that joined later has its node elsewhere.
+                  .filter(epoch -> epoch.operator() < nodes.size())
+                  .map(epoch -> client.getBalance(ChainQueries.getOperatorWallet(epoch)))
+                  .toArray(CompletableFuture<?>[]::new));
+      while (!serving.isDone()) {
+        for (ManagedProcess process : listProcesses()) {
+          process.requireRunning();
+        }
+        serving
+            .copy()
+            .completeOnTimeout(null, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+      }
+      serving.join();
+    } catch (CompletionException failure) {
+      throw new IOException(
+          "a ledger does not serve: %s. The logs are %s/operators/*/process.log"
+              .formatted(Errors.describeError(failure), directory),
+          failure);
+    }
   }
 
   /** Stops every process and keeps the data. */

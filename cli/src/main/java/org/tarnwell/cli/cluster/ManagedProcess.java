@@ -2,11 +2,14 @@ package org.tarnwell.cli.cluster;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,9 +84,20 @@ public final class ManagedProcess {
 
   /** Starts the process unless it runs already, and returns without waiting for readiness. */
   public synchronized void start() throws IOException {
-    if (isRunning()) {
-      return;
+    // Without the lock, a concurrent start would overwrite the pid of the process that survives.
+    try (FileChannel channel =
+            FileChannel.open(
+                files.directory().resolve("process.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        FileLock _ = channel.lock()) {
+      if (!isRunning()) {
+        spawnProcess();
+      }
     }
+  }
+
+  private void spawnProcess() throws IOException {
     // setsid replaces itself with the command, in a session that a terminal's signals do not reach.
     List<String> detached = new ArrayList<>(List.of("setsid"));
     detached.addAll(command);

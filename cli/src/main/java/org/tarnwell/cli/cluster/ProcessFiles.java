@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
+import org.tarnwell.client.KeyFiles;
 
 /** The layout of one node's or the chain's directory. Configuration paths are relative to it. */
 public record ProcessFiles(Path directory) {
@@ -31,7 +32,7 @@ public record ProcessFiles(Path directory) {
         getAdminTokenFile(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(
-        getAdminTokenFile(), HexFormat.of().formatHex(ClusterKeys.createRandomSeed()) + "\n");
+        getAdminTokenFile(), HexFormat.of().formatHex(KeyFiles.generateSeed()) + "\n");
   }
 
   public Path getDataDirectory() {

@@ -2,6 +2,7 @@ package org.tarnwell.cli.common;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.encoding.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,8 +29,25 @@ public abstract class BaseCommand implements Callable<Integer> {
   /** Prints document with --json and else text, and returns the exit code of success. */
   protected final int printResult(Object document, String text) {
     getOutput().println(json ? Json.writeString(document) : text);
-    getOutput().flush();
+    flushOutput();
     return EXIT_SUCCESS;
+  }
+
+  /** Prints a request's status, and returns the exit code that stands for it. */
+  protected final int printRequestResult(RequestResult result) {
+    RequestReport report = RequestReport.create(result);
+    printResult(report, report.describeStatus());
+    if (result.status() != RequestResult.Status.COMPLETED) {
+      printDiagnostic("tarnwell: " + report.explainFailure());
+    }
+    return report.getExitCode();
+  }
+
+  /** Throws if any output was lost, as on a full disk or a closed pipe. */
+  protected final void flushOutput() {
+    if (getOutput().checkError()) {
+      throw new CommandException("cannot write to standard output");
+    }
   }
 
   protected final void printDiagnostic(String text) {

@@ -1,0 +1,102 @@
+package org.tarnwell.cli;
+
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.tarnwell.cli.audit.AuditCommand;
+import org.tarnwell.cli.cluster.ClusterCommand;
+import org.tarnwell.cli.common.Arguments;
+import org.tarnwell.cli.common.Errors;
+import org.tarnwell.cli.demo.DemoCommand;
+import org.tarnwell.cli.operator.OperatorCommand;
+import org.tarnwell.cli.wallet.ReceiptCommand;
+import org.tarnwell.cli.wallet.WalletCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code tarnwell} command. */
+@Command(
+    name = "tarnwell",
+    description =
+        "A payment network of small ledgers with staked operators and co-signing quorums.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private static final int EXIT_FAILURE = 1;
+  private static final int EXIT_USAGE = 2;
+
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          WalletCommand.class,
+          ReceiptCommand.class,
+          OperatorCommand.class,
+          AuditCommand.class,
+          ServerCommands.NodeCommand.class,
+          ServerCommands.ChainCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        execute(
+            new PrintWriter(System.out, false, StandardCharsets.UTF_8),
+            new PrintWriter(System.err, false, StandardCharsets.UTF_8),
+            arguments));
+  }
+
+  /** Runs one command and returns its exit code. */
+  public static int execute(PrintWriter output, PrintWriter errors, String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    // Building a command's model dominates start-up, so only the one in use is built.
+    List<Class<?>> selected =
+        COMMANDS.stream()
+            .filter(
+                command ->
+                    arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    (selected.isEmpty() ? COMMANDS : selected).forEach(commandLine::addSubcommand);
+    Arguments.registerConverters(commandLine);
+    // Otherwise a memo such as "@notes" would be replaced by the content of a file.
+    commandLine.setExpandAtFiles(false);
+    commandLine.setOut(output).setErr(errors);
+    commandLine.setParameterExceptionHandler(
+        (exception, _) -> {
+          errors.println("tarnwell: " + exception.getMessage());
+          CommandLine.UnmatchedArgumentException.printSuggestions(exception, errors);
+          CommandLine command = exception.getCommandLine();
+          if (command.getSubcommands().isEmpty()) {
+            errors.println("See: " + command.getCommandSpec().qualifiedName() + " --help");
+          } else {
+            command.usage(errors);
+          }
+          return EXIT_USAGE;
+        });
+    commandLine.setExecutionExceptionHandler(
+        (exception, _, _) -> {
+          errors.println("tarnwell: " + Errors.describeError(exception));
+          if (System.getenv("TARNWELL_DEBUG") != null) {
+            exception.printStackTrace(errors);
+          }
+          return EXIT_FAILURE;
+        });
+    int exitCode = commandLine.execute(arguments);
+    output.flush();
+    errors.flush();
+    return exitCode;
+  }
+
+  /** Reports the version in the jar's manifest. */
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"tarnwell " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

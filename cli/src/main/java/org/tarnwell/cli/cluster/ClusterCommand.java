@@ -1,0 +1,201 @@
+package org.tarnwell.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.AmountOption;
+import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.TimeoutOption;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.settlement.SeatDraw;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code cluster} commands. */
+@Command(
+    name = "cluster",
+    description = "Run a network on this machine.",
+    subcommands = {
+      ClusterCommand.UpCommand.class,
+      ClusterCommand.StatusCommand.class,
+      ClusterCommand.FundCommand.class,
+      ClusterCommand.DownCommand.class
+    })
+public final class ClusterCommand {
+  private static final int MAX_OPERATORS = 1000;
+  private static final Duration MIN_BLOCK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_BLOCK_INTERVAL = Duration.ofHours(1);
+
+  abstract static class ClusterSubcommand extends BaseCommand {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The cluster's directory.")
+    Path directory;
+
+    final int printStatus(LocalCluster cluster) throws IOException {
+      ClusterStatus status = ClusterStatus.read(cluster);
+      return printResult(status, status.formatText());
+    }
+  }
+
+  @Command(
+      name = "up",
+      description =
+          "Create a cluster, or restart its processes that are down. Returns once every ledger serves.")
+  static final class UpCommand extends ClusterSubcommand {
+    @Option(
+        names = "--operators",
+        paramLabel = "N",
+        description = "Operators of a new cluster, one ledger each. Default: 8.")
+    private @Nullable Integer operatorCount;
+
+    @Option(
+        names = "--quorum-size",
+        paramLabel = "N",
+        description = "Members per ledger of a new cluster: 3, 5 or 7. Default: 5.")
+    private @Nullable Integer quorumSize;
+
+    @Option(
+        names = "--block-interval",
+        paramLabel = "DURATION",
+        description = "The block interval of a new cluster. Default: 10s.")
+    private @Nullable Duration blockInterval;
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "DURATION",
+        defaultValue = "10m",
+        description = "How long to wait for the ledgers. Default: ${DEFAULT-VALUE}.")
+    private Duration timeout;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      boolean isNew = !LocalCluster.isCluster(directory);
+      if (!isNew && (operatorCount != null || quorumSize != null || blockInterval != null)) {
+        printDiagnostic(
+            directory
+                + " holds a cluster already, which keeps its operators, quorum size and block interval.");
+      }
+      LocalCluster cluster =
+          isNew ? new ClusterBuilder(createSpec()).build(directory) : LocalCluster.open(directory);
+      try {
+        cluster.startAll(timeout);
+        cluster.waitUntilServing(timeout);
+      } catch (IOException failure) {
+        if (isNew) {
+          cluster.stopAll();
+        }
+        throw failure;
+      }
+      return printStatus(cluster);
+    }
+
+    private ClusterSpec createSpec() {
+      int operators = Objects.requireNonNullElse(operatorCount, 8);
+      int members = Objects.requireNonNullElse(quorumSize, 5);
+      Duration interval =
+          Objects.requireNonNullElse(
+              blockInterval, Duration.ofMillis(ClusterSpec.DEFAULT_BLOCK_INTERVAL_MS));
+      if (!SeatDraw.isValidQuorumSize(members)) {
+        throw new CommandException("--quorum-size " + members + " must be 3, 5 or 7");
+      }
+      if (operators <= members || operators > MAX_OPERATORS) {
+        throw new CommandException(
+            "--operators %d must be within %d..%d: each ledger needs its operator and --quorum-size %d others"
+                .formatted(operators, members + 1, MAX_OPERATORS, members));
+      }
+      if (interval.compareTo(MIN_BLOCK_INTERVAL) < 0
+          || interval.compareTo(MAX_BLOCK_INTERVAL) > 0) {
+        throw new CommandException("--block-interval must be within 100ms..1h");
+      }
+      return ClusterSpec.create(operators, members).withBlockIntervalMs((int) interval.toMillis());
+    }
+  }
+
+  @Command(name = "status", description = "Show the processes and the ledgers.")
+  static final class StatusCommand extends ClusterSubcommand {
+    @Override
+    public Integer call() throws IOException {
+      return printStatus(LocalCluster.open(directory));
+    }
+  }
+
+  @Command(name = "down", description = "Stop every process and keep the data.")
+  static final class DownCommand extends ClusterSubcommand {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      LocalCluster cluster = LocalCluster.open(directory);
+      cluster.stopAll();
+      return printResult(
+          ClusterStatus.read(cluster),
+          "Stopped. Restart with: tarnwell cluster up --dir " + directory);
+    }
+  }
+
+  @Command(
+      name = "fund",
+      description = "Pay a wallet or a chain account from an operator's wallet.")
+  static final class FundCommand extends ClusterSubcommand {
+    @ArgGroup(multiplicity = "1")
+    private Recipient recipient;
+
+    @Mixin private AmountOption amount;
+    @Mixin private TimeoutOption timeout;
+
+    static final class Recipient {
+      @Option(names = "--to", required = true, paramLabel = "ADDRESS", description = "A wallet.")
+      private @Nullable Address wallet;
+
+      @Option(
+          names = "--account",
+          required = true,
+          paramLabel = "PUBLIC_KEY",
+          description = "A chain account, in hexadecimal.")
+      private @Nullable PublicKey account;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+      LocalCluster cluster = LocalCluster.open(directory);
+      if (!cluster.getChain().isRunning()) {
+        throw new CommandException(
+            "the chain is down. Start it with: tarnwell cluster up --dir " + directory);
+      }
+      Address wallet = recipient.wallet;
+      // A genesis operator keeps its funded wallet after a takeover. Ledgers that joined later, and
+      // chain accounts, are funded from ledger 0.
+      int payerIndex =
+          wallet != null && wallet.ledger() < cluster.getNodes().size() ? wallet.ledger() : 0;
+      try (NetworkClient client = timeout.openClient(cluster.getNetwork())) {
+        Wallet payer = client.loadWallet(cluster.getNode(payerIndex).getFiles().getKeyFile());
+        RequestResult result =
+            (wallet != null
+                    ? payer.pay(wallet, amount.getAmount(), "")
+                    : payer.withdraw(
+                        UUID.randomUUID(),
+                        Objects.requireNonNull(recipient.account),
+                        amount.getAmount()))
+                .join();
+        if (result.status() == RequestResult.Status.UNKNOWN) {
+          throw new CommandException(
+              "the payment may still apply ("
+                  + result.detail()
+                  + "). Check the balance before you repeat it.");
+        }
+        return printRequestResult(result);
+      }
+    }
+  }
+}

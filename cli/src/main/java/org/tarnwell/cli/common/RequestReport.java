@@ -1,0 +1,77 @@
+package org.tarnwell.cli.common;
+
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Reason;
+
+/**
+ * What a command prints about a request.
+ *
+ * @param reason why it was rejected or refunded
+ * @param detail why its status is unknown or expired
+ */
+public record RequestReport(
+    UUID id,
+    RequestResult.Status status,
+    @Nullable Long amount,
+    @Nullable Long fee,
+    @Nullable Reason reason,
+    @Nullable String detail) {
+  private static final int EXIT_NOT_APPLIED = 3;
+  private static final int EXIT_UNKNOWN = 4;
+
+  public static RequestReport create(RequestResult result) {
+    Result.WalletEntry entry = result.getEntry();
+    return new RequestReport(
+        result.id(),
+        result.status(),
+        entry == null ? null : entry.amount(),
+        entry == null ? null : entry.fee(),
+        result.getReason(),
+        result.detail().isEmpty() ? null : result.detail());
+  }
+
+  int getExitCode() {
+    return switch (status) {
+      case COMPLETED -> 0;
+      case REJECTED, REFUNDED, EXPIRED -> EXIT_NOT_APPLIED;
+      case UNKNOWN -> EXIT_UNKNOWN;
+    };
+  }
+
+  String describeStatus() {
+    String summary = id + " " + status.name().toLowerCase(Locale.ROOT);
+    return status == RequestResult.Status.COMPLETED
+        ? summary + ": amount " + amount + ", fee " + fee
+        : summary;
+  }
+
+  /** Returns the cause and the fix, for any status but COMPLETED. */
+  public String explainFailure() {
+    if (reason == null) {
+      return status == RequestResult.Status.EXPIRED
+          ? "the request expired without effect. Repeat the command to sign it anew."
+          : "the request may still apply (%s). Repeat the command with --id %s, which never pays twice."
+              .formatted(detail, id);
+    }
+    String explanation =
+        switch (reason) {
+          case INSUFFICIENT_FUNDS -> "the available funds do not cover the amount and the fee";
+          case FEE_TOO_HIGH -> "the ledger's fee exceeds the request's maximum";
+          case UNKNOWN_WALLET -> "the wallet is not open; run: tarnwell wallet open";
+          case UNKNOWN_RECIPIENT ->
+              "the recipient's wallet is not open; check the address with its owner";
+          case UNKNOWN_LEDGER -> "the recipient's ledger is not on this network; check the address";
+          case NO_HEADROOM ->
+              "the ledger has too little headroom; retry later or with a smaller amount";
+          case AMOUNT_OVERFLOW -> "the amount would overflow 64 bits; use a smaller one";
+          case ALREADY_OPEN -> "the wallet is open already";
+          case NOT_PERMITTED -> "only the ledger's current operator may do this";
+          case LEDGER_FULL -> "the ledger holds its maximum of wallets; choose another ledger";
+        };
+    return reason.name().toLowerCase(Locale.ROOT) + ": " + explanation;
+  }
+}

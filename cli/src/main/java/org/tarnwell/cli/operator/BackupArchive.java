@@ -1,0 +1,115 @@
+package org.tarnwell.cli.operator;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.storage.DurableFiles;
+
+/** A backup: a ZIP file with a manifest, the operator's key and configuration, and its data. */
+final class BackupArchive {
+  private static final String MANIFEST_FILE = "backup.json";
+
+  /** Identifies the owner of a backup. */
+  record Manifest(int version, Hash networkId, PublicKey operatorKey, String createdAt) {
+    static final int VERSION = 1;
+
+    Manifest {
+      if (version != VERSION) {
+        throw new IllegalArgumentException(
+            "version=" + version + " is unsupported; expected " + VERSION);
+      }
+    }
+  }
+
+  private BackupArchive() {}
+
+  /**
+   * Writes a new archive with mode 0600. It appears complete and durable, or not at all.
+   *
+   * @param sources files or directories, by their name in the archive
+   */
+  static void writeArchive(Path archive, Manifest manifest, Map<String, Path> sources)
+      throws IOException {
+    if (Files.exists(archive)) {
+      throw new FileAlreadyExistsException(archive.toString());
+    }
+    Path partial =
+        Files.createTempFile(
+            Objects.requireNonNull(archive.toAbsolutePath().getParent()), "backup", ".partial");
+    try {
+      try (ZipOutputStream zip =
+          new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partial), 1 << 16))) {
+        // Keys, hashes and signatures do not compress.
+        zip.setLevel(Deflater.NO_COMPRESSION);
+        zip.putNextEntry(new ZipEntry(MANIFEST_FILE));
+        zip.write(Json.write(manifest));
+        for (Map.Entry<String, Path> source : sources.entrySet()) {
+          Path root = source.getValue().toRealPath();
+          for (Path file : FileTrees.listTree(root)) {
+            if (Files.isRegularFile(file)) {
+              zip.putNextEntry(
+                  new ZipEntry(Path.of(source.getKey()).resolve(root.relativize(file)).toString()));
+              Files.copy(file, zip);
+            }
+          }
+        }
+      }
+      DurableFiles.syncPath(partial);
+      Files.move(partial, archive);
+      DurableFiles.syncParent(archive);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /** Extracts into an empty directory, checks every checksum, and syncs the files. */
+  static Manifest extractArchive(Path archive, Path directory) throws IOException {
+    Path root = directory.toRealPath();
+    try (ZipFile zip = new ZipFile(archive.toFile())) {
+      if (zip.getEntry(MANIFEST_FILE) == null) {
+        throw new ZipException(MANIFEST_FILE + " is missing");
+      }
+      for (ZipEntry entry : zip.stream().toList()) {
+        Path file = root.resolve(entry.getName()).normalize();
+        if (!file.startsWith(root) || file.equals(root)) {
+          throw new ZipException(
+              "entry=" + TextTable.escapeControls(entry.getName()) + " is outside the archive");
+        }
+        Files.createDirectories(Objects.requireNonNull(file.getParent()));
+        try (CheckedInputStream input =
+            new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+          Files.copy(input, file);
+          if (input.getChecksum().getValue() != entry.getCrc()) {
+            throw new ZipException("entry=" + entry.getName() + " fails its checksum");
+          }
+        }
+      }
+    } catch (ZipException | java.io.EOFException damaged) {
+      throw new CommandException(
+          archive + " is not an intact backup (" + damaged.getMessage() + "). Nothing was changed.",
+          damaged);
+    }
+    for (Path path : FileTrees.listTree(root)) {
+      DurableFiles.syncPath(path);
+    }
+    return JsonFiles.readFile(Manifest.class, root.resolve(MANIFEST_FILE), "a backup manifest");
+  }
+}

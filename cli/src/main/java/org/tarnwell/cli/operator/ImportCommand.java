@@ -1,0 +1,81 @@
+package org.tarnwell.cli.operator;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.operator.CustomerFile.Customer;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.crypto.Signer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description =
+        "Open and fund customers' wallets from the operator's wallet. Checks the whole file first, and is safe to repeat.")
+final class ImportCommand extends NetworkSubcommand {
+  @Parameters(
+      paramLabel = "FILE.csv",
+      description =
+          "A header row with the columns public_key and balance, then one row per customer.")
+  private Path file;
+
+  @Option(names = "--dry-run", description = "Check the file and the funds, and change nothing.")
+  private boolean dryRun;
+
+  @Mixin private LedgerOption ledgerOption;
+
+  /**
+   * The counts of an import.
+   *
+   * @param imported rows that this run applied, or in a dry run would apply
+   * @param amount the sum of their balances
+   */
+  record Imported(
+      int ledger, boolean dryRun, int rows, int imported, int alreadyImported, long amount) {}
+
+  @Override
+  int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
+      throws IOException, InterruptedException {
+    List<Customer> customers = CustomerFile.readCustomers(file);
+    int ledger = ledgerOption.selectOperatedLedger(client, signer);
+    Wallet wallet = client.getWallet(ledger, signer);
+    CustomerImport importer =
+        new CustomerImport(client, wallet, file.toString(), this::printDiagnostic);
+    List<CustomerImport.Enrollment> missing = importer.listMissing(customers);
+
+    BigInteger total =
+        missing.stream()
+            .map(row -> BigInteger.valueOf(row.customer().balance()))
+            .reduce(BigInteger.ZERO, BigInteger::add);
+    long balance = wallet.getBalance().join().getBalance();
+    if (total.compareTo(BigInteger.valueOf(balance)) > 0) {
+      throw new CommandException(
+          "nothing was imported: the rows need %d, but the operator's wallet has balance=%d. Fund it with: tarnwell wallet deposit --network %s --key %s --ledger %d --amount %d"
+              .formatted(
+                  total,
+                  balance,
+                  operator.getNetworkFile(),
+                  operator.getKeyFile(),
+                  ledger,
+                  total.subtract(BigInteger.valueOf(balance))));
+    }
+    List<CustomerImport.Enrollment> applied = dryRun ? missing : importer.enrollAll(missing);
+    long amount = applied.stream().mapToLong(row -> row.customer().balance()).sum();
+    int skippedCount = customers.size() - applied.size();
+    return printResult(
+        new Imported(ledger, dryRun, customers.size(), applied.size(), skippedCount, amount),
+        "%s %d wallets with a total of %d into ledger %d; %d were imported before."
+            .formatted(
+                dryRun ? "Would import" : "Imported",
+                applied.size(),
+                amount,
+                ledger,
+                skippedCount));
+  }
+}

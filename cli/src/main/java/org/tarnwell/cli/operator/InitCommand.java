@@ -1,0 +1,150 @@
+package org.tarnwell.cli.operator;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.cli.operator.OperatorDirectory.Registration;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.NodeConfig;
+import org.tarnwell.server.TlsConfig;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Creates an operator's key and configuration. It contacts nobody. */
+@Command(name = "init", description = "Create an operator's key and node configuration.")
+final class InitCommand extends OperatorSubcommand {
+  @Option(
+      names = "--network",
+      required = true,
+      paramLabel = "FILE",
+      description = "The network's network.json.")
+  private Path networkFile;
+
+  @Option(
+      names = "--peer-address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where other operators reach the node.")
+  private String peerAddress;
+
+  @Option(
+      names = "--api-url",
+      required = true,
+      paramLabel = "URL",
+      description = "Where wallets reach the node.")
+  private String apiUrl;
+
+  @Option(
+      names = "--listen-host",
+      paramLabel = "HOST",
+      defaultValue = "127.0.0.1",
+      description =
+          "The interface of the peer and API listeners; 0.0.0.0 for all. Default: ${DEFAULT-VALUE}.")
+  private String listenHost;
+
+  @Option(
+      names = "--admin-listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:7402",
+      description = "The administration listener. Default: ${DEFAULT-VALUE}.")
+  private String adminListen;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable TlsOptions tls;
+
+  static final class TlsOptions {
+    @Option(
+        names = "--tls-certificate",
+        required = true,
+        paramLabel = "FILE",
+        description = "The API's certificate chain, in PEM.")
+    private Path certificateFile;
+
+    @Option(
+        names = "--tls-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The API's private key, in PKCS#8 PEM.")
+    private Path keyFile;
+
+    TlsConfig createConfig() throws IOException {
+      // The paths keep their symbolic links, which certificate renewal replaces.
+      for (Path file : List.of(certificateFile, keyFile)) {
+        if (!Files.isReadable(file)) {
+          throw new CommandException(file + " is not readable. Check the path and its mode.");
+        }
+      }
+      return new TlsConfig(
+          certificateFile.toAbsolutePath().toString(), keyFile.toAbsolutePath().toString());
+    }
+  }
+
+  record Created(PublicKey account, String configFile) {}
+
+  @Override
+  public Integer call() throws IOException {
+    NetworkDescriptor network = JsonFiles.readNetwork(networkFile);
+    Registration registration = new Registration(Registration.VERSION, peerAddress, apiUrl);
+    NodeConfig config = createConfig();
+    ProcessFiles files = new ProcessFiles(directory);
+    for (Path file :
+        List.of(files.getKeyFile(), files.getConfigFile(), files.getAdminTokenFile())) {
+      if (Files.exists(file)) {
+        throw new java.nio.file.FileAlreadyExistsException(file.toString());
+      }
+    }
+    Files.createDirectories(directory);
+    OperatorDirectory operator = new OperatorDirectory(files, config);
+    KeyFiles.create(files.getKeyFile(), null);
+    files.createAdminToken();
+    Files.writeString(operator.getNetworkFile(), Json.writeIndented(network));
+    operator.writeRegistration(registration);
+    Files.writeString(files.getConfigFile(), Json.writeIndented(config));
+
+    PublicKey account = operator.createSigner().getPublicKey();
+    return printResult(
+        new Created(account, files.getConfigFile().toString()),
+        """
+        Created operator key %s.
+        Copy %s to offline storage: nothing can replace it.
+        Next:
+          1. Fund that key's chain account with the stake and your liquidity.
+          2. tarnwell node --config %s
+          3. tarnwell operator join --dir %s --liquidity AMOUNT\
+        """
+            .formatted(account, files.getKeyFile(), files.getConfigFile(), directory));
+  }
+
+  private NodeConfig createConfig() throws IOException {
+    URI api = URI.create(apiUrl);
+    boolean secure = api.getScheme().equals("https");
+    if (secure != (tls != null)) {
+      throw new CommandException(
+          "an https --api-url and --tls-certificate with --tls-key go together. Behind a TLS proxy, use the"
+              + " node's own http URL here, and register the proxy's with: tarnwell operator join --api-url URL");
+    }
+    int defaultPort = secure ? 443 : 80;
+    return new NodeConfig(
+        NodeConfig.VERSION,
+        OperatorDirectory.NETWORK_FILE,
+        ProcessFiles.KEY_FILE,
+        ProcessFiles.DATA_DIRECTORY,
+        OperatorDirectory.requireHostAndPort(
+            "peer listener", listenHost + peerAddress.substring(peerAddress.lastIndexOf(':'))),
+        listenHost + ":" + (api.getPort() < 0 ? defaultPort : api.getPort()),
+        OperatorDirectory.requireHostAndPort("--admin-listen", adminListen),
+        ProcessFiles.ADMIN_TOKEN_FILE,
+        tls == null ? null : tls.createConfig(),
+        null);
+  }
+}

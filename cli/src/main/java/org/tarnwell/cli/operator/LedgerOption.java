@@ -1,0 +1,47 @@
+package org.tarnwell.cli.operator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.ChainQueries;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Signer;
+import picocli.CommandLine.Option;
+
+/** Selects one of an operator's ledgers. */
+final class LedgerOption {
+  @Option(
+      names = "--ledger",
+      paramLabel = "ID",
+      description = "The ledger. Default: the only one that the operator runs.")
+  private @Nullable Integer ledger;
+
+  /** Returns the chosen ledger, which may be one that the operator no longer runs. */
+  int selectLedger(NetworkClient client, Signer signer) {
+    if (ledger != null) {
+      return ledger;
+    }
+    List<Integer> operated = NetworkSubcommand.listOperatedLedgers(client, signer);
+    if (operated.isEmpty()) {
+      throw new CommandException(
+          "this operator runs no ledger. Open one with: tarnwell operator join");
+    }
+    if (operated.size() > 1) {
+      throw new CommandException(
+          "this operator runs ledgers " + operated + ". Choose one with --ledger.");
+    }
+    return operated.getFirst();
+  }
+
+  int selectOperatedLedger(NetworkClient client, Signer signer) {
+    int selected = selectLedger(client, signer);
+    EpochRecord epoch = ChainQueries.getCurrentEpoch(client.getChain().getRoute(selected).join());
+    if (!epoch.operatorKey().equals(signer.getPublicKey())) {
+      throw new CommandException(
+          "ledger=%d is run by operator=%d, not by this one. Check --ledger."
+              .formatted(selected, epoch.operator()));
+    }
+    return selected;
+  }
+}

@@ -1,0 +1,20 @@
+package org.tarnwell.cli.operator;
+
+import picocli.CommandLine.Command;
+
+/** The {@code operator} commands. */
+@Command(
+    name = "operator",
+    description = "Set up and administer an operator's node.",
+    subcommands = {
+      InitCommand.class,
+      RegistryCommands.JoinCommand.class,
+      StatusCommand.class,
+      ImportCommand.class,
+      LiquidityCommand.class,
+      RegistryCommands.AddressCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ResignCommand.class
+    })
+public final class OperatorCommand {}

@@ -1,0 +1,39 @@
+package org.tarnwell.cli.operator;
+
+import java.io.IOException;
+import java.util.List;
+import org.tarnwell.cli.common.ChainQueries;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Signer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "resign",
+    description =
+        "Hand a ledger to another operator without a pause, and wait until the chain records it.")
+final class ResignCommand extends NetworkSubcommand {
+  @Mixin private LedgerOption ledgerOption;
+
+  record Resigned(int ledger, int epoch, int operator, List<Integer> members) {}
+
+  @Override
+  int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
+      throws IOException, InterruptedException {
+    int ledger = ledgerOption.selectOperatedLedger(client, signer);
+    new AdminClient(operator).requestResignation(ledger);
+    printDiagnostic("Handing over ledger " + ledger + ". Keep the node running.");
+    EpochRecord epoch =
+        ChainQueries.waitForEpoch(
+            client.getChain(),
+            ledger,
+            timeout,
+            "the handover ends",
+            current -> !current.operatorKey().equals(signer.getPublicKey()));
+    return printResult(
+        new Resigned(ledger, epoch.epoch(), epoch.operator(), ChainQueries.listMembers(epoch)),
+        "Operator %d now runs ledger %d, in epoch %d. Stop the node only once operator status lists no replica."
+            .formatted(epoch.operator(), ledger, epoch.epoch()));
+  }
+}

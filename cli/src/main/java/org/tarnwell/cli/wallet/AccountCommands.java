@@ -1,0 +1,119 @@
+package org.tarnwell.cli.wallet;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.AmountOption;
+import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.NetworkOptions;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.JsonNumber;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that move value between a wallet and a chain account. */
+final class AccountCommands {
+  private AccountCommands() {}
+
+  @Command(
+      name = "account",
+      description = "Print the chain account of the wallet's key, and its balance.")
+  static final class AccountCommand extends BaseCommand {
+    @Mixin private NetworkOptions network;
+
+    @Option(
+        names = "--key",
+        required = true,
+        paramLabel = "FILE",
+        description = "A wallet's or an operator's key file.")
+    private Path keyFile;
+
+    record Account(PublicKey account, long balance, JsonNumber nonce) {}
+
+    @Override
+    public Integer call() throws IOException {
+      try (NetworkClient client = network.openClient()) {
+        ChainFact.Account account =
+            client.getChain().getAccount(KeyFiles.read(keyFile).getPublicKey()).join();
+        return printResult(
+            new Account(account.key(), account.balance(), new JsonNumber(account.nonce())),
+            "account  %s\nbalance  %d\nnonce    %d"
+                .formatted(account.key(), account.balance(), account.nonce()));
+      }
+    }
+  }
+
+  @Command(
+      name = "deposit",
+      description = "Move value from a chain account into the wallet. Takes about one block.")
+  static final class DepositCommand extends WalletSubcommand {
+    @Mixin private AmountOption amount;
+
+    @Option(
+        names = "--account-key",
+        paramLabel = "FILE",
+        description = "The key file of the paying account. Default: the wallet's own.")
+    private @Nullable Path accountKeyFile;
+
+    record Deposit(RequestResult.Status status, long amount, long balance) {}
+
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      Signer account =
+          accountKeyFile == null
+              ? wallet.getSigner()
+              : KeyFiles.read(accountKeyFile).createSigner(client.getNetwork().networkId());
+      Result.WalletEntry entry = wallet.deposit(account, amount.getAmount()).join();
+      return printResult(
+          new Deposit(RequestResult.Status.COMPLETED, entry.amount(), entry.balance()),
+          "Deposited %d. The balance is %d.".formatted(entry.amount(), entry.balance()));
+    }
+  }
+
+  @Command(
+      name = "withdraw",
+      description = "Move value from the wallet to a chain account. Takes about one block.")
+  static final class WithdrawCommand extends WalletSubcommand {
+    @Mixin private AmountOption amount;
+
+    @Option(
+        names = "--account",
+        paramLabel = "PUBLIC_KEY",
+        description =
+            "The receiving account, in hexadecimal. It has no checksum. Default: the wallet's own key.")
+    private @Nullable PublicKey account;
+
+    @Option(
+        names = "--id",
+        paramLabel = "ID",
+        description =
+            "A UUID. Repeat the command with it to finish an interrupted withdrawal. Default: random.")
+    private @Nullable UUID id;
+
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      Action action =
+          new Action.Withdraw(
+              Objects.requireNonNullElse(account, wallet.getAddress().key()), amount.getAmount());
+      RequestResult result = createSender(client, wallet).sendAction(id, action);
+      if (result.status() == RequestResult.Status.COMPLETED) {
+        printDiagnostic(
+            "The wallet is debited. Waiting for the chain to pay out; if interrupted, repeat with --id "
+                + result.id());
+        result = wallet.resumeWithdrawal(result.id()).join();
+      }
+      return printRequestResult(result);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.tarnwell.cli.wallet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.client.WalletView;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Result;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "history", description = "Print the verified history, oldest entry first.")
+final class HistoryCommand extends WalletSubcommand {
+  @Option(
+      names = "--after",
+      paramLabel = "SEQUENCE",
+      description = "Skip the entries up to this sequence number.")
+  private long after;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Print at most this many entries. Default: all.")
+  private long limit = Long.MAX_VALUE;
+
+  @Option(
+      names = "--follow",
+      description = "Keep printing new entries. With --json, each is one document on a line.")
+  private boolean follow;
+
+  @Option(names = "--csv", description = "Print a CSV statement.")
+  private boolean csv;
+
+  record History(List<HistoryRow> entries) {}
+
+  @Override
+  int runCommand(NetworkClient client, Wallet wallet) {
+    if (after < 0 || limit < 1) {
+      throw new CommandException("--after must be at least 0 and --limit at least 1");
+    }
+    if (csv && isJson()) {
+      throw new CommandException("--csv and --json exclude each other. Choose one.");
+    }
+    WalletView firstPage = readPage(wallet, after, limit);
+    if (isJson() && !follow) {
+      List<HistoryRow> rows = new ArrayList<>();
+      visitEntries(wallet, firstPage, entry -> rows.add(HistoryRow.create(entry)));
+      return printResult(new History(rows), "");
+    }
+    if (!isJson()) {
+      getOutput().println(csv ? HistoryRow.CSV_HEADER : HistoryRow.TEXT_HEADER);
+    }
+    long cursor = visitEntries(wallet, firstPage, this::printEntry);
+    flushOutput();
+    if (follow && cursor - after < limit) {
+      followEntries(wallet, cursor);
+    }
+    return EXIT_SUCCESS;
+  }
+
+  /** Stops at the first page's head, so that a busy wallet's listing ends. Returns the cursor. */
+  private long visitEntries(
+      Wallet wallet, WalletView firstPage, Consumer<Result.WalletEntry> visitor) {
+    long entryCount = Math.min(limit, firstPage.state().sequence() - after);
+    long cursor = after;
+    for (WalletView page = firstPage;
+        ;
+        page = readPage(wallet, cursor, entryCount - (cursor - after))) {
+      page.entries().forEach(visitor);
+      cursor += page.entries().size();
+      if (cursor - after >= entryCount) {
+        return cursor;
+      }
+    }
+  }
+
+  private void followEntries(Wallet wallet, long cursor) {
+    CompletableFuture<Object> finished = new CompletableFuture<>();
+    CompletableFuture<?> following =
+        wallet.followHistory(
+            cursor,
+            entry -> {
+              if (!finished.isDone()) {
+                printEntry(entry);
+                flushOutput();
+              }
+              if (entry.sequence() - after >= limit) {
+                finished.complete(entry);
+              }
+            });
+    CompletableFuture.anyOf(finished, following).join();
+  }
+
+  private static WalletView readPage(Wallet wallet, long cursor, long entryCount) {
+    return wallet
+        .getHistory(cursor, (int) Math.min(entryCount, Limits.MAX_HISTORY_PAGE_ENTRIES))
+        .join();
+  }
+
+  private void printEntry(Result.WalletEntry entry) {
+    HistoryRow row = HistoryRow.create(entry);
+    getOutput()
+        .println(
+            isJson()
+                ? Json.writeString(new History(List.of(row)))
+                : csv ? row.formatCsv() : row.formatText());
+  }
+}

@@ -1,0 +1,75 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.tarnwell.protocol.encoding.Json;
+
+/** One finished run of {@code bin/tarnwell}. */
+record CommandRun(List<String> arguments, int exitCode, String output, String errors) {
+  static final Path ROOT = Path.of(System.getProperty("tarnwell.root"));
+  private static final long TIMEOUT_MINUTES = 6;
+
+  static ProcessBuilder createBuilder(Map<String, String> environment, Object... arguments) {
+    List<String> command = new ArrayList<>(List.of(ROOT.resolve("bin/tarnwell").toString()));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
+    return builder;
+  }
+
+  static CommandRun runTarnwell(Object... arguments) throws Exception {
+    return runProcess(createBuilder(Map.of(), arguments));
+  }
+
+  static CommandRun runProcess(ProcessBuilder builder) throws Exception {
+    Process process = builder.start();
+    try (ExecutorService readers = Executors.newCachedThreadPool()) {
+      Future<String> output = readers.submit(() -> process.inputReader().readAllAsString());
+      Future<String> errors = readers.submit(() -> process.errorReader().readAllAsString());
+      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
+        process.destroy();
+        throw new AssertionError(
+            builder.command() + " still runs after " + TIMEOUT_MINUTES + " minutes");
+      }
+      return new CommandRun(builder.command(), process.exitValue(), output.get(), errors.get());
+    }
+  }
+
+  CommandRun requireSuccess() {
+    assertThat(exitCode).as(toString()).isZero();
+    return this;
+  }
+
+  /** Requires a non-zero exit code, and a message without a stack trace. */
+  CommandRun requireFailure(String expectedMessage) {
+    assertThat(exitCode).as(toString()).isNotZero();
+    assertThat(errors).as(toString()).contains(expectedMessage).doesNotContain("\tat ");
+    return this;
+  }
+
+  /** Returns the value at a path of property names and array indexes in the JSON output. */
+  Object getValue(Object... path) {
+    Object value = Json.read(Object.class, output);
+    for (Object step : path) {
+      value =
+          step instanceof Integer index
+              ? ((List<?>) value).get(index)
+              : ((Map<?, ?>) value).get(step);
+      assertThat(value).as("%s in %s", Arrays.toString(path), this).isNotNull();
+    }
+    return value;
+  }
+
+  String getString(Object... path) {
+    return (String) getValue(path);
+  }
+}

@@ -1,0 +1,109 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Address;
+
+/** Argument errors, which need no network. */
+class MainTest {
+  private static final String ADDRESS =
+      new Address(0, PublicKey.parseHex("1a".repeat(32))).toString();
+
+  @TempDir Path directory;
+
+  private static CommandRun runMain(String... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int exitCode = Main.execute(new PrintWriter(output), new PrintWriter(errors), arguments);
+    return new CommandRun(List.of(arguments), exitCode, output.toString(), errors.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--amount=0, at least 1",
+    "--amount=-5, whole number",
+    "--amount=1.5, whole number",
+    "--amount=1e3, whole number",
+    "--amount=٣, whole number",
+    "--amount=9223372036854775808, exceeds the maximum",
+    "--id=1-2-3-4-5, not a UUID",
+    "--timeout=10, not a duration",
+    "--timeout=0s, not a duration"
+  })
+  void refusesInvalidValue(String option, String expectedMessage) {
+    CommandRun run =
+        runMain("wallet", "pay", "--network", "n", "--key", "k", "--to", ADDRESS, option)
+            .requireFailure(expectedMessage);
+    assertThat(run.exitCode()).isEqualTo(2);
+    assertThat(run.output()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "demo",
+        "audit",
+        "node",
+        "chain",
+        "receipt verify",
+        "cluster up",
+        "cluster status",
+        "cluster fund",
+        "cluster down",
+        "wallet create",
+        "wallet open",
+        "wallet address",
+        "wallet pay",
+        "wallet status",
+        "wallet balance",
+        "wallet history",
+        "wallet account",
+        "wallet deposit",
+        "wallet withdraw",
+        "operator init",
+        "operator join",
+        "operator status",
+        "operator import",
+        "operator liquidity add",
+        "operator liquidity release",
+        "operator address",
+        "operator backup",
+        "operator restore",
+        "operator resign"
+      })
+  void everyCommandHasHelpAndJsonAndIsDocumented(String command) throws IOException {
+    assertThat(runMain((command + " --help").split(" ")).requireSuccess().output())
+        .contains("tarnwell " + command, "--json");
+    assertThat(Files.readString(CommandRun.ROOT.resolve("docs/cli.md"))).contains("`" + command);
+  }
+
+  @Test
+  void clusterUpLeavesOtherDirectoriesAlone() throws IOException {
+    Path file = Files.writeString(directory.resolve("notes.txt"), "text");
+    runMain("cluster", "up", "--dir", directory.toString()).requireFailure("neither empty");
+    runMain("cluster", "up", "--dir", directory.resolve("new").toString(), "--operators", "5")
+        .requireFailure("--operators 5");
+    runMain("cluster", "status", "--dir", directory.toString()).requireFailure("holds no cluster");
+    assertThat(FileTrees.listTree(directory)).containsExactly(directory, file);
+  }
+
+  @Test
+  void namesMissingFile() {
+    Path key = directory.resolve("absent.key");
+    runMain("wallet", "balance", "--network", "n", "--key", key.toString())
+        .requireFailure(key + " does not exist");
+  }
+}

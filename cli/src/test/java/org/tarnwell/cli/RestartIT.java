@@ -1,0 +1,76 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.StakeEvent;
+
+/** Restarts under load. */
+class RestartIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void killingEveryProcessLosesNoAcknowledgedTransfer() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start(directory, ClusterSpec.create(4, 3).withBlockIntervalMs(3000));
+        PaymentLoad load = new PaymentLoad(cluster)) {
+      for (int round = 0; round < 2; round++) {
+        load.waitForPayments(300);
+        cluster.processes.killAll();
+        cluster.runCluster("up").requireSuccess();
+      }
+      load.waitForPayments(100);
+      load.verifyHistories();
+      cluster.requireCleanAudit();
+      requireNobodyDeposed(cluster);
+    }
+  }
+
+  /**
+   * Uses the real block interval, because the time that a restart may take is counted in blocks.
+   */
+  @Test
+  void rollingRestartLosesNothingAndDeposesNobody() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, ClusterSpec.create(6, 5));
+        PaymentLoad load = new PaymentLoad(cluster)) {
+      for (ManagedProcess process : cluster.processes.listProcesses()) {
+        load.waitForPayments(100);
+        process.stop();
+        cluster.runCluster("up").requireSuccess();
+      }
+      // An accusation made during the last restart reaches the chain within two blocks.
+      try (NetworkClient client = cluster.openClient()) {
+        long lastHeight = client.getChain().getSummary().join().chainHeight() + 2;
+        while (client.getChain().getSummary().join().chainHeight() < lastHeight) {
+          load.waitForPayments(100);
+        }
+      }
+      load.verifyHistories();
+      cluster.requireCleanAudit();
+      requireNobodyDeposed(cluster);
+    }
+  }
+
+  private static void requireNobodyDeposed(TestCluster cluster) throws IOException {
+    try (NetworkClient client = cluster.openClient()) {
+      List<Block> blocks = TestCluster.listBlocks(client);
+      assertThat(blocks)
+          .flatMap(Block::epochs)
+          .isNotEmpty()
+          .allMatch(epoch -> epoch.operator() == epoch.ledger());
+      assertThat(blocks)
+          .flatMap(Block::stakeEvents)
+          .noneMatch(event -> event.kind() == StakeEvent.Kind.SEIZED);
+    }
+  }
+}

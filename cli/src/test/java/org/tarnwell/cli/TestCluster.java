@@ -1,0 +1,111 @@
+package org.tarnwell.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.tarnwell.cli.cluster.ClusterBuilder;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LaunchOptions;
+import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.chain.Block;
+
+/** A real cluster, started and used through {@code bin/tarnwell}. */
+final class TestCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  final Path directory;
+  final LocalCluster processes;
+  final Map<String, String> environment = new HashMap<>();
+
+  TestCluster(Path directory, LocalCluster processes) {
+    this.directory = directory;
+    this.processes = processes;
+  }
+
+  /** Omits the optimizing compiler, which would take most of a two-core machine. */
+  static TestCluster start(Path directory, ClusterSpec spec, String... jvmFlags) throws Exception {
+    List<String> flags = new ArrayList<>(List.of(jvmFlags));
+    flags.add("-XX:TieredStopAtLevel=1");
+    TestCluster cluster =
+        new TestCluster(
+            directory,
+            new ClusterBuilder(spec)
+                .setLaunchOptions(
+                    new LaunchOptions(LaunchOptions.DEFAULT.nodeMainClass(), null, flags))
+                .build(directory.resolve("cluster")));
+    try {
+      cluster.runCluster("up").requireSuccess();
+    } catch (Exception | AssertionError failure) {
+      cluster.close();
+      throw failure;
+    }
+    return cluster;
+  }
+
+  CommandRun runCluster(String command, Object... options) throws Exception {
+    return runJoined(
+        List.of("cluster", command, "--dir", processes.getDirectory(), "--json"), options);
+  }
+
+  CommandRun runWallet(String command, Path keyFile, Object... options) throws Exception {
+    return runJoined(
+        List.of(
+            "wallet", command, "--network", processes.getNetworkFile(), "--key", keyFile, "--json"),
+        options);
+  }
+
+  CommandRun runJoined(List<Object> arguments, Object... options) throws Exception {
+    return CommandRun.runProcess(
+        CommandRun.createBuilder(
+            environment, Stream.concat(arguments.stream(), Arrays.stream(options)).toArray()));
+  }
+
+  /** Returns the address of a new wallet. */
+  String createWallet(Path keyFile, int ledger) throws Exception {
+    return runWallet("create", keyFile, "--ledger", ledger).requireSuccess().getString("address");
+  }
+
+  String getBalance(Path keyFile) throws Exception {
+    return runWallet("balance", keyFile).requireSuccess().getString("balance");
+  }
+
+  void requireCleanAudit() throws Exception {
+    runJoined(List.of("audit", "--network", processes.getNetworkFile())).requireSuccess();
+  }
+
+  NetworkClient openClient() throws IOException {
+    return NetworkClient.open(
+        processes.getNetworkFile(),
+        ClientOptions.DEFAULTS.withTimeout(TIMEOUT).withExpiryBlocks(Limits.MAX_EXPIRY_BLOCKS));
+  }
+
+  static List<Block> listBlocks(NetworkClient client) {
+    List<Block> blocks = new ArrayList<>();
+    BlockPage page;
+    do {
+      page = client.getChain().getBlocks(blocks.size() + 1, false).join();
+      page.blocks().forEach(signed -> blocks.add(signed.block()));
+    } while (blocks.size() < page.tipHeight());
+    return blocks;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      processes.killAll();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException(interrupted);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.tarnwell.cli.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.EntryType;
+
+class HistoryRowTest {
+  private static HistoryRow createRow(String memo) {
+    return HistoryRow.create(
+        new Result.WalletEntry(
+            PublicKey.parseHex("1a".repeat(32)),
+            1,
+            Hash.ZERO,
+            2,
+            EntryType.CREDIT,
+            3,
+            0,
+            3,
+            new UUID(0, 0),
+            null,
+            0,
+            memo));
+  }
+
+  private static String readMemo(String memo) throws IOException {
+    try (CSVParser parser = CSVParser.parse(createRow(memo).formatCsv(), CSVFormat.RFC4180)) {
+      List<CSVRecord> rows = parser.getRecords();
+      assertThat(rows).hasSize(1);
+      assertThat(rows.getFirst()).hasSameSizeAs(HistoryRow.CSV_HEADER.split(","));
+      return rows.getFirst().toList().getLast();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", " =1", "＝1", "007", "'x"})
+  void memoThatSpreadsheetsEvaluateIsMarkedAsText(String memo) throws IOException {
+    assertThat(readMemo(memo)).isEqualTo("'" + memo);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "rent, \"May\"", "été"})
+  void ordinaryMemoIsUnchanged(String memo) throws IOException {
+    assertThat(readMemo(memo)).isEqualTo(memo);
+  }
+
+  @Test
+  void controlCharactersNeverReachTheTerminal() {
+    assertThat(createRow("a\033[2J\n\u202e").formatText()).endsWith("a\\u{1b}[2J\\u{a}\\u{202e}");
+  }
+}
