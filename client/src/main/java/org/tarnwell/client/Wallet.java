@@ -125,8 +125,8 @@ public final class Wallet {
                             entry.type() == EntryType.DEPOSIT
                                 && entry.chainHeight() >= blockHeight
                                 && entry.amount() == amount
-                                && entry.counterparty() instanceof Address depositor
-                                && depositor.key().equals(account.getPublicKey()));
+                                && entry.counterparty() != null
+                                && entry.counterparty().key().equals(account.getPublicKey()));
               } catch (ClientException exception) {
                 throw new ClientException(
                     exception.getCode(),
