@@ -18,7 +18,7 @@ import org.tarnwell.server.NodeConfig;
 
 /** Writes the keys, configuration and genesis data of a new cluster. It starts no process. */
 public final class ClusterBuilder {
-  private static final String GENESIS_FILE = "genesis.json";
+  public static final String GENESIS_FILE = "genesis.json";
 
   private final ClusterSpec spec;
   private LaunchOptions launch = LaunchOptions.DEFAULT;

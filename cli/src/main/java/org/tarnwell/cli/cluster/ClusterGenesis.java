@@ -113,7 +113,8 @@ public record ClusterGenesis(
         .toList();
   }
 
-  private static List<Update> createUpdates(int ledger, LedgerSpec spec, PublicKey operatorKey) {
+  /** Returns one ledger's genesis updates, for a host that needs no other ledger's. */
+  public static List<Update> createUpdates(int ledger, LedgerSpec spec, PublicKey operatorKey) {
     List<Entry.OpeningBalance> wallets = new ArrayList<>(spec.wallets());
     wallets.add(new Entry.OpeningBalance(operatorKey, spec.operatorBalance()));
     return GenesisUpdates.create(ledger, wallets);

@@ -34,8 +34,8 @@ import org.tarnwell.protocol.encoding.Json;
  * and control processes that another one started. Thread-safe.
  */
 public final class LocalCluster {
-  static final String NETWORK_FILE = "network.json";
-  static final String MANIFEST_FILE = "cluster.json";
+  public static final String NETWORK_FILE = "network.json";
+  public static final String MANIFEST_FILE = "cluster.json";
 
   private static final String CHAIN_MAIN_CLASS = "org.tarnwell.cli.ChainMain";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);

@@ -1,0 +1,131 @@
+package org.tarnwell.lab.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.lab.fault.FaultPlan;
+import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.network.ChainObserver;
+import org.tarnwell.lab.network.Host;
+import org.tarnwell.lab.network.SharedFiles;
+import org.tarnwell.lab.record.RunClock;
+import org.tarnwell.lab.report.HostReport;
+import org.tarnwell.lab.report.ReportFiles;
+import org.tarnwell.lab.report.ReportText;
+import org.tarnwell.lab.workload.Section;
+import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.lab.workload.WorkloadParser;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs one machine's servers in a distributed run. */
+@Command(
+    name = "host",
+    description = {
+      "Start this machine's servers unless they run, and wait until they are ready. They keep running afterwards.",
+      "With --start-at, also apply their faults, measure them and write a host report."
+    })
+public final class HostCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The workload.")
+  private Path file;
+
+  @Option(
+      names = "--shared",
+      paramLabel = "DIR",
+      required = true,
+      description = "The output of prepare. It is only read.")
+  private Path sharedDirectory;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "This machine's data and logs.")
+  private Path directory;
+
+  @Option(
+      names = "--process",
+      paramLabel = "INDEX|chain",
+      required = true,
+      split = ",",
+      description = "The processes of this machine.")
+  private List<String> processes;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "EPOCH_MS",
+      description = "When the first phase starts.")
+  private @Nullable Long startAtMs;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      defaultValue = ".",
+      description = "Where the host report goes.")
+  private Path outputDirectory;
+
+  @Option(
+      names = "--timeout-s",
+      paramLabel = "N",
+      defaultValue = "300",
+      description = "How long to wait for readiness (default: ${DEFAULT-VALUE}).")
+  private int timeoutS;
+
+  @Option(names = "--stop", description = "Stop the servers instead.")
+  private boolean stop;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Workload workload = WorkloadParser.readFile(file);
+    List<Integer> indexes =
+        processes.stream()
+            .distinct()
+            .map(
+                text ->
+                    text.equals("chain")
+                        ? ResolvedFault.CHAIN
+                        : Section.parseInteger(
+                            "--process", text, 0, workload.network().operators() - 1))
+            .toList();
+    if (stop) {
+      LocalCluster.open(directory).stopAll();
+      output.printResult(Map.of("state", "stopped"), "stopped\n");
+      return 0;
+    }
+    LocalCluster cluster =
+        SharedFiles.openFiles(workload, sharedDirectory)
+            .installProcesses(workload, indexes, directory);
+    Host host = new Host(workload, cluster, indexes);
+    host.startProcesses(Duration.ofSeconds(timeoutS));
+    if (startAtMs == null) {
+      output.printResult(Map.of("state", "ready"), "ready\n");
+      return 0;
+    }
+    RunClock clock = new RunClock(startAtMs);
+    if (workload.faults().isEmpty()) {
+      // Without selectors to resolve, a small machine is spared the chain client.
+      clock.requireBeforeStart();
+      host.runSchedule(new FaultPlan(workload, startAtMs, List::of), clock);
+    } else {
+      try (ChainObserver observer = ChainObserver.startObserver(cluster.getNetwork())) {
+        clock.requireBeforeStart();
+        host.runSchedule(new FaultPlan(workload, startAtMs, observer::listBlocks), clock);
+      }
+    }
+    HostReport report = host.createReport(clock);
+    Path reportFile = outputDirectory.resolve(processes.getFirst() + ReportFiles.HOST_SUFFIX);
+    ReportFiles.writePartialReport(reportFile, report);
+    output.printResult(
+        report, ReportText.formatViolations(report.violations()) + "wrote " + reportFile + "\n");
+    return report.violations().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,95 @@
+package org.tarnwell.lab.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.tarnwell.lab.fault.FaultPlan;
+import org.tarnwell.lab.load.LoadShard;
+import org.tarnwell.lab.network.ChainObserver;
+import org.tarnwell.lab.network.SharedFiles;
+import org.tarnwell.lab.record.RunClock;
+import org.tarnwell.lab.record.Shard;
+import org.tarnwell.lab.report.ReportFiles;
+import org.tarnwell.lab.report.ReportText;
+import org.tarnwell.lab.report.ShardReport;
+import org.tarnwell.lab.workload.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one shard of the traffic against a running network. */
+@Command(
+    name = "load",
+    description =
+        "Send one shard of the traffic to a running network, check its record and write a shard report.")
+public final class LoadCommand implements Callable<Integer> {
+  @Mixin private LoadOptions loadOptions;
+
+  @Option(
+      names = "--shared",
+      paramLabel = "DIR",
+      required = true,
+      description = "The output of prepare. It is only read.")
+  private Path sharedDirectory;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      defaultValue = "0/1",
+      description = "This shard's index, from 0, and the shard count.")
+  private String shardText;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "EPOCH_MS",
+      required = true,
+      description = "When the first phase starts.")
+  private long startAtMs;
+
+  @Option(
+      names = "--run",
+      paramLabel = "N",
+      defaultValue = "0",
+      description =
+          "0 for the first load on a network, and higher for each later one, which first reads its senders' balances.")
+  private int run;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      defaultValue = ".",
+      description = "Where the shard report goes.")
+  private Path outputDirectory;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Workload workload = loadOptions.readWorkload();
+    if (!shardText.matches("[0-9]{1,4}/[0-9]{1,4}")) {
+      throw new IllegalArgumentException("--shard=" + shardText + " must have the form I/N");
+    }
+    String[] parts = shardText.split("/", -1);
+    Shard shard = new Shard(run, Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
+    SharedFiles shared = SharedFiles.openFiles(workload, sharedDirectory);
+    ShardReport report;
+    try (ChainObserver observer = ChainObserver.startObserver(shared.cluster().getNetwork());
+        LoadShard load =
+            new LoadShard(workload, shared, shard, loadOptions.maxInFlight, observer)) {
+      load.readOpeningState();
+      RunClock clock = new RunClock(startAtMs);
+      clock.requireBeforeStart();
+      report = load.runLoad(new FaultPlan(workload, startAtMs, observer::listBlocks), clock);
+    }
+    Path reportFile = outputDirectory.resolve(shard.index() + ReportFiles.SHARD_SUFFIX);
+    ReportFiles.writePartialReport(reportFile, report);
+    output.printResult(
+        report,
+        ReportText.formatViolations(report.violations())
+            + report.statusCounts()
+            + "\nwrote "
+            + reportFile
+            + "\n");
+    return report.violations().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,87 @@
+package org.tarnwell.lab.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.cluster.ClusterAddresses;
+import org.tarnwell.lab.network.SharedFiles;
+import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.lab.workload.WorkloadParser;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Writes the files that all machines of a distributed run share. */
+@Command(
+    name = "prepare",
+    description = "Write the directory that is copied to every machine before a distributed run.")
+public final class PrepareCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The workload.")
+  private Path file;
+
+  @Option(
+      names = "--shared",
+      paramLabel = "DIR",
+      required = true,
+      description = "The new directory.")
+  private Path sharedDirectory;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "FILE",
+      description =
+          "Host names, one per line: each operator's in order, then the chain's. Default: loopback, with free ports.")
+  private @Nullable Path hostsFile;
+
+  @Option(
+      names = "--first-port",
+      paramLabel = "PORT",
+      defaultValue = "20000",
+      description =
+          "With --hosts, ports are assigned upward from this one (default: ${DEFAULT-VALUE}).")
+  private int firstPort;
+
+  @Option(
+      names = "--jvm-flag",
+      paramLabel = "FLAG",
+      description = "An extra flag for the servers' JVMs. Repeatable.")
+  private List<String> jvmFlags = new ArrayList<>();
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    Workload workload = WorkloadParser.readFile(file);
+    int operatorCount = workload.network().operators();
+    ClusterAddresses addresses = null;
+    if (hostsFile != null) {
+      List<String> hosts =
+          Files.readAllLines(hostsFile).stream()
+              .map(String::strip)
+              .filter(line -> !line.isEmpty())
+              .toList();
+      if (hosts.size() != operatorCount + 1) {
+        throw new IllegalArgumentException(
+            hostsFile
+                + " has "
+                + hosts.size()
+                + " hosts, expected operators="
+                + operatorCount
+                + " and then the chain");
+      }
+      addresses =
+          ClusterAddresses.assign(hosts.getLast(), hosts.subList(0, operatorCount), firstPort);
+    }
+    SharedFiles.createFiles(workload, sharedDirectory, addresses, jvmFlags).deleteGenesisUpdates();
+    output.printResult(
+        Map.of("shared", sharedDirectory.toString()),
+        "Copy " + sharedDirectory + " to every machine.\n");
+    return 0;
+  }
+}

@@ -1,0 +1,94 @@
+package org.tarnwell.lab.fault;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * Delays and drops what a node sends. Peer messages are dropped only here, at the sender, because
+ * only the sender can be told afterwards that they were lost.
+ */
+final class FaultyHost implements NodeHost {
+  private final NodeHost host;
+  private final DelayLine outbound;
+  private final BitSet unreachablePeers = new BitSet();
+  private final BitSet lossyPeers = new BitSet();
+  private FaultState state;
+
+  FaultyHost(NodeHost host, FaultState initialState) {
+    this.host = host;
+    this.outbound = new DelayLine(host);
+    this.state = initialState;
+    initialState.unreachablePeers().forEach(unreachablePeers::set);
+  }
+
+  FaultState getState() {
+    return state;
+  }
+
+  /** Returns the peers that are reachable again after messages to them were dropped. */
+  BitSet replaceState(FaultState newState) {
+    state = newState;
+    unreachablePeers.clear();
+    newState.unreachablePeers().forEach(unreachablePeers::set);
+    BitSet healedPeers = (BitSet) lossyPeers.clone();
+    healedPeers.andNot(unreachablePeers);
+    lossyPeers.and(unreachablePeers);
+    return healedPeers;
+  }
+
+  void runAfterSendDelay(Runnable task) {
+    outbound.runAfter(state.sendDelayUs(), task);
+  }
+
+  @Override
+  public void send(int peer, PeerMessage message) {
+    if (unreachablePeers.get(peer)) {
+      lossyPeers.set(peer);
+    } else {
+      runAfterSendDelay(() -> host.send(peer, message));
+    }
+  }
+
+  @Override
+  public void submit(Transaction transaction) {
+    if (!state.chainUnreachable()) {
+      runAfterSendDelay(() -> host.submit(transaction));
+    }
+  }
+
+  @Override
+  public long getTimeMicros() {
+    return host.getTimeMicros();
+  }
+
+  @Override
+  public void schedule(long delayMicros, Runnable task) {
+    host.schedule(delayMicros, task);
+  }
+
+  @Override
+  public void sync(Runnable callback) {
+    host.sync(callback);
+  }
+
+  @Override
+  public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    host.verify(checks, callback);
+  }
+
+  @Override
+  public void updatePeer(OperatorRecord operator) {
+    host.updatePeer(operator);
+  }
+
+  @Override
+  public void log(String event, int ledger, String detail) {
+    host.log(event, ledger, detail);
+  }
+}

@@ -1,0 +1,158 @@
+package org.tarnwell.lab.fault;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.ByzantineNode;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** A node behind a faulty network, with switchable Byzantine behaviors. */
+final class FaultyNode implements NodeEvents {
+  /** The host offers no way to wake its thread, so the node polls for a new state. */
+  private static final long POLL_INTERVAL_US = 50_000;
+
+  private final FaultyHost host;
+  private final ByzantineNode node;
+  private final AtomicReference<@Nullable FaultState> newState;
+  private final DelayLine inboundCalls;
+  private final DelayLine inboundBlocks;
+  private final long callTimeoutUs;
+
+  /** Blocks that arrived while the chain was unreachable. They are delivered when it is healed. */
+  private final List<BlockPage> withheldPages = new ArrayList<>();
+
+  private int delayedPageCount;
+  private long receivedChainHeight;
+
+  FaultyNode(
+      NodeSettings settings,
+      Store store,
+      FaultyHost host,
+      AtomicReference<@Nullable FaultState> newState,
+      Runnable exit) {
+    this.host = host;
+    this.node = new ByzantineNode(settings, store, host, exit);
+    this.newState = newState;
+    inboundCalls = new DelayLine(host);
+    inboundBlocks = new DelayLine(host);
+    callTimeoutUs = settings.network().blockIntervalMs() * 2000L;
+  }
+
+  @Override
+  public void start(List<Update> genesis) {
+    node.start(genesis);
+    host.getState().behaviors().forEach(behavior -> node.setBehavior(behavior, true));
+    pollState();
+  }
+
+  private void pollState() {
+    FaultState state = newState.getAndSet(null);
+    if (state != null) {
+      applyState(state);
+    }
+    host.schedule(POLL_INTERVAL_US, this::pollState);
+  }
+
+  private void applyState(FaultState state) {
+    FaultState previous = host.getState();
+    host.replaceState(state).stream().forEach(node::onPeerReset);
+    for (Behavior behavior : Behavior.values()) {
+      if (state.behaviors().contains(behavior) != previous.behaviors().contains(behavior)) {
+        node.setBehavior(behavior, state.behaviors().contains(behavior));
+      }
+    }
+    if (!state.chainUnreachable()) {
+      withheldPages.forEach(this::onBlocks);
+      withheldPages.clear();
+    }
+    if (state.resignCount() > previous.resignCount()) {
+      node.getStatus().replicas().stream()
+          .filter(replica -> replica.role() == NodeStatus.Role.OPERATOR)
+          .forEach(replica -> node.resign(replica.ledger()));
+    }
+  }
+
+  /** Includes undelivered blocks; otherwise the host would fetch them again in a busy loop. */
+  @Override
+  public long getChainHeight() {
+    boolean undelivered = delayedPageCount > 0 || !withheldPages.isEmpty();
+    return Math.max(node.getChainHeight(), undelivered ? receivedChainHeight : 0);
+  }
+
+  @Override
+  public void onBlocks(BlockPage page) {
+    if (!page.blocks().isEmpty()) {
+      receivedChainHeight = page.blocks().getLast().block().height();
+    }
+    if (host.getState().chainUnreachable()) {
+      withheldPages.add(page);
+      return;
+    }
+    delayedPageCount++;
+    inboundBlocks.runAfter(
+        host.getState().chainDelayUs(),
+        () -> {
+          delayedPageCount--;
+          node.onBlocks(page);
+        });
+  }
+
+  @Override
+  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+    if (host.getState().isolated()) {
+      abandonCall(reply);
+      return;
+    }
+    inboundCalls.runAfter(
+        host.getState().walletDelayUs(),
+        () ->
+            node.onCall(
+                call,
+                answer -> {
+                  if (host.getState().isolated()) {
+                    abandonCall(reply);
+                  } else {
+                    host.runAfterSendDelay(() -> reply.accept(answer));
+                  }
+                }));
+  }
+
+  /** The host needs one reply per call to free it. The wallet sees silence until then. */
+  private void abandonCall(Consumer<Answer> reply) {
+    host.schedule(
+        callTimeoutUs,
+        () -> reply.accept(Answer.Problem.create(ProblemCode.TIMEOUT, "the node is isolated")));
+  }
+
+  @Override
+  public void onPeerMessage(int peer, PeerMessage message) {
+    node.onPeerMessage(peer, message);
+  }
+
+  @Override
+  public void onPeerReset(int peer) {
+    node.onPeerReset(peer);
+  }
+
+  @Override
+  public boolean resign(int ledger) {
+    return node.resign(ledger);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return node.getStatus();
+  }
+}

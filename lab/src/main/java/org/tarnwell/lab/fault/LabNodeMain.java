@@ -1,0 +1,31 @@
+package org.tarnwell.lab.fault;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.server.NodeServer;
+
+/** The main class of a lab network's nodes: the production server around a {@link FaultyNode}. */
+public final class LabNodeMain {
+  private static final int CRASH_AFTER_WIN_EXIT_CODE = 75;
+
+  private LabNodeMain() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Path configFile = Path.of(arguments[0]).toAbsolutePath();
+    AtomicReference<@Nullable FaultState> newState = new AtomicReference<>();
+    FaultState initialState =
+        new FaultChannel(Objects.requireNonNull(configFile.getParent()))
+            .startListening(newState::set);
+    NodeServer.run(
+        configFile,
+        (settings, store, host) ->
+            new FaultyNode(
+                settings,
+                store,
+                new FaultyHost(host, initialState),
+                newState,
+                () -> Runtime.getRuntime().halt(CRASH_AFTER_WIN_EXIT_CODE)));
+  }
+}

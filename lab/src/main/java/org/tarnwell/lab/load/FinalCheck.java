@@ -1,0 +1,202 @@
+package org.tarnwell.lab.load;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.lab.check.LedgerBooks;
+import org.tarnwell.lab.check.RecordChecker;
+import org.tarnwell.lab.check.Violations;
+import org.tarnwell.lab.check.WalletAudit;
+import org.tarnwell.lab.network.Seeds;
+import org.tarnwell.lab.network.WalletLayout;
+import org.tarnwell.lab.record.ClientRecord;
+import org.tarnwell.lab.report.ShardReport.CheckCounts;
+import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.wallet.Address;
+
+/** Fetches the final state through the public API, and passes it to the checkers. */
+final class FinalCheck {
+  private static final int UNTOUCHED_SAMPLE_SIZE = 10_000;
+
+  /**
+   * How long a ledger that is beyond recovery, or a channel's last acknowledgement, is waited for.
+   */
+  private static final int GRACE_BLOCKS = 3;
+
+  private final Workload workload;
+  private final NetworkClient client;
+  private final ClientRecord record;
+  private final Violations violations;
+  private final WalletLayout layout;
+  private final RecordChecker checker;
+
+  /** The newest header of each ledger that has answered every query. */
+  private final Map<Integer, Header> headers = new ConcurrentHashMap<>();
+
+  private final LongAdder walletCount = new LongAdder();
+  private final LongAdder entryCount = new LongAdder();
+  private final AtomicInteger recoveredCount = new AtomicInteger();
+  private final long startNs = System.nanoTime();
+
+  /**
+   * client must not have carried the traffic, so that offline wallets start with no cached state.
+   */
+  FinalCheck(Workload workload, NetworkClient client, ClientRecord record, Violations violations) {
+    this.workload = workload;
+    this.client = client;
+    this.record = record;
+    this.violations = violations;
+    layout = record.wallets().getLayout();
+    checker = new RecordChecker(record, violations);
+  }
+
+  /** Finds the ledgers that answer. It is a violation if one within the fault model does not. */
+  void probeLedgers(IntPredicate beyondRecovery) throws InterruptedException {
+    long graceMs = (long) GRACE_BLOCKS * workload.network().blockIntervalMs();
+    WalletSweep.queryWallets(
+        IntStream.range(0, layout.getLedgerCount()).map(layout::getFirstWallet),
+        wallet ->
+            beyondRecovery.test(layout.getLedger(wallet))
+                ? readHeader(wallet).orTimeout(graceMs, TimeUnit.MILLISECONDS)
+                : readHeader(wallet),
+        (wallet, failure) -> {
+          if (!beyondRecovery.test(layout.getLedger(wallet))) {
+            reportUnavailable(wallet, failure);
+          }
+        });
+  }
+
+  /** Audits the touched wallets, the offline ones and a sample of the rest. */
+  void auditWallets(TrafficModel model, IntUnaryOperator knownSequences)
+      throws InterruptedException {
+    BitSet selected = checker.listTouchedWallets();
+    Seeds seeds = new Seeds(workload.seed());
+    IntPredicate ownOffline =
+        wallet -> model.isOffline(wallet) && record.shard().ownsWallet(wallet);
+    int[] order =
+        seeds.createPermutation("audit/" + record.shard().getIdPrefix(), layout.getWalletCount());
+    Arrays.stream(order)
+        .filter(wallet -> !selected.get(wallet))
+        .limit(UNTOUCHED_SAMPLE_SIZE)
+        .forEachOrdered(selected::set);
+    IntStream.range(0, layout.getWalletCount()).filter(ownOffline).forEach(selected::set);
+    // Long histories go first because their pages are sequential; the random order spreads the
+    // rest.
+    IntPredicate paged =
+        wallet -> knownSequences.applyAsInt(wallet) > Limits.MAX_HISTORY_PAGE_ENTRIES;
+    WalletSweep.queryWallets(
+        IntStream.concat(
+                Arrays.stream(order).filter(paged), Arrays.stream(order).filter(paged.negate()))
+            .filter(wallet -> selected.get(wallet) && isAvailable(wallet)),
+        wallet ->
+            ownOffline.test(wallet)
+                ? recoverWallet(wallet, seeds)
+                : auditPages(record.wallets().getAddress(wallet), checker.beginAudit(wallet)),
+        this::reportUnavailable);
+  }
+
+  /** Checks the transfers, and returns each available ledger's books. Call it after the audits. */
+  List<LedgerBooks> closeBooks(long[] startBalances) throws InterruptedException {
+    long[] netInflows = checker.checkTransfers(this::isAvailable);
+    // Conservation is exact only for a ledger with nothing pending.
+    long deadlineNs =
+        System.nanoTime() + GRACE_BLOCKS * 1_000_000L * workload.network().blockIntervalMs();
+    List<Header> unsettled = listHeaders();
+    while (true) {
+      WalletSweep.queryWallets(
+          unsettled.stream().mapToInt(header -> layout.getFirstWallet(header.ledger())),
+          this::readHeader,
+          this::reportUnavailable);
+      unsettled =
+          listHeaders().stream().filter(header -> header.totals().pendingOutbound() > 0).toList();
+      if (unsettled.isEmpty() || System.nanoTime() - deadlineNs > 0) {
+        break;
+      }
+      Thread.sleep(workload.network().blockIntervalMs() / 10);
+    }
+    return listHeaders().stream()
+        .map(
+            header ->
+                new LedgerBooks(
+                    header.ledger(),
+                    startBalances[header.ledger()],
+                    netInflows[header.ledger()],
+                    header.height(),
+                    header.totals().balances(),
+                    header.totals().pendingOutbound()))
+        .toList();
+  }
+
+  List<Header> listHeaders() {
+    return List.copyOf(headers.values());
+  }
+
+  List<Integer> listUnavailableLedgers() {
+    return IntStream.range(0, layout.getLedgerCount())
+        .filter(ledger -> !headers.containsKey(ledger))
+        .boxed()
+        .toList();
+  }
+
+  CheckCounts getCounts() {
+    return new CheckCounts(
+        walletCount.sum(),
+        entryCount.sum(),
+        record.reads().getRowCount(),
+        recoveredCount.get(),
+        Duration.ofNanos(System.nanoTime() - startNs).toMillis() / 1000.0);
+  }
+
+  private boolean isAvailable(int wallet) {
+    return headers.containsKey(layout.getLedger(wallet));
+  }
+
+  private CompletableFuture<?> readHeader(int wallet) {
+    return client
+        .getBalance(record.wallets().getAddress(wallet))
+        .thenAccept(view -> headers.put(layout.getLedger(wallet), view.header()));
+  }
+
+  /** Uses only what the wallet's key file holds: its secret seed and its ledger. */
+  private CompletableFuture<?> recoverWallet(int wallet, Seeds seeds) {
+    Address address =
+        client.getWallet(layout.getLedger(wallet), seeds.deriveWalletSeed(wallet)).getAddress();
+    return auditPages(address, checker.beginAudit(wallet))
+        .thenAccept(consistent -> recoveredCount.addAndGet(consistent ? 1 : 0));
+  }
+
+  private CompletableFuture<Boolean> auditPages(Address address, WalletAudit audit) {
+    return client
+        .getHistory(address, audit.getSequence(), Limits.MAX_HISTORY_PAGE_ENTRIES)
+        .thenCompose(
+            view -> {
+              view.entries().forEach(audit::addEntry);
+              entryCount.add(view.entries().size());
+              if (view.hasMore() && !view.entries().isEmpty()) {
+                return auditPages(address, audit);
+              }
+              walletCount.increment();
+              return CompletableFuture.completedFuture(audit.finishAudit(view.state()));
+            });
+  }
+
+  private void reportUnavailable(int wallet, Throwable failure) {
+    headers.remove(layout.getLedger(wallet));
+    violations.addViolation(
+        "P3",
+        "ledger " + layout.getLedger(wallet) + " does not serve wallet " + wallet + ": " + failure);
+  }
+}

@@ -1,0 +1,301 @@
+package org.tarnwell.lab.load;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.lab.check.ChainAudit;
+import org.tarnwell.lab.check.ChainChecker;
+import org.tarnwell.lab.check.LedgerBooks;
+import org.tarnwell.lab.check.Violation;
+import org.tarnwell.lab.check.Violations;
+import org.tarnwell.lab.fault.ChainFaultTransport;
+import org.tarnwell.lab.fault.FaultImpact;
+import org.tarnwell.lab.fault.FaultPlan;
+import org.tarnwell.lab.fault.FaultState;
+import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.network.ChainObserver;
+import org.tarnwell.lab.network.Seeds;
+import org.tarnwell.lab.network.SharedFiles;
+import org.tarnwell.lab.network.WalletLayout;
+import org.tarnwell.lab.record.ChainState;
+import org.tarnwell.lab.record.ClientRecord;
+import org.tarnwell.lab.record.ReadLog;
+import org.tarnwell.lab.record.RunClock;
+import org.tarnwell.lab.record.Shard;
+import org.tarnwell.lab.record.Tasks;
+import org.tarnwell.lab.record.TransferLog;
+import org.tarnwell.lab.report.Latencies;
+import org.tarnwell.lab.report.SampleCollector;
+import org.tarnwell.lab.report.ShardReport;
+import org.tarnwell.lab.transport.NettyTransport;
+import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.lab.workload.Workload.Phase;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.update.Header;
+
+/** One load generator: sends its share of the traffic, drains, and checks its own record. */
+public final class LoadShard implements AutoCloseable {
+  private static final int DRAIN_BLOCKS = 40;
+
+  /**
+   * Signing dominates a generator thread, which sustains well above this many operations a second.
+   */
+  private static final int OPERATIONS_PER_THREAD = 12_000;
+
+  private static final Duration MIN_QUERY_TIMEOUT = Duration.ofSeconds(60);
+  private static final int PROGRESS_INTERVAL_S = 5;
+
+  private final Workload workload;
+  private final SharedFiles shared;
+  private final int maxInFlight;
+  private final ChainObserver observer;
+  private final ClientRecord record;
+  private final TrafficModel model;
+  private final SpendableBalances balances;
+  private final Violations violations = new Violations();
+  private final long[] startBalances;
+  private final int threadCount;
+  private final ChainFaultTransport transport;
+  private final NetworkClient trafficClient;
+  private final NetworkClient checkClient;
+
+  public LoadShard(
+      Workload workload, SharedFiles shared, Shard shard, int maxInFlight, ChainObserver observer) {
+    this.workload = workload;
+    this.shared = shared;
+    this.maxInFlight = maxInFlight;
+    this.observer = observer;
+    Workload.NetworkSpec network = workload.network();
+    model = new TrafficModel(workload, shared.wallets().getLayout());
+    record =
+        new ClientRecord(
+            shard,
+            shared.wallets(),
+            network.initialBalance(),
+            network.fee(),
+            new TransferLog(computeCapacity(phase -> 1 + phase.mix().doubleSpendFraction())),
+            new ReadLog(computeCapacity(phase -> phase.mix().readsPerTransfer())));
+    balances =
+        new SpendableBalances(network.wallets(), shard.run() == 0 ? network.initialBalance() : 0);
+    startBalances = new long[network.operators()];
+    double peakRate =
+        workload.phases().stream()
+            .mapToDouble(phase -> phase.rate() * (1 + phase.mix().readsPerTransfer()))
+            .max()
+            .orElseThrow();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    threadCount =
+        Math.clamp(
+            (long) Math.ceil(peakRate / shard.count() / OPERATIONS_PER_THREAD), 1, coreCount);
+    NetworkDescriptor descriptor = shared.cluster().getNetwork();
+    transport =
+        new ChainFaultTransport(
+            new NettyTransport(Math.min(coreCount, 2 * threadCount), Duration.ZERO),
+            descriptor,
+            FaultState.computeState(network, List.of(), ResolvedFault.CHAIN, 0));
+    ClientOptions options =
+        ClientOptions.DEFAULTS.withTimeout(
+            Collections.max(
+                List.of(
+                    MIN_QUERY_TIMEOUT,
+                    Duration.ofMillis((long) DRAIN_BLOCKS * network.blockIntervalMs()))));
+    trafficClient = new NetworkClient(descriptor, options.withTransport(transport));
+    checkClient =
+        new NetworkClient(
+            descriptor,
+            options.withTransport(new NettyTransport(Math.min(coreCount, 8), Duration.ZERO)));
+  }
+
+  static double getDrainEndS(Workload workload) {
+    return workload.getDurationS() + DRAIN_BLOCKS * workload.network().blockIntervalMs() / 1000.0;
+  }
+
+  /** Returns a row count that a Poisson total exceeds with negligible probability. */
+  private int computeCapacity(ToDoubleFunction<Phase> rowsPerTransfer) {
+    double mean =
+        workload.phases().stream()
+            .mapToDouble(
+                phase -> phase.rate() * phase.durationS() * rowsPerTransfer.applyAsDouble(phase))
+            .sum();
+    return (int) Math.min(Integer.MAX_VALUE, mean + 20 * Math.sqrt(mean) + 100);
+  }
+
+  /** Reads each ledger's total, and after an earlier run the balances of this shard's senders. */
+  public void readOpeningState() throws IOException, InterruptedException {
+    WalletLayout layout = shared.wallets().getLayout();
+    trafficClient.prefetchRoutes().join();
+    checkClient.prefetchRoutes().join();
+    AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+    WalletSweep.queryWallets(
+        IntStream.range(0, layout.getLedgerCount()).map(layout::getFirstWallet),
+        wallet ->
+            trafficClient
+                .getBalance(shared.wallets().getAddress(wallet))
+                .thenAccept(
+                    view ->
+                        startBalances[layout.getLedger(wallet)] =
+                            view.header().totals().balances()),
+        (_, failure) -> firstFailure.compareAndSet(null, failure));
+    if (record.shard().run() > 0) {
+      WalletSweep.queryWallets(
+          Arrays.stream(
+                  new Seeds(workload.seed()).createPermutation("opening", layout.getWalletCount()))
+              .filter(
+                  wallet ->
+                      record.shard().ownsWallet(wallet)
+                          && !model.isOffline(wallet)
+                          && firstFailure.get() == null),
+          wallet ->
+              trafficClient
+                  .getBalance(shared.wallets().getAddress(wallet))
+                  .thenAccept(view -> balances.addAmount(wallet, view.getBalance())),
+          (_, failure) -> firstFailure.compareAndSet(null, failure));
+    }
+    if (firstFailure.get() != null) {
+      throw new IOException(
+          "cannot read the opening balances: " + firstFailure.get(), firstFailure.get());
+    }
+  }
+
+  /** Returns after the traffic, the fault schedule, the drain and the check. */
+  public ShardReport runLoad(FaultPlan plan, RunClock clock) throws InterruptedException {
+    WalletDriver driver =
+        new WalletDriver(trafficClient, record, workload, balances, violations, clock, maxInFlight);
+    List<ArrivalGenerator> generators =
+        IntStream.range(0, threadCount)
+            .mapToObj(
+                thread -> new ArrivalGenerator(workload, model, record, balances, driver, thread))
+            .toList();
+    double[] phaseCpuS = new double[workload.phases().size()];
+    List<Tasks.Step> steps = new ArrayList<>();
+    generators.forEach(
+        generator -> steps.add(() -> generator.generateArrivals(clock, threadCount)));
+    steps.add(() -> monitorPhases(clock, driver, phaseCpuS));
+    steps.add(() -> followFaults(plan, clock));
+    Tasks.runAll(steps);
+    for (int poll = 1;
+        driver.getInFlightCount() > 0 && clock.getTimeS() < getDrainEndS(workload) + 1;
+        poll++) {
+      Thread.sleep(100);
+      if (poll % (PROGRESS_INTERVAL_S * 10) == 0) {
+        printProgress(clock, driver);
+      }
+    }
+    Map<String, Long> errorCounts = driver.getErrorCounts();
+    trafficClient.close();
+
+    System.err.printf("%6.1f s  checking%n", clock.getTimeS());
+    FaultImpact impact =
+        new FaultImpact(plan.resolveFaults(clock.getTimeS()), workload.network().blockIntervalMs());
+    FinalCheck check = new FinalCheck(workload, checkClient, record, violations);
+    ChainState drainedState = ChainState.replayBlocks(observer.listBlocks());
+    check.probeLedgers(ledger -> impact.isBeyondRecovery(drainedState.getCurrentEpoch(ledger)));
+    check.auditWallets(model, driver::getVerifiedSequence);
+    List<LedgerBooks> books = check.closeBooks(startBalances);
+    ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
+
+    BitSet affectedLedgers =
+        impact.listAffectedLedgers(ChainState.replayBlocks(observer.listBlocks()));
+    SampleCollector collector = new SampleCollector(record);
+    List<ShardReport.PhaseSamples> phases =
+        IntStream.range(0, phaseCpuS.length)
+            .mapToObj(
+                index ->
+                    collector.collectPhase(
+                        index,
+                        workload.phases().get(index),
+                        affectedLedgers,
+                        Latencies.mergeAll(
+                            generators.stream()
+                                .map(generator -> generator.getSendLag(index).encodeLatencies())),
+                        phaseCpuS[index]))
+            .toList();
+    return new ShardReport(
+        ShardReport.VERSION,
+        workload.name(),
+        record.shard(),
+        clock.getStartAtMs(),
+        workload.network().blockIntervalMs(),
+        violations.listViolations(),
+        collector.countStatuses(),
+        phases,
+        collector.collectTimeline(workload.getDurationS()),
+        books,
+        check.listUnavailableLedgers(),
+        chainAudit,
+        driver.listEpochServices(),
+        check.getCounts(),
+        errorCounts);
+  }
+
+  private ChainAudit checkChain(FaultImpact impact, RunClock clock, List<Header> headers)
+      throws InterruptedException {
+    boolean chainGone = impact.hasLastingFault(ResolvedFault.CHAIN);
+    ChainFact.Summary summary = chainGone ? null : observer.catchUp(MIN_QUERY_TIMEOUT);
+    List<Block> blocks = observer.listBlocks();
+    ChainChecker checker = new ChainChecker(blocks, impact, clock.getStartAtMs(), violations);
+    if (summary != null) {
+      checker.checkSupply(summary, shared.genesisSupply());
+    } else if (!chainGone) {
+      violations.addViolation(Violation.CRASH, "the chain does not answer");
+    }
+    ChainState state = ChainState.replayBlocks(blocks);
+    headers.forEach(
+        header ->
+            ChainChecker.checkReserves(
+                header, state.getLedger(header.ledger()).vault(), violations));
+    return checker.auditBlocks();
+  }
+
+  private void followFaults(FaultPlan plan, RunClock clock) throws InterruptedException {
+    for (double timeS : FaultPlan.listEventTimes(workload)) {
+      clock.sleepUntil(timeS);
+      transport.setState(
+          FaultState.computeState(
+              workload.network(), plan.resolveFaults(timeS), ResolvedFault.CHAIN, timeS));
+    }
+  }
+
+  private void monitorPhases(RunClock clock, WalletDriver driver, double[] phaseCpuS)
+      throws InterruptedException {
+    clock.sleepUntil(0);
+    for (int index = 0; index < phaseCpuS.length; index++) {
+      Phase phase = workload.phases().get(index);
+      double startCpuS = getProcessCpuS();
+      for (double timeS = phase.startS(); timeS < phase.getEndS(); timeS += PROGRESS_INTERVAL_S) {
+        clock.sleepUntil(Math.min(timeS + PROGRESS_INTERVAL_S, phase.getEndS()));
+        printProgress(clock, driver);
+      }
+      phaseCpuS[index] = getProcessCpuS() - startCpuS;
+    }
+  }
+
+  private void printProgress(RunClock clock, WalletDriver driver) {
+    System.err.printf(
+        "%6.1f s  %d transfers offered, %d operations in flight%n",
+        clock.getTimeS(), record.transfers().getRowCount(), driver.getInFlightCount());
+  }
+
+  private static double getProcessCpuS() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+  }
+
+  @Override
+  public void close() {
+    trafficClient.close();
+    checkClient.close();
+  }
+}

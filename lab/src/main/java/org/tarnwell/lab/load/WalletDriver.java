@@ -1,0 +1,274 @@
+package org.tarnwell.lab.load;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.lab.check.Violations;
+import org.tarnwell.lab.network.Seeds;
+import org.tarnwell.lab.record.ClientRecord;
+import org.tarnwell.lab.record.RunClock;
+import org.tarnwell.lab.record.TransferLog;
+import org.tarnwell.lab.record.TransferLog.Kind;
+import org.tarnwell.lab.record.TransferLog.Side;
+import org.tarnwell.lab.record.TransferLog.Status;
+import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.report.ShardReport.EpochService;
+import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+
+/** Performs operations through the SDK, and writes what was sent and verified to the record. */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // Every outcome, failures included, goes to the record.
+final class WalletDriver {
+  private static final int SIGNER_CACHE_SIZE = 1 << 17;
+  private static final int HISTORY_PAGE_ENTRIES = 20;
+  private static final int MAX_ERROR_KINDS = 20;
+
+  private record CachedWallet(int index, Wallet wallet) {}
+
+  private record ServiceKey(int ledger, int epoch, Side side) {}
+
+  private final NetworkClient client;
+  private final ClientRecord record;
+  private final Seeds seeds;
+  private final SpendableBalances balances;
+  private final Violations violations;
+  private final RunClock clock;
+  private final long drainEndUs;
+  private final int maxInFlight;
+  private final AtomicInteger inFlightCount = new AtomicInteger();
+
+  /** Each wallet's highest sequence in any verified answer. */
+  private final AtomicIntegerArray verifiedSequences;
+
+  /** Slots are never replaced: busy wallets come first, and eviction would only create garbage. */
+  private final AtomicReferenceArray<@Nullable CachedWallet> walletCache =
+      new AtomicReferenceArray<>(SIGNER_CACHE_SIZE);
+
+  private final Map<ServiceKey, Long> firstServiceTimesMs = new ConcurrentHashMap<>();
+  private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
+  private volatile int lastPayer = -1;
+
+  WalletDriver(
+      NetworkClient client,
+      ClientRecord record,
+      Workload workload,
+      SpendableBalances balances,
+      Violations violations,
+      RunClock clock,
+      int maxInFlight) {
+    this.client = client;
+    this.record = record;
+    this.seeds = new Seeds(workload.seed());
+    this.balances = balances;
+    this.violations = violations;
+    this.clock = clock;
+    this.drainEndUs = Math.round(LoadShard.getDrainEndS(workload) * 1e6);
+    this.maxInFlight = maxInFlight;
+    verifiedSequences = new AtomicIntegerArray(workload.network().wallets());
+  }
+
+  /** Returns the sender of the transfer that completed last, or -1. */
+  int getLastPayer() {
+    return lastPayer;
+  }
+
+  int getVerifiedSequence(int wallet) {
+    return verifiedSequences.get(wallet);
+  }
+
+  int appendTransfer(Transfer transfer) {
+    return record
+        .transfers()
+        .appendTransfer(
+            transfer,
+            getVerifiedSequence(transfer.sender()),
+            getVerifiedSequence(transfer.receiver()));
+  }
+
+  /** Signs and sends an appended transfer; if duplicated, twice at once. */
+  void sendTransfer(int row, Transfer transfer, boolean duplicated) {
+    if (inFlightCount.get() >= maxInFlight) {
+      recordStatus(row, transfer, Status.NOT_SENT);
+      return;
+    }
+    inFlightCount.incrementAndGet();
+    Wallet wallet = loadWallet(transfer.sender());
+    Action action =
+        new Action.Transfer(
+            record.wallets().getAddress(transfer.receiver()), transfer.amount(), record.fee(), "");
+    wallet
+        .prepareRequest(record.shard().createId(row), action)
+        .thenCompose(
+            request -> {
+              Duration timeout =
+                  Duration.ofNanos(Math.max(1, drainEndUs - clock.getTimeUs()) * 1000);
+              CompletableFuture<RequestResult> first = client.send(request, timeout);
+              if (!duplicated) {
+                return first.thenAccept(result -> recordResult(row, transfer, result));
+              }
+              CompletableFuture<RequestResult> second = client.send(request, timeout);
+              return first
+                  .acceptEither(second, result -> recordResult(row, transfer, result))
+                  .thenCompose(_ -> first.thenAcceptBoth(second, this::compareDuplicates));
+            })
+        .whenComplete((_, failure) -> finishOperation(failure));
+  }
+
+  void sendRead(int phase, int wallet, long scheduledUs, boolean withHistory) {
+    int row = record.reads().appendRead(phase, wallet, scheduledUs, getVerifiedSequence(wallet));
+    if (inFlightCount.get() >= maxInFlight) {
+      return;
+    }
+    inFlightCount.incrementAndGet();
+    client
+        .getHistory(
+            record.wallets().getAddress(wallet),
+            Call.Read.LATEST,
+            withHistory ? HISTORY_PAGE_ENTRIES : 0)
+        .thenAccept(
+            view -> {
+              record.reads().recordAnswer(row, view.state(), clock.getTimeUs());
+              raiseSequence(wallet, view.state().sequence());
+              checkSolvency(view.header());
+            })
+        .whenComplete((_, failure) -> finishOperation(failure));
+  }
+
+  /** Reading the count also makes the finished operations' writes to the record visible. */
+  int getInFlightCount() {
+    return inFlightCount.get();
+  }
+
+  Map<String, Long> getErrorCounts() {
+    return new TreeMap<>(errorCounts);
+  }
+
+  List<EpochService> listEpochServices() {
+    return firstServiceTimesMs.keySet().stream()
+        .map(
+            key ->
+                new EpochService(
+                    key.ledger(),
+                    key.epoch(),
+                    firstServiceTimesMs.get(new ServiceKey(key.ledger(), key.epoch(), Side.DEBIT)),
+                    firstServiceTimesMs.get(
+                        new ServiceKey(key.ledger(), key.epoch(), Side.CREDIT))))
+        .distinct()
+        .toList();
+  }
+
+  private Wallet loadWallet(int index) {
+    CachedWallet cached = walletCache.get(index % SIGNER_CACHE_SIZE);
+    if (cached != null && cached.index() == index) {
+      return cached.wallet();
+    }
+    Wallet wallet =
+        client.getWallet(
+            record.wallets().getLayout().getLedger(index), seeds.deriveWalletSeed(index));
+    if (cached == null) {
+      walletCache.set(index % SIGNER_CACHE_SIZE, new CachedWallet(index, wallet));
+    }
+    return wallet;
+  }
+
+  private void recordResult(int row, Transfer transfer, RequestResult result) {
+    recordProof(row, Side.DEBIT, transfer.sender(), result.outcome());
+    recordProof(row, Side.CREDIT, transfer.receiver(), result.decision());
+    switch (result.status()) {
+      case COMPLETED -> recordStatus(row, transfer, Status.COMPLETED);
+      case REJECTED -> recordStatus(row, transfer, Status.REJECTED);
+      case REFUNDED -> recordStatus(row, transfer, Status.REFUNDED);
+      case EXPIRED -> recordStatus(row, transfer, Status.EXPIRED);
+      case UNKNOWN -> countError(result.detail());
+    }
+  }
+
+  private void recordStatus(int row, Transfer transfer, Status status) {
+    record.transfers().recordStatus(row, status, clock.getTimeUs());
+    long cost = transfer.amount() + record.fee();
+    if (transfer.kind() == Kind.PAYABLE || transfer.kind() == Kind.DOUBLE_SPEND) {
+      balances.releaseReservation(transfer.sender(), status == Status.COMPLETED ? 0 : cost);
+    }
+    if (status == Status.COMPLETED) {
+      balances.addAmount(transfer.receiver(), transfer.amount());
+      lastPayer = transfer.sender();
+    }
+  }
+
+  private void recordProof(int row, Side side, int wallet, @Nullable ResultProof proof) {
+    if (proof == null || !(proof.result() instanceof Result.WalletEntry entry)) {
+      return;
+    }
+    record
+        .transfers()
+        .recordEntry(row, side, entry.sequence(), TransferLog.computeDigest(entry.computeHash()));
+    raiseSequence(wallet, entry.sequence());
+    Header header = proof.header().getHeader();
+    checkSolvency(header);
+    if (header.epoch() > 1) {
+      firstServiceTimesMs.computeIfAbsent(
+          new ServiceKey(header.ledger(), header.epoch(), side),
+          _ -> clock.getStartAtMs() + clock.getTimeUs() / 1000);
+    }
+  }
+
+  private void raiseSequence(int wallet, long sequence) {
+    verifiedSequences.accumulateAndGet(wallet, Math.toIntExact(sequence), Math::max);
+  }
+
+  private void checkSolvency(Header header) {
+    if (header.totals().getHeadroom() < 0) {
+      violations.addViolation("P4", "a saved header has balances above its reserves: " + header);
+    }
+  }
+
+  private void compareDuplicates(RequestResult first, RequestResult second) {
+    if (first.status() != RequestResult.Status.UNKNOWN
+        && second.status() != RequestResult.Status.UNKNOWN
+        && (first.status() != second.status()
+            || !Objects.equals(first.getEntry(), second.getEntry()))) {
+      violations.addViolation(
+          "P5",
+          "two submissions of %s ended as %s with %s and as %s with %s"
+              .formatted(
+                  first.id(),
+                  first.status(),
+                  first.getEntry(),
+                  second.status(),
+                  second.getEntry()));
+    }
+  }
+
+  private void finishOperation(@Nullable Throwable failure) {
+    if (failure != null) {
+      countError(Objects.requireNonNullElse(failure.getCause(), failure).toString());
+    }
+    inFlightCount.decrementAndGet();
+  }
+
+  private void countError(String message) {
+    String pattern = message.replaceAll("[0-9a-f-]{16,}|[0-9]+", "N");
+    errorCounts.merge(
+        errorCounts.size() < MAX_ERROR_KINDS || errorCounts.containsKey(pattern)
+            ? pattern
+            : "other",
+        1L,
+        Long::sum);
+  }
+}

@@ -1,0 +1,204 @@
+package org.tarnwell.lab.network;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.cluster.ClusterAddresses;
+import org.tarnwell.cli.cluster.ClusterBuilder;
+import org.tarnwell.cli.cluster.ClusterGenesis;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.cli.cluster.LaunchOptions;
+import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.lab.fault.LabNodeMain;
+import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.server.GenesisFiles;
+import org.tarnwell.settlement.Genesis;
+import org.tarnwell.settlement.GenesisAccount;
+
+/**
+ * The files that every host and load shard of a network reads: a cluster directory, the public keys
+ * of all wallets, and a manifest.
+ */
+public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long genesisSupply) {
+  /** The chain accounts that spam_chain pays from. */
+  public static final int SPAM_ACCOUNT_COUNT = 256;
+
+  private static final long SPAM_ACCOUNT_BALANCE = 1_000_000_000;
+  private static final String WALLETS_FILE = "wallets.bin";
+  private static final String MANIFEST_FILE = "lab.json";
+
+  /** genesis describes every workload key that the network's first state depends on. */
+  public record Manifest(int version, String genesis, long genesisSupply) {
+    private static final int VERSION = 1;
+  }
+
+  /** Fills an empty directory. Without addresses it takes free loopback ports. */
+  public static SharedFiles createFiles(
+      Workload workload,
+      Path directory,
+      @Nullable ClusterAddresses addresses,
+      List<String> jvmFlags)
+      throws IOException {
+    Workload.NetworkSpec network = workload.network();
+    Seeds seeds = new Seeds(workload.seed());
+    List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, seeds);
+    WalletDirectory wallets = WalletDirectory.deriveKeys(seeds, WalletLayout.create(network));
+    List<LedgerSpec> ledgers =
+        IntStream.range(0, network.operators())
+            .mapToObj(ledger -> createLedgerSpec(network, wallets, ledger, quorums.get(ledger)))
+            .toList();
+    List<GenesisAccount> spamAccounts =
+        IntStream.range(0, SPAM_ACCOUNT_COUNT)
+            .mapToObj(index -> Ed25519.SCHEME.deriveKeyPair(seeds.deriveSpamSeed(index)))
+            .map(keyPair -> new GenesisAccount(keyPair.getPublicKey(), SPAM_ACCOUNT_BALANCE))
+            .toList();
+    ClusterSpec spec =
+        new ClusterSpec(
+            ledgers,
+            network.blockIntervalMs(),
+            network.blockCapacity(),
+            ClusterSpec.DEFAULT_STAKE_AMOUNT,
+            spamAccounts,
+            workload.seed());
+    ClusterBuilder builder =
+        new ClusterBuilder(spec)
+            .setLaunchOptions(new LaunchOptions(LabNodeMain.class.getName(), null, jvmFlags));
+    LocalCluster cluster =
+        (addresses == null ? builder : builder.setAddresses(addresses)).build(directory);
+    long genesisSupply =
+        network.wallets() * network.initialBalance()
+            + ledgers.stream().mapToLong(LedgerSpec::liquidity).sum()
+            + network.operators() * (spec.stakeAmount() + spec.getOperatorAccountBalance())
+            + SPAM_ACCOUNT_COUNT * SPAM_ACCOUNT_BALANCE;
+    wallets.writeFile(directory.resolve(WALLETS_FILE));
+    Files.write(
+        directory.resolve(MANIFEST_FILE),
+        Json.write(new Manifest(Manifest.VERSION, describeGenesis(workload), genesisSupply)));
+    return new SharedFiles(cluster, wallets, genesisSupply);
+  }
+
+  /** Opens a prepared directory, and refuses a workload that describes another network. */
+  public static SharedFiles openFiles(Workload workload, Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(MANIFEST_FILE))) {
+      throw new IOException(
+          directory + " has no " + MANIFEST_FILE + "; create it with tarnwell-lab prepare");
+    }
+    Manifest manifest =
+        Json.read(Manifest.class, Files.readAllBytes(directory.resolve(MANIFEST_FILE)));
+    if (manifest.version() != Manifest.VERSION
+        || !manifest.genesis().equals(describeGenesis(workload))) {
+      throw new IOException(
+          "%s was prepared in version %d for %s, but the workload has %s"
+              .formatted(
+                  directory, manifest.version(), manifest.genesis(), describeGenesis(workload)));
+    }
+    return new SharedFiles(
+        LocalCluster.open(directory),
+        WalletDirectory.mapFile(
+            directory.resolve(WALLETS_FILE), WalletLayout.create(workload.network())),
+        manifest.genesisSupply());
+  }
+
+  /** Deletes the nodes' genesis updates, which are large and which each host can derive. */
+  public void deleteGenesisUpdates() throws IOException {
+    for (ManagedProcess node : cluster.getNodes()) {
+      GenesisFiles.delete(node.getFiles().getDataDirectory());
+    }
+  }
+
+  public static ManagedProcess getProcess(LocalCluster cluster, int index) {
+    return index == ResolvedFault.CHAIN ? cluster.getChain() : cluster.getNode(index);
+  }
+
+  /**
+   * Makes directory a cluster that holds the given processes. It keeps any that it holds already.
+   */
+  public LocalCluster installProcesses(Workload workload, List<Integer> indexes, Path directory)
+      throws IOException {
+    Files.createDirectories(directory);
+    for (String name : List.of(LocalCluster.NETWORK_FILE, LocalCluster.MANIFEST_FILE)) {
+      Files.copy(
+          cluster.getDirectory().resolve(name),
+          directory.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    LocalCluster installed = LocalCluster.open(directory);
+    for (int index : indexes) {
+      Path target = getProcess(installed, index).getFiles().directory();
+      if (!Files.exists(target)) {
+        ProcessFiles partial =
+            new ProcessFiles(target.resolveSibling(target.getFileName() + ".partial"));
+        FileTrees.deleteTree(partial.directory());
+        installProcess(workload, index, partial);
+        Files.move(partial.directory(), target);
+      }
+    }
+    return installed;
+  }
+
+  private void installProcess(Workload workload, int index, ProcessFiles target)
+      throws IOException {
+    ProcessFiles source = getProcess(cluster, index).getFiles();
+    Files.createDirectories(target.getDataDirectory());
+    for (Path file :
+        FileTrees.listTree(source.directory()).stream().filter(Files::isRegularFile).toList()) {
+      // A copy between machines may have lost the mode that key files need.
+      Files.setPosixFilePermissions(
+          Files.copy(file, target.directory().resolve(file.getFileName())),
+          PosixFilePermissions.fromString("rw-------"));
+    }
+    Workload.NetworkSpec network = workload.network();
+    List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, new Seeds(workload.seed()));
+    Genesis genesis =
+        Json.read(
+            Genesis.class,
+            Files.readAllBytes(
+                cluster.getChain().getFiles().directory().resolve(ClusterBuilder.GENESIS_FILE)));
+    for (int ledger = 0; ledger < quorums.size(); ledger++) {
+      if (ledger == index || quorums.get(ledger).contains(index)) {
+        GenesisFiles.write(
+            target.getDataDirectory(),
+            ledger,
+            ClusterGenesis.createUpdates(
+                ledger,
+                createLedgerSpec(network, wallets, ledger, quorums.get(ledger)),
+                genesis.operators().get(ledger).key()));
+      }
+    }
+  }
+
+  private static LedgerSpec createLedgerSpec(
+      Workload.NetworkSpec network, WalletDirectory wallets, int ledger, List<Integer> members) {
+    WalletLayout layout = wallets.getLayout();
+    List<Entry.OpeningBalance> balances =
+        IntStream.range(layout.getFirstWallet(ledger), layout.getFirstWallet(ledger + 1))
+            .mapToObj(
+                wallet ->
+                    new Entry.OpeningBalance(wallets.getKey(wallet), network.initialBalance()))
+            .toList();
+    long liquidity =
+        Math.round(network.liquidityPercent() / 100 * balances.size() * network.initialBalance());
+    return new LedgerSpec(members, balances, 0, liquidity, network.fee(), 0);
+  }
+
+  /** Omits round_trip_ms, which may change between runs on one network. */
+  private static String describeGenesis(Workload workload) {
+    return "seed="
+        + workload.seed()
+        + " "
+        + workload.network().toString().replaceFirst("roundTripMs=[^,]*, ", "");
+  }
+}

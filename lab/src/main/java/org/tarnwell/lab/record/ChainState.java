@@ -1,0 +1,53 @@
+package org.tarnwell.lab.record;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Seat;
+
+/** The chain's ledger and epoch records after a prefix of its blocks. */
+public final class ChainState {
+  private record EpochKey(int ledger, int epoch) {}
+
+  private final SortedMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
+  private final Map<EpochKey, EpochRecord> epochs = new HashMap<>();
+
+  public static ChainState replayBlocks(List<Block> blocks) {
+    ChainState state = new ChainState();
+    blocks.forEach(state::applyBlock);
+    return state;
+  }
+
+  public void applyBlock(Block block) {
+    block.ledgers().forEach(ledger -> ledgers.put(ledger.id(), ledger));
+    block.epochs().forEach(epoch -> epochs.put(new EpochKey(epoch.ledger(), epoch.epoch()), epoch));
+  }
+
+  public Collection<LedgerRecord> listLedgers() {
+    return ledgers.values();
+  }
+
+  public Collection<EpochRecord> listEpochs() {
+    return epochs.values();
+  }
+
+  public LedgerRecord getLedger(int ledger) {
+    return Objects.requireNonNull(ledgers.get(ledger), () -> "no block lists ledger=" + ledger);
+  }
+
+  public EpochRecord getCurrentEpoch(int ledger) {
+    return Objects.requireNonNull(
+        epochs.get(new EpochKey(ledger, getLedger(ledger).currentEpoch())));
+  }
+
+  public List<Integer> listMembers(int ledger) {
+    return getCurrentEpoch(ledger).members().stream().map(Seat::operator).toList();
+  }
+}

@@ -1,0 +1,149 @@
+package org.tarnwell.lab.record;
+
+import java.nio.ByteBuffer;
+import org.tarnwell.protocol.crypto.Hash;
+
+/** What a shard's clients sent and got, one row per transfer. Times count from the first phase. */
+public final class TransferLog {
+  /** What the generator knew when it signed. */
+  public enum Kind {
+    /** The sender's balance certainly covers it. */
+    PAYABLE,
+    /** The amount exceeds any possible balance. */
+    OVERDRAFT,
+    /** One of two payments of a whole balance; the partner row is the other. */
+    DOUBLE_SPEND
+  }
+
+  /** The final answer that the client verified. */
+  public enum Status {
+    UNRESOLVED,
+    COMPLETED,
+    REFUNDED,
+    REJECTED,
+    EXPIRED,
+    /** The generator had reached its limit of operations in flight. */
+    NOT_SENT
+  }
+
+  /** A side of a transfer. */
+  public enum Side {
+    DEBIT,
+    CREDIT
+  }
+
+  /** The arguments of one transfer. */
+  public record Transfer(
+      Kind kind, int phase, int sender, int receiver, long amount, long scheduledUs) {}
+
+  private enum Column {
+    KIND_AND_PHASE,
+    PARTIES,
+    AMOUNT,
+    SCHEDULED_US,
+    FINISHED_US,
+    STATUS,
+    PARTNER,
+    DEBIT_FLOOR,
+    DEBIT_SEQUENCE,
+    DEBIT_DIGEST,
+    CREDIT_FLOOR,
+    CREDIT_SEQUENCE,
+    CREDIT_DIGEST
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Status[] STATUSES = Status.values();
+
+  private final Table<Column> table;
+
+  public TransferLog(int capacity) {
+    table = new Table<>(Column.class, capacity);
+  }
+
+  /** Shortens a hash for storage. Two different entries collide with probability 2^-64. */
+  public static long computeDigest(Hash hash) {
+    return ByteBuffer.wrap(hash.getArray()).getLong();
+  }
+
+  /** The floors are the highest sequences of sender and receiver that clients had verified. */
+  public int appendTransfer(Transfer transfer, long debitFloor, long creditFloor) {
+    int row = table.appendRow();
+    table.setCell(
+        row, Column.KIND_AND_PHASE, (long) transfer.kind().ordinal() << 32 | transfer.phase());
+    table.setCell(row, Column.PARTIES, (long) transfer.sender() << 32 | transfer.receiver());
+    table.setCell(row, Column.AMOUNT, transfer.amount());
+    table.setCell(row, Column.SCHEDULED_US, transfer.scheduledUs());
+    table.setCell(row, Column.DEBIT_FLOOR, debitFloor);
+    table.setCell(row, Column.CREDIT_FLOOR, creditFloor);
+    return row;
+  }
+
+  public void linkPartners(int firstRow, int secondRow) {
+    table.setCell(firstRow, Column.PARTNER, secondRow);
+    table.setCell(secondRow, Column.PARTNER, firstRow);
+  }
+
+  /** Records the history entry that a verified proof showed for one side. */
+  public void recordEntry(int row, Side side, long sequence, long digest) {
+    table.setCell(
+        row, side == Side.DEBIT ? Column.DEBIT_SEQUENCE : Column.CREDIT_SEQUENCE, sequence);
+    table.setCell(row, side == Side.DEBIT ? Column.DEBIT_DIGEST : Column.CREDIT_DIGEST, digest);
+  }
+
+  public void recordStatus(int row, Status status, long finishedUs) {
+    table.setCell(row, Column.STATUS, status.ordinal());
+    table.setCell(row, Column.FINISHED_US, finishedUs);
+  }
+
+  public int getRowCount() {
+    return table.getRowCount();
+  }
+
+  public Transfer getTransfer(int row) {
+    long kindAndPhase = table.getCell(row, Column.KIND_AND_PHASE);
+    long parties = table.getCell(row, Column.PARTIES);
+    return new Transfer(
+        KINDS[(int) (kindAndPhase >>> 32)],
+        (int) kindAndPhase,
+        (int) (parties >>> 32),
+        (int) parties,
+        table.getCell(row, Column.AMOUNT),
+        table.getCell(row, Column.SCHEDULED_US));
+  }
+
+  public Status getStatus(int row) {
+    return STATUSES[(int) table.getCell(row, Column.STATUS)];
+  }
+
+  public long getFinishedUs(int row) {
+    return table.getCell(row, Column.FINISHED_US);
+  }
+
+  public int getPartner(int row) {
+    return (int) table.getCell(row, Column.PARTNER);
+  }
+
+  public long getFloor(int row, Side side) {
+    return table.getCell(row, side == Side.DEBIT ? Column.DEBIT_FLOOR : Column.CREDIT_FLOOR);
+  }
+
+  /** Returns 0 if the client verified no entry for the side. */
+  public long getSequence(int row, Side side) {
+    return table.getCell(row, side == Side.DEBIT ? Column.DEBIT_SEQUENCE : Column.CREDIT_SEQUENCE);
+  }
+
+  public long getDigest(int row, Side side) {
+    return table.getCell(row, side == Side.DEBIT ? Column.DEBIT_DIGEST : Column.CREDIT_DIGEST);
+  }
+
+  /** Returns whether the transfer should have completed: all but the rightly rejectable ones. */
+  public boolean isPayable(int row) {
+    boolean rejected = getStatus(row) == Status.REJECTED;
+    return switch (getTransfer(row).kind()) {
+      case PAYABLE -> true;
+      case OVERDRAFT -> false;
+      case DOUBLE_SPEND -> !rejected || getStatus(getPartner(row)) == Status.REJECTED;
+    };
+  }
+}

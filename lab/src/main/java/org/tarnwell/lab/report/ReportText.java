@@ -1,0 +1,100 @@
+package org.tarnwell.lab.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.check.Violation;
+
+/** Formats a report for a terminal. */
+public final class ReportText {
+  private ReportText() {}
+
+  public static String formatReport(RunReport report) {
+    List<String> lines = new ArrayList<>();
+    RunReport.TransferCounts counts = report.transfers();
+    lines.add(
+        "transfers: %d offered, %d completed, %d refunded, %d rejected, %d expired, %d unresolved, %d not sent"
+            .formatted(
+                counts.offered(),
+                counts.completed(),
+                counts.refunded(),
+                counts.rejected(),
+                counts.expired(),
+                counts.unresolved(),
+                counts.notSent()));
+    lines.add(
+        "phase   completed/s  success   p50 ms   p99 ms p99.9 ms   max ms  unaffected p99  read p99  lag p99  server cores  load cores");
+    for (RunReport.PhaseReport phase : report.phases()) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%-7s %11.0f %8.5f %8s %8s %8s %8s %15s %9s %8s %13.2f %11.2f",
+              phase.warmup() ? "warmup" : "timed",
+              phase.completedPerS(),
+              phase.successFraction(),
+              formatNumber(phase.p50Ms()),
+              formatNumber(phase.p99Ms()),
+              formatNumber(phase.p999Ms()),
+              formatNumber(phase.maxMs()),
+              formatNumber(phase.unaffectedP99Ms()),
+              formatNumber(phase.readP99Ms()),
+              formatNumber(phase.generatorLagP99Ms()),
+              phase.serverCores(),
+              phase.generatorCores()));
+    }
+    if (report.measuredProcessCount() > 0) {
+      lines.add(
+          "CPU per transfer: %s us in %d servers, %s us in the load generator; node RSS: median %s MiB, maximum %s MiB"
+              .formatted(
+                  formatNumber(report.serverCpuUsPerTransfer()),
+                  report.measuredProcessCount(),
+                  formatNumber(report.generatorCpuUsPerTransfer()),
+                  formatNumber(report.medianNodeRssMib()),
+                  formatNumber(report.maxNodeRssMib())));
+    }
+    for (RunReport.TakeoverReport takeover : report.takeovers()) {
+      lines.add(
+          "takeover of ledger %d, epoch %d: %s, outage %s blocks, %d chain transactions"
+              .formatted(
+                  takeover.ledger(),
+                  takeover.epoch(),
+                  takeover.verdict(),
+                  formatNumber(takeover.outageBlocks()),
+                  takeover.chainTransactions()));
+    }
+    lines.add(
+        "rotations: %d; honest stake lost: %d; offline wallets recovered: %d; unavailable ledgers: %s"
+            .formatted(
+                report.rotationCount(),
+                report.honestStakeLost(),
+                report.offlineWalletsRecovered(),
+                report.unavailableLedgers()));
+    lines.add(
+        "checked: %d wallets, %d history entries and %d reads in %s s"
+            .formatted(
+                report.checked().wallets(),
+                report.checked().entries(),
+                report.checked().reads(),
+                formatNumber(report.checked().durationS())));
+    report
+        .clientErrors()
+        .forEach((error, count) -> lines.add("client error (" + count + " times): " + error));
+    lines.add(
+        report.violations().isEmpty()
+            ? "PASS: no promise was violated"
+            : formatViolations(report.violations()) + "FAIL");
+    return String.join("\n", lines) + "\n";
+  }
+
+  public static String formatViolations(List<Violation> violations) {
+    return violations.stream()
+        .map(violation -> "VIOLATION " + violation.promise() + ": " + violation.detail() + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private static String formatNumber(@Nullable Double value) {
+    return value == null ? "inf" : String.format(Locale.ROOT, "%.1f", value);
+  }
+}

@@ -1,0 +1,72 @@
+package org.tarnwell.lab.report;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.check.Violation;
+
+/** The final report of a run (docs/lab.md). A null latency or outage is infinite. */
+public record RunReport(
+    int version,
+    String workload,
+    List<Violation> violations,
+    TransferCounts transfers,
+    List<PhaseReport> phases,
+    @Nullable Double serverCpuUsPerTransfer,
+    double maxNodeRssMib,
+    List<TakeoverReport> takeovers,
+    int rotationCount,
+    long honestStakeLost,
+    int offlineWalletsRecovered,
+    double medianNodeRssMib,
+    @Nullable Double generatorCpuUsPerTransfer,
+    int measuredProcessCount,
+    List<ProcessLoad> busiestProcesses,
+    List<Integer> unavailableLedgers,
+    ShardReport.CheckCounts checked,
+    Map<String, Long> clientErrors,
+    List<SecondReport> timeline) {
+  public static final int VERSION = 1;
+
+  /** offered is the sum of the others. */
+  public record TransferCounts(
+      long offered,
+      long completed,
+      long refunded,
+      long rejected,
+      long expired,
+      long unresolved,
+      long notSent) {}
+
+  /** One phase. */
+  public record PhaseReport(
+      boolean warmup,
+      double completedPerS,
+      double successFraction,
+      @Nullable Double p50Ms,
+      @Nullable Double p99Ms,
+      @Nullable Double p999Ms,
+      @Nullable Double maxMs,
+      @Nullable Double worstLedgerP99Ms,
+      @Nullable Double unaffectedP99Ms,
+      @Nullable Double readP99Ms,
+      int worstLedger,
+      @Nullable Double generatorLagP99Ms,
+      double generatorCores,
+      double serverCores) {}
+
+  /** One takeover. */
+  public record TakeoverReport(
+      int ledger,
+      String verdict,
+      @Nullable Double outageBlocks,
+      int chainTransactions,
+      int epoch) {}
+
+  /** A server process's mean CPU use over the timed phases. */
+  public record ProcessLoad(String process, double cores, double maxRssMib) {}
+
+  /** One second of the timeline. */
+  public record SecondReport(
+      int second, long payable, long completed, @Nullable Double p50Ms, @Nullable Double p99Ms) {}
+}

@@ -1,0 +1,127 @@
+package org.tarnwell.lab.report;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tarnwell.lab.network.WalletLayout;
+import org.tarnwell.lab.record.ClientRecord;
+import org.tarnwell.lab.record.ReadLog;
+import org.tarnwell.lab.record.TransferLog;
+import org.tarnwell.lab.record.TransferLog.Status;
+import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.report.ShardReport.PhaseSamples;
+import org.tarnwell.lab.report.ShardReport.SecondSamples;
+import org.tarnwell.lab.workload.Workload;
+
+/**
+ * Builds a shard's histograms from its record, after the run, so that the run itself pays nothing.
+ */
+public final class SampleCollector {
+  private static final int PHASE_DIGITS = 3;
+
+  private final ClientRecord record;
+  private final TransferLog log;
+
+  /** Hundreds of histograms per shard must fit a small file; a lone shard's is never copied. */
+  private final int detailDigits;
+
+  public SampleCollector(ClientRecord record) {
+    this.record = record;
+    log = record.transfers();
+    detailDigits = record.shard().count() == 1 ? 2 : 1;
+  }
+
+  public Map<Status, Long> countStatuses() {
+    return IntStream.range(0, log.getRowCount())
+        .mapToObj(log::getStatus)
+        .collect(Collectors.groupingBy(status -> status, TreeMap::new, Collectors.counting()));
+  }
+
+  public PhaseSamples collectPhase(
+      int index,
+      Workload.Phase phase,
+      BitSet affectedLedgers,
+      Latencies sendLag,
+      double generatorCpuS) {
+    WalletLayout layout = record.wallets().getLayout();
+    Latencies all = new Latencies(PHASE_DIGITS);
+    Latencies unaffected = new Latencies(PHASE_DIGITS);
+    List<Latencies> byLedger = createHistograms(layout.getLedgerCount());
+    long completedCount = 0;
+    for (int row = 0; row < log.getRowCount(); row++) {
+      double finishedS = log.getFinishedUs(row) / 1e6;
+      if (log.getStatus(row) == Status.COMPLETED
+          && finishedS >= phase.startS()
+          && finishedS < phase.getEndS()) {
+        completedCount++;
+      }
+      Transfer transfer = log.getTransfer(row);
+      if (transfer.phase() == index && log.isPayable(row)) {
+        long latencyUs = getLatencyUs(row, transfer);
+        int source = layout.getLedger(transfer.sender());
+        int destination = layout.getLedger(transfer.receiver());
+        all.addSample(latencyUs);
+        byLedger.get(source).addSample(latencyUs);
+        if (destination != source) {
+          byLedger.get(destination).addSample(latencyUs);
+        }
+        if (!affectedLedgers.get(source) && !affectedLedgers.get(destination)) {
+          unaffected.addSample(latencyUs);
+        }
+      }
+    }
+    Latencies reads = new Latencies(2);
+    for (int row = 0; row < record.reads().getRowCount(); row++) {
+      ReadLog.Read read = record.reads().getRead(row);
+      if (read.phase() == index) {
+        reads.addSample(read.isAnswered() ? read.finishedUs() - read.scheduledUs() : -1);
+      }
+    }
+    return new PhaseSamples(
+        phase.warmup(),
+        phase.durationS(),
+        completedCount,
+        all.encodeLatencies(),
+        unaffected.encodeLatencies(),
+        reads.encodeLatencies(),
+        phase.warmup() ? List.of() : byLedger.stream().map(Latencies::encodeLatencies).toList(),
+        sendLag.encodeLatencies(),
+        generatorCpuS);
+  }
+
+  public List<SecondSamples> collectTimeline(double durationS) {
+    List<Latencies> latencies = createHistograms((int) Math.ceil(durationS));
+    long[] completedCounts = new long[latencies.size()];
+    for (int row = 0; row < log.getRowCount(); row++) {
+      Transfer transfer = log.getTransfer(row);
+      if (log.isPayable(row)) {
+        latencies
+            .get((int) (transfer.scheduledUs() / 1_000_000))
+            .addSample(getLatencyUs(row, transfer));
+      }
+      int finishedSecond = (int) (log.getFinishedUs(row) / 1_000_000);
+      if (log.getStatus(row) == Status.COMPLETED && finishedSecond < completedCounts.length) {
+        completedCounts[finishedSecond]++;
+      }
+    }
+    return IntStream.range(0, completedCounts.length)
+        .mapToObj(
+            second ->
+                new SecondSamples(completedCounts[second], latencies.get(second).encodeLatencies()))
+        .toList();
+  }
+
+  private long getLatencyUs(int row, Transfer transfer) {
+    return log.getStatus(row) == Status.COMPLETED
+        ? log.getFinishedUs(row) - transfer.scheduledUs()
+        : -1;
+  }
+
+  private List<Latencies> createHistograms(int count) {
+    return Stream.generate(() -> new Latencies(detailDigits)).limit(count).toList();
+  }
+}
