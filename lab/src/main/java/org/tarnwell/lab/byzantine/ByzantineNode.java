@@ -41,6 +41,7 @@ public final class ByzantineNode implements NodeEvents {
             new ServiceAttack(context),
             new VoteAttack(context),
             new ReportAttack(context),
+            new MutationAttack(context),
             new ClaimCrash(context, exit));
   }
 

@@ -71,11 +71,21 @@ final class ReportAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterOutbound(int peer, PeerMessage message) {
-    if (message instanceof PeerMessage.Reports reports
-        && reports.reports().stream().anyMatch(this::isSuppressed)) {
-      return null;
-    }
-    return message;
+    boolean suppressed =
+        switch (message) {
+          case PeerMessage.Reports reports ->
+              reports.reports().stream().anyMatch(this::isSuppressed);
+          case PeerMessage.Accuse accuse ->
+              accuse.accusations().stream()
+                  .map(Accusation.Signed::accusation)
+                  .anyMatch(
+                      accusation ->
+                          context.findCorruptSeat(
+                                  Behavior.FALSE_REPORT, accusation.ledger(), accusation.epoch())
+                              != null);
+          default -> false;
+        };
+    return suppressed ? null : message;
   }
 
   @Override
@@ -95,12 +105,12 @@ final class ReportAttack implements Attack {
     return suppressed ? null : transaction;
   }
 
-  /** Returns whether signed is this node's honest report, which must not be seen. */
+  /** A liar relays no honest report; a withholder hides only its own. */
   private boolean isSuppressed(SignedReport signed) {
     Report report = signed.report();
-    return report.member() == context.getOperatorId()
-        && (context.findCorruptSeat(Behavior.FALSE_REPORT, report.ledger(), report.epoch()) != null
-            || context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, report.ledger(), report.epoch())
+    return context.findCorruptSeat(Behavior.FALSE_REPORT, report.ledger(), report.epoch()) != null
+        || (report.member() == context.getOperatorId()
+            && context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, report.ledger(), report.epoch())
                 != null);
   }
 
@@ -117,7 +127,7 @@ final class ReportAttack implements Attack {
     if (reports.isEmpty()) {
       SignedReport lie = createFalseReport(epoch, report);
       reports.put(context.getOperatorId(), lie);
-      context.sendToMembers(epoch, new PeerMessage.Reports(epoch.ledger(), List.of(signed, lie)));
+      context.sendToMembers(epoch, new PeerMessage.Reports(epoch.ledger(), List.of(lie)));
     }
     if (reports.putIfAbsent(report.member(), signed) == null
         && reports.size() == epoch.getThresholds().majority()) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.FalseHead;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -23,14 +24,16 @@ final class RandomAttacks {
           Behavior.STEAL_RESERVES,
           Behavior.CENSOR,
           Behavior.WITHHOLD_OUTBOUND,
-          Behavior.SERVE_STALE);
+          Behavior.SERVE_STALE,
+          Behavior.MUTATE_MESSAGES);
   private static final List<Behavior> MEMBER_BEHAVIORS =
       List.of(
           Behavior.DOUBLE_VOTE,
           Behavior.FALSE_ACCUSATION,
           Behavior.FALSE_REPORT,
           Behavior.WITHHOLD_REVEAL,
-          Behavior.WITHHOLD_VOTES);
+          Behavior.WITHHOLD_VOTES,
+          Behavior.MUTATE_MESSAGES);
 
   /** An operator and three members must remain for the network to staff any quorum. */
   private static final int MIN_HONEST_OPERATORS = 4;
@@ -50,13 +53,14 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(13)) {
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> equivocate(epoch);
       case 4, 5 -> misbehave(epoch);
       case 6, 7 -> hideHead(epoch);
       case 8, 9 -> raceHandover(epoch);
       case 10 -> crashCandidates(epoch);
+      case 11 -> prolongWindow(epoch);
       default -> loseDiskInTakeover(epoch);
     }
     simulation.getTraffic().scheduleBurst(ledger);
@@ -142,11 +146,19 @@ final class RandomAttacks {
     informed.add(epoch.operator());
     faults.partition(lagging, informed, 12);
     faults.withholdData(epoch.ledger(), lagging.getFirst(), 12);
+    // Other ledgers would add the certificates that they hold, so they are often cut off too.
+    List<Integer> unheard =
+        random.nextBoolean()
+            ? informed
+            : IntStream.range(0, world.getNodes().size())
+                .boxed()
+                .filter(node -> !simulation.getModel().isByzantine(node))
+                .toList();
     world
         .getLoop()
         .scheduleAfterBlocks(
             random.nextDouble(1.5),
-            () -> faults.blockLinks(informed, List.of(world.getNetwork().getChainEndpoint()), 12));
+            () -> faults.blockLinks(unheard, List.of(world.getNetwork().getChainEndpoint()), 12));
   }
 
   /** Interrupts a rotation between its registration and the chain's record of its handover. */
@@ -205,12 +217,19 @@ final class RandomAttacks {
     }
   }
 
+  /** Reports that disagree and lack a secret leave only the longest window. */
+  private void prolongWindow(EpochRecord epoch) {
+    faults.crash(epoch.operator(), random.nextDouble(4, 12));
+    corruptMinority(epoch, List.of(Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL));
+    faults.setFalseHead(random.nextBoolean() ? FalseHead.START : FalseHead.INVENTED);
+  }
+
   private void crashCandidates(EpochRecord epoch) {
     faults.crash(epoch.operator(), random.nextDouble(4, 12));
     boolean everyCandidate = random.nextBoolean();
     for (Seat seat : epoch.members()) {
       if (everyCandidate || random.nextBoolean()) {
-        faults.crashOnWin(seat.operator(), !everyCandidate && random.nextBoolean());
+        faults.crashOnWin(seat.operator(), !everyCandidate && random.nextBoolean(), 12);
       }
     }
   }

@@ -18,6 +18,7 @@ import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.FalseHead;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
@@ -90,18 +91,28 @@ class TakeoverScenariosTest {
     scenario.finish();
   }
 
-  /** Blocks hold one transaction, and the freezes of other ledgers are ahead in the mempool. */
+  /** Blocks hold one transaction, and another ledger's takeover is ahead of the only lock. */
   @Test
   void queuedReportKeepsTheWindowOpen() {
     Scenario scenario = startHiddenHead(Topology.create(5).withBlockCapacity(1));
     UpdateId savedHead = scenario.getSavedHead();
-    Stream.of(6, 7, 8)
-        .forEach(
-            node ->
-                scenario
-                    .world
-                    .getLoop()
-                    .scheduleAfterBlocks(1.2, () -> scenario.faults.crash(node, UNTIL_HEALED)));
+
+    // Direct faults, because the fault injector would end them after the window's first block.
+    SimulatedNetwork network = scenario.world.getNetwork();
+    List<SimulatedNetwork.Link> links =
+        Stream.of(0, 1, 2).map(node -> network.getLink(node, network.getChainEndpoint())).toList();
+    links.forEach(link -> link.addBlock(1));
+    scenario.dropMessages(
+        (sender, _, message) -> sender <= 2 && message instanceof PeerMessage.Reports);
+    scenario.dropMessages((_, recipient, _) -> recipient == 3 && scenario.findTakeover() != null);
+    scenario.awaitFreeze();
+    scenario.simulation.runBlocks(0.3);
+    scenario.world.getNode(7).crash();
+    scenario.simulation.runBlocks(1.8);
+    scenario.world.getNode(1).crash();
+    scenario.simulation.runBlocks(0.7);
+    links.get(1).addBlock(-1);
+    scenario.world.getNode(1).start();
     List<Long> deferredHeights = new ArrayList<>();
     scenario
         .world
@@ -117,8 +128,7 @@ class TakeoverScenariosTest {
             });
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
-    assertThat(deferredHeights).isNotEmpty();
-    scenario.finish();
+    assertThat(deferredHeights).contains(scenario.getEpoch().stoppedAt() + 3);
   }
 
   /** Only member 1 is honest and holds the lock; member 3 voted for the other fork. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,8 +12,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Configuration;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SeatAcceptance;
 import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
@@ -30,6 +33,7 @@ import org.tarnwell.settlement.SeatDraw;
  */
 final class Reconfigurer {
   private static final int MIN_QUORUM_SIZE = 3;
+  private static final int SUSPENSION_BLOCKS = 30;
 
   /** Invitations beyond the open seats, so that dead candidates cost one timeout, not one each. */
   private static final int SPARE_INVITATIONS = 3;
@@ -175,21 +179,61 @@ final class Reconfigurer {
   private Plan createPlan(
       int operator, List<Integer> retained, Hash seed, @Nullable UpdateId base) {
     List<Integer> preferred = new ArrayList<>(retained);
-    preferred.addAll(
-        SeatDraw.rankCandidates(
-            seed, context.chain().listOperators(), Set.copyOf(session.participants)));
-    List<Integer> lastResort = new ArrayList<>(session.members);
-    lastResort.add(session.operator);
-    lastResort.removeAll(retained);
-    lastResort.sort(Comparator.comparing(context.duties()::isConvicted));
+    Map<Integer, Integer> suspended = listSuspended();
+    Set<Integer> undrawn = new HashSet<>(suspended.keySet());
+    undrawn.addAll(session.participants);
+    preferred.addAll(SeatDraw.rankCandidates(seed, context.chain().listOperators(), undrawn));
+    Set<Integer> others = new LinkedHashSet<>(session.members);
+    others.add(session.operator);
+    context.chain().listOperators().forEach(record -> others.add(record.id()));
+    preferred.forEach(others::remove);
+    List<Integer> lastResort = new ArrayList<>(others);
+    lastResort.sort(
+        Comparator.<Integer, Boolean>comparing(context.duties()::isConvicted)
+            .thenComparing(candidate -> suspended.getOrDefault(candidate, 0)));
     if (base == null) {
       // With no other candidate, a member that answers again is better than a smaller quorum.
-      lastResort.stream().filter(this::isEligible).forEach(preferred::add);
+      lastResort.stream()
+          .filter(candidate -> isEligible(candidate) && !suspended.containsKey(candidate))
+          .forEach(preferred::add);
       lastResort.removeAll(preferred);
     }
     preferred.remove(Integer.valueOf(operator));
     lastResort.remove(Integer.valueOf(operator));
     return new Plan(operator, preferred, lastResort, base);
+  }
+
+  /**
+   * Maps each operator that a recent takeover of this ledger has unseated to that epoch. Seating a
+   * member that withholds its votes again would stall the ledger again, so even an unstaked one is
+   * preferred.
+   */
+  private Map<Integer, Integer> listSuspended() {
+    Map<Integer, Integer> suspended = new HashMap<>();
+    TakeoverOutcome outcome = session.isFrozen() ? session.freezer.findOutcome() : null;
+    if (outcome != null) {
+      session.members.forEach(member -> suspended.put(member, session.epoch));
+      outcome.retainedMembers().forEach(suspended::remove);
+    }
+    EpochRecord successor = session.getRecord();
+    long oldestHeight = context.chain().getHeight() - SUSPENSION_BLOCKS;
+    for (int number = session.epoch - 1;
+        number > 0 && successor.registeredAt() > oldestHeight;
+        number--) {
+      EpochRecord previous = context.chain().findEpoch(replica.id, number);
+      if (previous != null && previous.state() == EpochRecord.State.ENDED) {
+        // A rotation registers the successor before its predecessor stops; a claim does not.
+        if (successor.registeredAt() >= previous.stoppedAt()) {
+          for (Seat seat : previous.members()) {
+            if (!Replica.isParticipant(successor, seat.operator())) {
+              suspended.putIfAbsent(seat.operator(), number);
+            }
+          }
+        }
+        successor = previous;
+      }
+    }
+    return suspended;
   }
 
   private boolean isEligible(int operator) {

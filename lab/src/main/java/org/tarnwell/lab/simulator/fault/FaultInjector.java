@@ -247,11 +247,13 @@ public final class FaultInjector implements SimulationObserver {
     falseHead = head;
   }
 
-  /** Makes node exit at its next lottery win. That is a crash, so the node stays honest. */
-  public void crashOnWin(int node, boolean afterClaim) {
-    world
-        .getNode(node)
-        .setBehavior(afterClaim ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM, true);
+  /** Makes node exit whenever it wins a lottery. That is a crash, so the node stays honest. */
+  public void crashOnWin(int node, boolean afterClaim, double blocks) {
+    Behavior behavior = afterClaim ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM;
+    inject(
+        behavior + " node=" + node,
+        blocks,
+        sign -> world.getNode(node).setBehavior(behavior, sign > 0));
   }
 
   public List<Integer> listEndpointsExcept(Collection<Integer> excluded) {
@@ -317,9 +319,7 @@ public final class FaultInjector implements SimulationObserver {
 
   private void restartAfterExit(int node) {
     world.log("exit", "node=" + node);
-    world.getNode(node).setBehavior(Behavior.CRASH_BEFORE_CLAIM, false);
-    world.getNode(node).setBehavior(Behavior.CRASH_AFTER_CLAIM, false);
-    crash(node, world.getRandom().nextDouble(2, 10));
+    crash(node, world.getRandom().nextDouble(0.5, 4));
     if (downCounts[node] == 0) {
       world.getLoop().schedule(0, () -> addDowntime(node, 0));
     }

@@ -16,6 +16,7 @@ import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -24,6 +25,7 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
@@ -82,7 +84,7 @@ public final class Durability implements SimulationObserver {
       case PeerMessage.Attest attest -> {
         Attestation attestation = attest.attestation().attestation();
         if (attestation.kind() == Attestation.Kind.COSIGN) {
-          recordCosignature(attestation.update(), attest.attestation().signer());
+          recordCosignature(attest.attestation());
         }
       }
       case PeerMessage.Certified certified -> recordCertificate(certified.proof());
@@ -142,15 +144,19 @@ public final class Durability implements SimulationObserver {
   private void recordProposal(Update update) {
     if (update != lastProposal) {
       lastProposal = update;
-      proposals.putIfAbsent(Hashing.hash(update.header()), update);
+      Hash hash = Hashing.hash(update.header());
+      if (!proposals.containsKey(hash)
+          && Hashing.hash(update.body()).equals(update.header().bodyHash())) {
+        proposals.put(hash, update);
+      }
     }
   }
 
   private void recordCertificate(@Nullable QuorumProof proof) {
     if (proof instanceof QuorumProof.Certificate certificate) {
       UpdateId id = certificate.header().computeId();
-      if (!isSaved(id)) {
-        EpochRecord epoch = world.getChain().getEpoch(id.ledger(), id.epoch());
+      EpochRecord epoch = findEpochIfUnsaved(id);
+      if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
         if (checks != null && checks.stream().allMatch(world.getVerifier()::verify)) {
           saveCertified(id, epoch);
@@ -159,17 +165,26 @@ public final class Durability implements SimulationObserver {
     }
   }
 
-  private void recordCosignature(UpdateId id, int signer) {
-    if (isSaved(id)) {
+  private void recordCosignature(SignedAttestation signed) {
+    UpdateId id = signed.attestation().update();
+    EpochRecord epoch = findEpochIfUnsaved(id);
+    Seat seat = epoch == null ? null : epoch.findSeat(signed.signer());
+    if (epoch == null
+        || seat == null
+        || !world.getVerifier().verify(seat.key(), signed.attestation(), signed.signature())) {
       return;
     }
-    EpochRecord epoch = world.getChain().getEpoch(id.ledger(), id.epoch());
     BitSet signers = cosigners.computeIfAbsent(id, _ -> new BitSet());
-    signers.set(signer, epoch.findSeat(signer) != null);
+    signers.set(signed.signer());
     if (signers.cardinality() >= epoch.getThresholds().majority()) {
       cosigners.remove(id);
       saveCertified(id, epoch);
     }
+  }
+
+  private @Nullable EpochRecord findEpochIfUnsaved(UpdateId id) {
+    EpochRecord epoch = world.getChain().getReader().findEpoch(id.ledger(), id.epoch());
+    return epoch == null || id.height() < 0 || isSaved(id) ? null : epoch;
   }
 
   private void saveCertified(UpdateId id, EpochRecord epoch) {
