@@ -19,7 +19,15 @@ final class SnapshotDownload {
   private static final int MAX_CATCH_UP_UPDATES = 4096;
 
   private static final int MAX_CHUNK_BYTES = 1 << 20;
-  private static final int MAX_CHUNK_COUNT = 2048;
+  
+  /**
+   * Chunks cannot be verified before the last one arrives, so the first round of peers may offer
+   * only this many. The limit, and the time that a peer gets, double with every round that fails.
+   */
+  private static final int INITIAL_CHUNK_LIMIT = 64;
+
+  private static final int MAX_CHUNK_LIMIT = 2048;
+  private static final int MIN_CHUNKS_PER_TICK = 4;
   private static final int ATTEMPTS_PER_PEER = 3;
 
   private final Replica replica;
@@ -29,6 +37,9 @@ final class SnapshotDownload {
   private int peer = -1;
   private int peerIndex;
   private int idleTickCount;
+  private int peerTickCount;
+  private int attemptCount;
+  private int chunkLimit = INITIAL_CHUNK_LIMIT;
 
   SnapshotDownload(Replica replica) {
     this.replica = replica;
@@ -49,7 +60,10 @@ final class SnapshotDownload {
   void onTick() {
     if (!isNeeded()) {
       stop();
-    } else if (peer < 0 || ++idleTickCount >= (manifest == null ? 2 : ATTEMPTS_PER_PEER)) {
+      attemptCount = 0;
+      chunkLimit = INITIAL_CHUNK_LIMIT;
+    } else if (peer < 0 || ++idleTickCount >= (manifest == null ? 2 : ATTEMPTS_PER_PEER)
+        || ++peerTickCount > chunkLimit / MIN_CHUNKS_PER_TICK) {
       switchPeer();
     } else {
       requestChunk();
@@ -69,6 +83,11 @@ final class SnapshotDownload {
       // The operator is first in the list and the busiest, so the members are tried before it.
       peer = holders.get(++peerIndex % holders.size());
       idleTickCount = 0;
+      peerTickCount = 0;
+      if (++attemptCount > holders.size()) {
+        attemptCount = 1;
+        chunkLimit = Math.min(2 * chunkLimit, MAX_CHUNK_LIMIT);
+      }
       requestChunk();
     }
   }
@@ -109,7 +128,7 @@ final class SnapshotDownload {
     if (header.ledger() != replica.id
         || header.height() <= replica.head.getHeight()
         || header.chainHeight() > context.chain().getHeight()
-        || offered.chunkCount() > MAX_CHUNK_COUNT) {
+        || offered.chunkCount() < 1 || offered.chunkCount() > chunkLimit) {
       return false;
     }
     if (proof == null) {
