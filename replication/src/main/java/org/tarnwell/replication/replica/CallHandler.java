@@ -105,10 +105,13 @@ final class CallHandler {
             ? replica.escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
             : proposer.getQueueLength() + verifyingCount >= MAX_QUEUED_CALLS;
     if ((isNewWork && isFull) || replica.pendingCalls.getCount() >= MAX_PENDING_CALLS) {
-      return Answer.Problem.create(
-          ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
+      return createOverloaded();
     }
     return null;
+  }
+
+  private Answer.Problem createOverloaded() {
+    return Answer.Problem.create(ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
   }
 
   private static Answer.Problem createUnavailable(String detail) {
@@ -178,6 +181,9 @@ final class CallHandler {
               .checkRequest(signed.request(), context.chain());
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);
+      }
+      if (replica.escalations.isFull()) {
+        return createOverloaded();
       }
       replica.escalations.addRequest(session.operator, signed);
     }

@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.replication.storage.HistoryIndex;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,24 +15,34 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** The requests and reads that wallets escalated to this member, and how long each has waited. */
 final class Escalations {
-  /** The rate limit: how many escalations of one ledger a member watches at a time. */
+  /**
+   * How many escalations of one ledger a member watches at a time, and how many it admits per tick.
+   * The second limit keeps an honest member within the operator's quota of forwarded calls; past
+   * that quota it would blame the operator for calls that the operator rightly dropped.
+   */
   static final int MAX_OPEN = 64;
 
   private final Replica replica;
   private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
   private int operator = -1;
+  private int admittedInTickCount;
 
   Escalations(Replica replica) {
     this.replica = replica;
   }
 
   boolean isFull() {
-    return requests.size() + nonces.size() >= MAX_OPEN;
+    return requests.size() + nonces.size() >= MAX_OPEN || admittedInTickCount >= MAX_OPEN;
+  }
+
+  void onTick() {
+    admittedInTickCount = 0;
   }
 
   void addRequest(int currentOperator, SignedRequest request) {
     if (requests.putIfAbsent(request, 0L) == null) {
+admittedInTickCount++;
       replica.context.send(
           currentOperator, new PeerMessage.Forward(replica.id, List.of(request), List.of()));
     }
@@ -38,6 +50,7 @@ final class Escalations {
 
   void addNonce(int currentOperator, ReadNonce nonce) {
     if (nonces.putIfAbsent(nonce, 0L) == null) {
+admittedInTickCount++;
       replica.context.send(
           currentOperator, new PeerMessage.Forward(replica.id, List.of(), List.of(nonce)));
     }
@@ -67,12 +80,13 @@ final class Escalations {
   /** Adds to the waiting times, channel messages included, and returns the longest. */
   long advanceTimers(long watchedMicros) {
     Ledger ledger = replica.head.findLedger();
+    // The state forgets an id at its first request's expiry, but the operator's index does not.
+    HistoryIndex index = replica.head.getLog().getIndex();
     requests
         .keySet()
         .removeIf(
             signed ->
-                ledger == null
-                    || ledger.checkRequest(signed.request(), replica.context.chain())
+                ledger == null || index.findRequest(HistoryIndex.RequestKey.create(signed.request())) != null || ledger.checkRequest(signed.request(), replica.context.chain())
                         != Admission.APPLIED);
     requests.replaceAll((_, micros) -> micros + watchedMicros);
     nonces.replaceAll((_, micros) -> micros + watchedMicros);

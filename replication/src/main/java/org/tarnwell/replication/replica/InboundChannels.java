@@ -215,7 +215,9 @@ final class InboundChannels {
       int source = entry.getKey();
       Held waiting = entry.getValue();
       long sequence = ledger.getInboundSequence(source);
-      if (sequence >= getLastSequence(waiting.delivery) || !isLive(waiting.delivery)) {
+      // A source without an honest majority can certify two forks of a channel. The operator is
+      // not blamed for omitting the fork that the ledger did not follow.
+      if (!ledger.isDeliverable(waiting.delivery, context.chain())) {
         held.remove(source);
         expect(source, getLastSequence(waiting.delivery), -1);
       } else if (sequence >= waiting.firstSequence) {

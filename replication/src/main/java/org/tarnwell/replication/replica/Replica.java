@@ -293,6 +293,7 @@ public final class Replica {
     inbound.onTick();
     outbound.onTick();
     pendingCalls.expire();
+    escalations.onTick();
     anchorer.onTick();
   }
 
