@@ -77,8 +77,7 @@ final class FraudMonitor {
     SignedAttestation first = equivocation.first();
     SignedAttestation second = equivocation.second();
     UpdateId update = first.attestation().update();
-    if (first.signer() == second.signer()
-        && update.ledger() == replica.id
+    if (first.signer() == second.signer() && hasRole(first) && hasRole(second) && update.ledger() == replica.id
         && update.epoch() == session.epoch
         && update.conflictsWith(second.attestation().update())
         && !(first.signer() == session.operator && evidence instanceof PeerMessage.Conflict)
@@ -86,6 +85,13 @@ final class FraudMonitor {
         && context.verify(second)) {
       onConflict(first, second);
     }
+  }
+
+  /** The chain refuses other attestations, which must not displace evidence that it accepts. */
+  private boolean hasRole(SignedAttestation signed) {
+    return signed.attestation().kind() == Attestation.Kind.PROPOSE
+        ? signed.signer() == session.operator
+        : session.members.contains(signed.signer());
   }
 
   /** Handles two verified, conflicting attestations of one signer. */

@@ -55,7 +55,7 @@ final class InboundChannels {
   private final Set<Integer> gapPulledSources = new HashSet<>();
 
   /** Each source's newest certificate, which a takeover of that source must not fall behind. */
-  private final Map<Integer, Certificate> sourceCertificates = new HashMap<>();
+  private final Map<Integer, Certificate> sourceCertificates = new TreeMap<>();
 
   InboundChannels(Replica replica) {
     this.replica = replica;
@@ -270,8 +270,11 @@ final class InboundChannels {
     if (epoch.ledger() == replica.id && epoch.state() == EpochRecord.State.ACTIVE) {
       held.values().forEach(waiting -> waiting.watchedMicros = 0);
     }
-    Certificate certificate = sourceCertificates.get(epoch.ledger());
-    if (certificate != null) {
+    }
+
+  /** Offers the sources' certificates to their open report windows, again in every block. */
+  void onChainAdvanced() {
+    for (Certificate certificate : sourceCertificates.values()) {
       Anchorer.addToReportWindow(context, certificate);
     }
   }

@@ -95,6 +95,7 @@ public final class Replica {
     synchronizer.fetchIfBehindChain();
     download.startIfStateless();
     anchorer.onChainAdvanced();
+    inbound.onChainAdvanced();
   }
 
   public static boolean isParticipant(EpochRecord epoch, int operator) {
