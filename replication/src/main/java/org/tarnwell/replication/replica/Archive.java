@@ -20,7 +20,7 @@ import org.tarnwell.replication.storage.SnapshotStore;
 /** Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. */
 public final class Archive {
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  private static final int MAX_HISTORY_UPDATES = 256;
+  static final int MAX_HISTORY_UPDATES = 256;
 
   private final NodeContext context;
 

@@ -19,11 +19,22 @@ final class Backfill {
   /** The pause between batches, which leaves the node time for its live work. */
   private static final long PAUSE_MICROS = 20_000;
 
+  /** A peer's turn ends after this many ticks, so that a slow one delays only its own share. */
+  private static final int TURN_TICKS = 2 * NodeContext.TICKS_PER_BLOCK;
+
+  /**
+   * A peer's turn also ends after this many updates without a certificate. A proof carries every
+   * header up to the next certificate, so omitted certificates make proofs long.
+   */
+  private static final int MAX_UPDATES_WITHOUT_CERTIFICATE = 2 * UpdateIngest.WINDOW;
+
   private final Replica replica;
   private final NodeContext context;
   private int attemptCount;
   private int peer = -1;
   private long requestedAtMicros;
+  private int turnTickCount;
+  private long updatesWithoutCertificate;
 
   Backfill(Replica replica) {
     this.replica = replica;
@@ -31,10 +42,17 @@ final class Backfill {
   }
 
   void onTick() {
-    if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros() || peer < 0) {
-      attemptCount++;
+    if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros() || peer < 0 || ++turnTickCount >= TURN_TICKS) {
+      endTurn();
       request();
     }
+  }
+
+  private void endTurn() {
+    attemptCount++;
+    turnTickCount = 0;
+    updatesWithoutCertificate = 0;
+    peer = -1;
   }
 
   private void request() {
@@ -43,13 +61,13 @@ final class Backfill {
       return;
     }
     List<Integer> holders = replica.synchronizer.listHolders();
-    peer = holders.get(attemptCount % holders.size());
+    peer = holders.get(Math.floorMod(attemptCount, holders.size()));
     requestedAtMicros = context.getTimeMicros();
     context.send(peer, new PeerMessage.FetchHistory(replica.id, height));
   }
 
   void onHistory(int sender, PeerMessage.History history) {
-    if (sender != peer) {
+    if (sender != peer || history.updates().size() > Archive.MAX_HISTORY_UPDATES) {
       return;
     }
     LedgerLog log = replica.head.getLog();
@@ -62,14 +80,19 @@ final class Backfill {
       stored.add(executed.update().header());
     }
     boolean progressed = !stored.isEmpty();
+ updatesWithoutCertificate += stored.size();
     for (QuorumProof.Certificate certificate : history.certificates()) {
       if (stored.remove(certificate.header()) && context.verify(certificate)) {
+        updatesWithoutCertificate = Math.min(updatesWithoutCertificate, certificate.header().height() - log.getState().backfillHeight());
         if (certificate.header().height() > replica.head.getCertifiedHeight()) {
           replica.addCertificate(certificate);
         } else {
           log.addCertificate(certificate);
         }
       }
+    }
+    if (updatesWithoutCertificate > MAX_UPDATES_WITHOUT_CERTIFICATE) {
+      endTurn();
     }
     if (progressed) {
       requestedAtMicros = context.getTimeMicros();

@@ -137,7 +137,7 @@ final class FraudMonitor {
   void onVerdict(int peer, PeerMessage.Invalid verdict) {
     if (peer != session.operator && verdict.update().header().epoch() == session.epoch) {
       verdicts.put(peer, verdict);
-      replica.ingest.offer(peer, verdict.update(), false);
+      replica.offerPushedUpdate(peer, verdict.update());
       prosecuteInvalidUpdate();
     }
   }

@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.protocol.update.Update;
+
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -251,7 +253,7 @@ public final class Replica {
         if (propose.certificate() != null) {
           offerProof(propose.certificate());
         }
-        ingest.offer(peer, propose.update(), false);
+        offerPushedUpdate(peer, propose.update());
       }
       case PeerMessage.Certified certified -> offerProof(certified.proof());
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
@@ -266,6 +268,17 @@ public final class Replica {
           session.onMessage(peer, message);
         }
       }
+    }
+  }
+
+  /**
+   * Ingests an update that nobody asked for, unless its epoch's end is decided. A deposed operator
+   * could otherwise keep pushing a fork to a replica that is fetching the base.
+   */
+  void offerPushedUpdate(int peer, Update update) {
+    EpochRecord epoch = context.chain().findEpoch(id, update.header().epoch());
+    if (epoch != null && findFinalUpdate(epoch) == null) {
+      ingest.offer(peer, update, false);
     }
   }
 

@@ -1,10 +1,14 @@
 package org.tarnwell.replication.replica;
 
+import java.util.HashSet;
+import java.util.TreeSet;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +35,12 @@ final class Synchronizer {
   private int awaitedPeer = NO_PEER;
   private long requestedAtMicros;
   private int continuationPeer = NO_PEER;
-  private int attemptCount;
+  private int tickCount;
+  private int holderIndex;
+  private int lastTickPeer = NO_PEER;
+
+  /** The peers that owe a response. Updates from any other peer are ignored. */
+  private final Set<Integer> requestedPeers = new HashSet<>();
 
   Synchronizer(Replica replica) {
     this.replica = replica;
@@ -40,27 +49,31 @@ final class Synchronizer {
 
   /** Notes a peer's height. It is fetched if the head is still below it a tick later. */
   void recordClaim(int peer, long height) {
-    if (height > replica.head.getHeight()) {
-      claimedHeights.merge(peer, height, Math::max);
+    if (height > replica.head.getHeight() && isHolder(peer)) { claimedHeights.merge(peer, height, Math::max);
     }
+  }
+
+  private boolean isHolder(int peer) {
+    return replica.listParticipants().contains(peer) || listHolders().contains(peer);
   }
 
   /** Fetches from peer now if it claims more than the head and no fetch is outstanding. */
   void fetchNow(int peer, long height) {
     recordClaim(peer, height);
-    if (height > replica.head.getHeight() && !isAwaiting() && !replica.ingest.isBusy()) {
-      fetch(peer);
+    if (height > replica.head.getHeight() && !isAwaiting() && !replica.ingest.isBusy() && isHolder(peer)) { fetch(peer);
     }
   }
 
   /** Fetches towards a base or epoch start that the chain has decided and the head lacks. */
   void fetchIfBehindChain() {
     if (!isAwaiting() && isBehindChain() && !replica.ingest.isBusy()) {
-      List<Integer> holders = listHolders();
-      if (!holders.isEmpty()) {
-        fetch(holders.get(Math.floorMod(attemptCount, holders.size())));
-      }
+      fetchFromNextHolder();
     }
+  }
+
+  private void fetchFromNextHolder() {
+    List<Integer> holders = listHolders();
+    fetch(holders.get(Math.floorMod(holderIndex++, holders.size())));
   }
 
   private boolean isBehindChain() {
@@ -88,7 +101,7 @@ final class Synchronizer {
   void onTick() {
     long headHeight = replica.head.getHeight();
     claimedHeights.values().removeIf(height -> height <= headHeight);
-    List<Integer> ahead = new ArrayList<>();
+    NavigableSet<Integer> ahead = new TreeSet<>();
     claimedAtLastTick.forEach(
         (peer, height) -> {
           if (height > headHeight) {
@@ -96,14 +109,16 @@ final class Synchronizer {
           }
         });
     claimedAtLastTick = new TreeMap<>(claimedHeights);
-    if (isAwaiting() || replica.ingest.isBusy()) {
+    if (replica.ingest.isBusy()) {
       return;
     }
-    // Alternating keeps a peer that only claims to be ahead from blocking the other sources.
-    if (!ahead.isEmpty() && (attemptCount % 3 != 2 || !isBehindChain())) {
-      fetch(ahead.get(Math.floorMod(attemptCount / 3 + attemptCount % 3, ahead.size())));
-    } else {
-      fetchIfBehindChain();
+    // The tick takes the peers in turn and ignores an outstanding fetch, so that a peer that only
+    // claims to be ahead cannot keep the replica from the other sources.
+    if (isBehindChain() && (ahead.isEmpty() || ++tickCount % 3 == 0)) {
+      fetchFromNextHolder();
+    } else if (!ahead.isEmpty()) {
+      lastTickPeer = Objects.requireNonNullElse(ahead.higher(lastTickPeer), ahead.first());
+      fetch(lastTickPeer);
     }
   }
 
@@ -116,7 +131,7 @@ final class Synchronizer {
     if (replica.head.findLedger() == null) {
       return;
     }
-    attemptCount++;
+    requestedPeers.add(peer);
     awaitedPeer = peer;
     requestedAtMicros = context.getTimeMicros();
     claimedHeights.remove(peer);
@@ -125,7 +140,7 @@ final class Synchronizer {
 
   void onUpdates(int peer, PeerMessage.Updates response) {
     List<Update> updates = response.updates();
-    if (updates.size() > UpdateIngest.WINDOW) {
+    if (!requestedPeers.remove(peer) || updates.size() > UpdateIngest.WINDOW) {
       return;
     }
     if (response.certificate() != null) {
@@ -175,6 +190,7 @@ final class Synchronizer {
         && update.height() == own.height() + 1
         && replica.head.getFinalHeight() < own.height()) {
       replica.rollBack(replica.head.getFinalHeight());
+ requestedPeers.clear();
       awaitedPeer = NO_PEER;
     }
   }
