@@ -1,5 +1,7 @@
 package org.tarnwell.replication;
 
+import org.tarnwell.replication.replica.PeerRequests;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,7 @@ public final class Node implements NodeEvents {
   private final ChainDuties duties;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private @Nullable NodeContext context;
+  private @Nullable PeerRequests requests;
   private long amnesiaHeight;
   private long startedAtMicros;
   private long lastTickMicros;
@@ -189,8 +192,8 @@ public final class Node implements NodeEvents {
                   operator.id(),
                   startedAtMicros,
                   chain.getHeight(),
-                  this::onPeerMessage,
-                  amnesiaHeight);
+                  this::onPeerMessage, amnesiaHeight);
+requests = new PeerRequests(context);
         }
       }
     }
@@ -211,6 +214,9 @@ public final class Node implements NodeEvents {
       host.send(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
+if (requests != null) {
+requests.onTick();
+}
     for (Replica replica : replicas.values()) {
       replica.onTick(elapsedMicros);
     }
@@ -218,68 +224,28 @@ public final class Node implements NodeEvents {
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
-    NodeContext current = context;
-    if (current == null) {
+    Replica replica = replicas.get(message.ledger());
+    if (requests == null || requests.handle(peer, message, replica)) {
       return;
     }
-    Replica replica = replicas.get(message.ledger());
-    switch (message) {
-      case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
-      case PeerMessage.Blocks blocks -> {
-        long heightBefore = chain.getHeight();
-        List<EpochRecord> changed = applyBlocks(blocks.blocks());
-        if (chain.getHeight() > heightBefore) {
-          reconcile(changed);
-        }
+    if (message instanceof PeerMessage.Blocks blocks) {
+      long heightBefore = chain.getHeight();
+      List<EpochRecord> changed = applyBlocks(blocks.blocks());
+      if (chain.getHeight() > heightBefore) {
+        reconcile(changed);
       }
-      case PeerMessage.FetchUpdates fetch -> new Archive(current).sendUpdates(peer, fetch);
-      case PeerMessage.FetchHistory fetch -> new Archive(current).sendHistory(peer, fetch);
-      case PeerMessage.FetchSnapshot fetch -> {
-        Runnable send = () -> new Archive(current).sendSnapshotChunk(peer, fetch);
-        if (fetch.height() == 0 && replica != null && replica.prepareSnapshot()) {
-          host.schedule(getTickMicros() / 2, send);
-        } else {
-          send.run();
-        }
-      }
-      case PeerMessage.Invite invite -> acceptInvitation(current, peer, invite);
-      default -> {
-        if (message instanceof PeerMessage.Status status) {
-          compareChainHeight(peer, status, replica);
-        }
-        if (replica != null) {
-          replica.onMessage(peer, message);
-        }
+      return;
+    }
+    if (message instanceof PeerMessage.Status status) {
+      if (status.chainHeight() > chain.getHeight()) {
+        peersAhead.put(peer, status.chainHeight());
+      } else if (replica == null || !replica.hasSession(status.epoch())) {
+        // The peer is in an epoch that has ended, so it gets no heartbeat that would tell it.
+        requests.sendBlocks(peer, status.chainHeight() + 1);
       }
     }
-  }
-
-  private void compareChainHeight(int peer, PeerMessage.Status status, @Nullable Replica replica) {
-    if (status.chainHeight() > chain.getHeight()) {
-      peersAhead.put(peer, status.chainHeight());
-    } else if (replica == null || !replica.hasSession(status.epoch())) {
-      // The peer is in an epoch that has ended, so it gets no heartbeat that would tell it.
-      sendBlocks(peer, status.chainHeight() + 1);
-    }
-  }
-
-  private void sendBlocks(int peer, long fromHeight) {
-    List<SignedBlock> blocks = chain.listBlocks(fromHeight);
-    if (!blocks.isEmpty()) {
-      host.send(peer, new PeerMessage.Blocks(-1, blocks));
-    }
-  }
-
-  private void acceptInvitation(NodeContext current, int peer, PeerMessage.Invite invite) {
-    LedgerRecord ledger = chain.findLedger(invite.ledger());
-    EpochRecord epoch = chain.findCurrentEpoch(invite.ledger());
-    if (ledger != null
-        && epoch != null
-        && epoch.findSeat(peer) != null
-        && invite.epoch() == ledger.nextEpoch()) {
-      SignedAcceptance acceptance =
-          Lottery.acceptSeat(settings.signer(), current.self(), ledger.id(), invite.epoch());
-      current.send(peer, new PeerMessage.Accept(ledger.id(), List.of(acceptance)));
+    if (replica != null) {
+      replica.onMessage(peer, message);
     }
   }
 

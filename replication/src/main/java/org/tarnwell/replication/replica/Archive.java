@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -46,7 +48,7 @@ public final class Archive {
         });
   }
 
-  public void sendUpdates(int peer, PeerMessage.FetchUpdates fetch) {
+  PeerMessage getUpdates(PeerMessage.FetchUpdates fetch) {
     LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
     LedgerLog.State state = log.getState();
     List<Update> updates =
@@ -59,9 +61,7 @@ public final class Archive {
             : log.listCertificates(fetch.fromHeight(), lastHeight, UpdateIngest.WINDOW);
     Certificate certificate =
         within.isEmpty() ? log.findCertificate(state.certifiedHeight()) : within.getLast();
-    PeerMessage response = new PeerMessage.Updates(fetch.ledger(), updates, certificate);
-    // The batch may hold this node's own proposals, which must be durable before anyone sees them.
-    context.host().sync(() -> context.send(peer, response));
+    return new PeerMessage.Updates(fetch.ledger(), updates, certificate);
   }
 
   private static List<Update> listUpdates(LedgerLog log, long from, long through, int maxCount) {
@@ -73,35 +73,31 @@ public final class Archive {
         .toList();
   }
 
-  public void sendHistory(int peer, PeerMessage.FetchHistory fetch) {
+  @Nullable PeerMessage findHistory(PeerMessage.FetchHistory fetch) {
     LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
     long through = fetch.throughHeight();
     if (through < 1 || through > log.getState().headHeight()) {
-      return;
+      return null;
     }
     List<ExecutedUpdate> updates =
         log.listUpdates(through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES);
-    if (!updates.isEmpty()) {
-      long from = updates.getLast().update().header().height();
-      List<Certificate> certificates = log.listCertificates(from, through, MAX_HISTORY_UPDATES);
-      PeerMessage response = new PeerMessage.History(fetch.ledger(), updates, certificates);
-      context.host().sync(() -> context.send(peer, response));
+    if (updates.isEmpty()) {
+      return null;
     }
+    long from = updates.getLast().update().header().height();
+    return new PeerMessage.History(fetch.ledger(), updates, log.listCertificates(from, through, MAX_HISTORY_UPDATES));
   }
 
-  public void sendSnapshotChunk(int peer, PeerMessage.FetchSnapshot fetch) {
+  @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
     SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
     SnapshotManifest manifest = snapshots.findManifest();
     int index = fetch.chunkIndex();
-    if (manifest != null
-        && (fetch.height() == 0 || fetch.height() == manifest.header().height())
-        && index >= 0
-        && index < manifest.chunkCount()) {
-      context.send(
-          peer,
-          new PeerMessage.SnapshotChunk(
-              fetch.ledger(), manifest, index, snapshots.getChunk(index)));
+    if (manifest == null
+        || (fetch.height() != 0 && fetch.height() != manifest.header().height())
+        || index < 0 || index >= manifest.chunkCount()) {
+      return null;
     }
+    return new PeerMessage.SnapshotChunk(fetch.ledger(), manifest, index, snapshots.getChunk(index));
   }
 
   public Answer getUpdates(int ledger, long fromHeight) {

@@ -90,33 +90,27 @@ final class OutboundChannels {
     }
     EpochRecord destination = context.chain().findCurrentEpoch(head.destination());
     if (destination != null) {
-      deliver(destination.operator(), head, channel.pushedSequence);
+      PeerMessage delivery = findDelivery(head, channel.pushedSequence);
+      if (delivery != null) {
+        context.send(destination.operator(), delivery);
+      }
       channel.pushedSequence = head.sequence();
     }
   }
 
-  void onPull(int peer, PeerMessage.ChannelPull pull) {
+  @Nullable PeerMessage findDelivery(PeerMessage.ChannelPull pull) {
     Channel channel = channels.get(pull.destination());
-    if (channel != null
-        && channel.saved != null
-        && pull.afterSequence() >= 0
-        && pull.afterSequence() < channel.saved.sequence()) {
-      deliver(peer, channel.saved, pull.afterSequence());
-    }
+    Head head = channel == null ? null : channel.saved;
+    return head != null && pull.afterSequence() >= 0 && pull.afterSequence() < head.sequence()
+        ? findDelivery(head, pull.afterSequence()) : null;
   }
 
-  private void deliver(int peer, Head head, long afterSequence) {
+  private @Nullable PeerMessage findDelivery(Head head, long afterSequence) {
     Ledger ledger = replica.head.findLedger();
     List<ChannelMessage> messages =
-        ledger == null
-            ? List.of()
-            : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
-    ResultProof proof =
-        messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
-    if (proof != null) {
-      context.send(
-          peer, new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof)));
-    }
+        ledger == null ? List.of() : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
+    ResultProof proof = messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
+    return proof == null ? null : new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof));
   }
 
   /** Sends the notices of a tenth of the destinations, so that each is visited once a block. */

@@ -262,7 +262,7 @@ public final class Replica {
       case PeerMessage.Deliver deliver -> inbound.onDelivery(peer, deliver.delivery());
       case PeerMessage.ChannelNotice notice ->
           inbound.expect(notice.source(), notice.sequence(), peer);
-      case PeerMessage.ChannelPull pull -> outbound.onPull(peer, pull);
+      
       default -> {
         for (EpochSession session : List.copyOf(sessions.values())) {
           session.onMessage(peer, message);

@@ -1,0 +1,109 @@
+package org.tarnwell.replication.replica;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.settlement.Lottery;
+
+/**
+ * Answers the requests that any operator may send, within a budget of response bytes per peer and
+ * tick. A request past the budget is dropped; its sender times out and asks another peer.
+ */
+public final class PeerRequests {
+  private static final long BUDGET_BYTES_PER_TICK = 32 << 20;
+
+  /** Charged for every request, which bounds those with small responses or none. */
+  private static final long REQUEST_BYTES = 32 << 10;
+
+  private final NodeContext context;
+  private final Archive archive;
+  private final Map<Integer, Long> spentBytes = new HashMap<>();
+
+  public PeerRequests(NodeContext context) {
+    this.context = context;
+    this.archive = new Archive(context);
+  }
+
+  public void onTick() {
+    spentBytes.clear();
+  }
+
+  /** Answers message if it is a request, and returns whether it is one. */
+  public boolean handle(int peer, PeerMessage message, @Nullable Replica replica) {
+    switch (message) {
+      case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
+      case PeerMessage.FetchUpdates fetch -> respondAfterSync(peer, () -> archive.getUpdates(fetch));
+      case PeerMessage.FetchHistory fetch -> respondAfterSync(peer, () -> archive.findHistory(fetch));
+      case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
+      case PeerMessage.Invite invite -> respond(peer, () -> findAcceptance(peer, invite));
+      case PeerMessage.ChannelPull pull ->
+          respond(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void sendBlocks(int peer, long fromHeight) {
+    respond(peer, () -> {
+      List<SignedBlock> blocks = context.chain().listBlocks(fromHeight);
+      return blocks.isEmpty() ? null : new PeerMessage.Blocks(-1, blocks);
+    });
+  }
+
+  private void sendSnapshotChunk(int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
+    Runnable send = () -> respond(peer, () -> archive.findSnapshotChunk(fetch));
+    if (fetch.height() == 0 && replica != null && admitRequest(peer) && replica.prepareSnapshot()) {
+      context.host().schedule(context.getTickMicros() / 2, send);
+    } else {
+      send.run();
+    }
+  }
+
+  private @Nullable PeerMessage findAcceptance(int peer, PeerMessage.Invite invite) {
+    LedgerRecord ledger = context.chain().findLedger(invite.ledger());
+    EpochRecord epoch = context.chain().findCurrentEpoch(invite.ledger());
+    if (ledger == null || epoch == null || epoch.findSeat(peer) == null || invite.epoch() != ledger.nextEpoch()) {
+      return null;
+    }
+    SignedAcceptance acceptance =
+        Lottery.acceptSeat(context.settings().signer(), context.self(), ledger.id(), invite.epoch());
+    return new PeerMessage.Accept(ledger.id(), List.of(acceptance));
+  }
+
+  private void respond(int peer, Supplier<@Nullable PeerMessage> createResponse) {
+    PeerMessage response = createWithinBudget(peer, createResponse);
+    if (response != null) {
+      context.send(peer, response);
+    }
+  }
+
+  /** Updates may be this node's own proposals, which must be durable before anyone sees them. */
+  private void respondAfterSync(int peer, Supplier<@Nullable PeerMessage> createResponse) {
+    PeerMessage response = createWithinBudget(peer, createResponse);
+    if (response != null) {
+      context.host().sync(() -> context.send(peer, response));
+    }
+  }
+
+  private @Nullable PeerMessage createWithinBudget(int peer, Supplier<@Nullable PeerMessage> createResponse) {
+    PeerMessage response = admitRequest(peer) ? createResponse.get() : null;
+    if (response != null) {
+      spentBytes.merge(peer, (long) Encoding.encode(PeerMessage.class, response).length, Long::sum);
+    }
+    return response;
+  }
+
+  private boolean admitRequest(int peer) {
+    return spentBytes.merge(peer, REQUEST_BYTES, Long::sum) <= BUDGET_BYTES_PER_TICK;
+  }
+}
