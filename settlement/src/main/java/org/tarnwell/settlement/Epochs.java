@@ -114,7 +114,11 @@ final class Epochs {
         QuorumChecks.listMemberChecks(
             Hashing.hash(configuration), endorsed.endorsements(), current),
         "endorsement list");
-    signatures.requireValid(operator.key(), configuration, endorsed.operatorSignature());
+    if (endorsed.operatorSignature() != null) {
+      signatures.requireValid(operator.key(), configuration, endorsed.operatorSignature());
+    } else if (configuration.base() != null || operator.id() != current.operator()) {
+      throw new RefusedException("the configuration lacks the signature of operator=" + operator.id());
+    }
     int previousMember = -1;
     for (SignedAcceptance signed : configuration.members()) {
       SeatAcceptance acceptance = signed.acceptance();

@@ -1,9 +1,16 @@
 package org.tarnwell.protocol.chain;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.NodeSignature;
 
-/** A configuration signed by a majority of the previous quorum and by its own operator. */
+/**
+ * A configuration signed by a majority of the previous quorum.
+ *
+ * @param operatorSignature the consent of the configuration's operator; a rotation that keeps the
+ *     operator needs none, so that the operator cannot block it
+ */
 public record EndorsedConfiguration(
-    Configuration configuration, List<NodeSignature> endorsements, Signature operatorSignature) {}
+    Configuration configuration, List<NodeSignature> endorsements, @Nullable Signature operatorSignature) {}

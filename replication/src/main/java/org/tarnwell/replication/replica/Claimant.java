@@ -18,7 +18,10 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** Submits a configuration that names this node as operator, once a majority has endorsed it. */
+/**
+ * Submits a configuration once a majority has endorsed it: one that names this node as operator, or
+ * a rotation that keeps the operator, which every participant submits.
+ */
 final class Claimant {
   /** A member's endorsements change as acceptances arrive, so a few of them are kept. */
   private static final int KEPT_ENDORSEMENTS = 3;
@@ -39,7 +42,9 @@ final class Claimant {
   }
 
   void onEndorsement(int member, Configuration configuration, Signature signature) {
-    if (configuration.operator() != context.self() || configuration.ledger() != replica.id) {
+    boolean keepsOperator = configuration.base() == null && configuration.operator() == session.operator;
+    if (configuration.ledger() != replica.id || configuration.members().size() > replica.getRecord().quorumSize()
+        || (configuration.operator() != context.self() && !keepsOperator)) {
       return;
     }
     Endorsement endorsement = new Endorsement(configuration, signature);
@@ -92,7 +97,7 @@ final class Claimant {
         new EndorsedConfiguration(
             configuration,
             List.copyOf(signatures.subList(0, session.thresholds.majority())),
-            context.sign(configuration));
+            configuration.operator() == context.self() ? context.sign(configuration) : null);
     boolean isRotation = configuration.base() == null;
     context
         .host()

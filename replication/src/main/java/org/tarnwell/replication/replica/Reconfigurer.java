@@ -38,8 +38,11 @@ final class Reconfigurer {
   /** Invitations beyond the open seats, so that dead candidates cost one timeout, not one each. */
   private static final int SPARE_INVITATIONS = 3;
 
+  /** A resigning operator's successors take turns of this length, since one may never accept. */
+  private static final int SUCCESSOR_TURN_BLOCKS = 3;
+
   /**
-   * A wanted configuration.
+   * A planned configuration.
    *
    * @param preferred the candidates for its seats, in order
    * @param lastResort used only to reach the minimum size
@@ -171,7 +174,12 @@ final class Reconfigurer {
           retained.stream()
               .map(member -> Objects.requireNonNull(context.chain().findOperator(member)))
               .toList();
-      operator = SeatDraw.rankCandidates(seed, successors, Set.of()).getFirst();
+      List<Integer> ranking = new ArrayList<>(SeatDraw.rankCandidates(seed, successors, Set.of()));
+      if (retained.size() < ledger.quorumSize()) {
+        // A resignation that nobody accepts must not block the replacement of a member.
+        ranking.add(session.operator);
+      }
+      operator = ranking.get(Math.floorMod(context.chain().getHeight() / SUCCESSOR_TURN_BLOCKS, ranking.size()));
     }
     return createPlan(operator, retained, seed, null);
   }
