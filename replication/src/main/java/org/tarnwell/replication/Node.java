@@ -135,7 +135,10 @@ public final class Node implements NodeEvents {
     long heightBefore = chain.getHeight();
     List<EpochRecord> changed = applyBlocks(page.blocks());
     boolean isAtTip = chain.getHeight() >= page.tipHeight() && chain.getHeight() > 0;
-    if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
+    if (isAtTip) {
+chain.confirmTip();
+}
+if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
       setAmnesiaHeight(chain.getHeight());
     }
     if (context == null ? isAtTip : chain.getHeight() > heightBefore) {

@@ -45,6 +45,7 @@ public final class ChainView implements ChainReader {
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
   private Tip tip;
+  private long firstTipHeight = Long.MAX_VALUE;
 
   public ChainView(Store store, NodeSettings settings) {
     this.rows = new Rows(store);
@@ -93,6 +94,16 @@ public final class ChainView implements ChainReader {
     tip = new Tip(block.height(), hash, block.poolBalance());
     rows.put(Tip.class, Table.BLOCK.createKey(1), tip);
     return true;
+  }
+
+  /** Records that the chain itself has just shown the newest applied block as its tip. */
+  public void confirmTip() {
+    firstTipHeight = Math.min(firstTipHeight, tip.height());
+  }
+
+  /** Returns whether epoch is known to have been registered after this process started. */
+  public boolean isRegisteredSinceStart(EpochRecord epoch) {
+    return epoch.registeredAt() > firstTipHeight;
   }
 
   /** Returns a few kept blocks from fromHeight on. */

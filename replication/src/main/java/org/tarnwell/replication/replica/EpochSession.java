@@ -109,7 +109,10 @@ final class EpochSession {
     return !closed
         && !state.amnesia()
         && !isFrozen()
-        && roster.countAnswers() >= thresholds.voteThreshold();
+        && (roster.countAnswers() >= thresholds.voteThreshold()
+            // No earlier process can have signed in such an epoch. Waiting for answers would let
+            // members stall it by ignoring the operator, which the others cannot observe.
+            || context.chain().isRegisteredSinceStart(record));
   }
 
   /** Returns whether it may attest and holds the state that the epoch needs. */

@@ -1,5 +1,11 @@
 package org.tarnwell.replication.replica;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.SignedAttestation;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -26,6 +32,7 @@ final class FaultDetector {
   private static final int NEW_EPOCH_GRACE_BLOCKS = 2;
 
   private static final int HANDOVER_BLOCKS = 3;
+  private static final int UNHEARD_OPERATOR_BLOCKS = 3;
   private static final int DEAD_MEMBER_BLOCKS = 3;
   private static final int SYNCING_MEMBER_BLOCKS = 12;
 
@@ -40,6 +47,7 @@ final class FaultDetector {
   private long silentMicros;
   private long unsavedMicros;
   private long handoverMicros;
+  private long unheardMicros;
   private long chainHeightAtProgress;
   private long chainHeightAtSave;
   private boolean hasSaved;
@@ -77,7 +85,8 @@ final class FaultDetector {
       silentMicros = 0;
       unsavedMicros = 0;
       handoverMicros = 0;
-      notVotingMicros.clear();
+unheardMicros = 0;
+notVotingMicros.clear();
       recentHeadHeights.clear();
       return;
     }
@@ -108,6 +117,13 @@ final class FaultDetector {
     }
     boolean isCaughtUp = replica.head.getHeight() >= certifiedHeight;
     long watchedMicros = isSaving && isCaughtUp && operator != null ? elapsedMicros : 0;
+    // Censorship is timed only while the operator is heard, so an operator that saves updates but
+    // withholds its heartbeats must lose its epoch some other way. A broken link looks the same.
+    if (watchedMicros > 0) {
+      unheardMicros = 0;
+    } else if (isSaving && operator == null) {
+      unheardMicros += elapsedMicros;
+    }
     boolean isHandoverPending = replica.getRecord().pendingEpoch() > session.epoch;
     handoverMicros = isHandoverPending ? handoverMicros + watchedMicros : 0;
     long escalatedMicros = replica.escalations.advanceTimers(watchedMicros);
@@ -126,7 +142,7 @@ final class FaultDetector {
             && unsavedMicros >= (hasSaved ? 1 : 1 + NEW_EPOCH_GRACE_BLOCKS) * blockMicros
             && chainHeight > chainHeightAtSave
             && session.members.stream().noneMatch(this::isInStartGrace);
-    return isStalled || (operator != null && operator.amnesia()) ? Accusation.Kind.STALL : null;
+    return isStalled || unheardMicros > UNHEARD_OPERATOR_BLOCKS * blockMicros || (operator != null && operator.amnesia()) ? Accusation.Kind.STALL : null;
   }
 
   private boolean isInStartGrace(int peer) {
@@ -160,9 +176,45 @@ final class FaultDetector {
     }
   }
 
-  /** Returns the members that are not voting now. */
+  /**
+   * Returns the members to name in a report: those that are silent, have amnesia, or have sent no
+   * valid vote on updates that have stayed unsaved. A live member is never named for lacking a vote
+   * on a saved update, which this node may simply have missed.
+   */
   List<Integer> listNotVoting() {
-    return List.copyOf(notVotingMicros.keySet());
+    Set<Integer> voters = listVerifiedVoters();
+    // What kept this node from voting, such as unanswered handshakes, may hold for the others too.
+    boolean areVotesOverdue = voters.contains(context.self())
+            && recentHeadHeights.size() == VOTE_SLACK_TICKS
+            && recentHeadHeights.getFirst() > session.getCertifiedHeight();
+    List<Integer> notVoting = new ArrayList<>();
+    for (int member : session.members) {
+      PeerMessage.Status status = session.roster.findRecentStatus(member);
+      if (status == null || status.amnesia()
+          ? notVotingMicros.containsKey(member)
+          : areVotesOverdue && !voters.contains(member)) {
+        notVoting.add(member);
+      }
+    }
+    return notVoting;
+  }
+
+  /** Returns the members with a correctly signed vote on an unsaved update of this node's log. */
+  private Set<Integer> listVerifiedVoters() {
+    Set<Integer> voters = new HashSet<>();
+    for (long height = replica.head.getHeight(); height > session.getCertifiedHeight(); height--) {
+      UpdateId update = replica.head.findId(height);
+      if (update == null) {
+        break;
+      }
+      for (SignedAttestation signed : session.collector.listAttestations(update)) {
+        if (signed.attestation().kind() == Attestation.Kind.VOTE
+            && !voters.contains(signed.signer()) && context.verify(signed)) {
+          voters.add(signed.signer());
+        }
+      }
+    }
+    return voters;
   }
 
   /** Returns whether a member has not voted for so long that its seat should be rotated. */
