@@ -1,7 +1,5 @@
 package org.tarnwell.replication;
 
-import org.tarnwell.replication.replica.PeerRequests;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +16,6 @@ import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -33,10 +30,10 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.Archive;
 import org.tarnwell.replication.replica.NodeContext;
+import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
-import org.tarnwell.settlement.Lottery;
 
 /** One operator's state machine: follows the chain, and routes events to its replicas. */
 public final class Node implements NodeEvents {
@@ -136,9 +133,9 @@ public final class Node implements NodeEvents {
     List<EpochRecord> changed = applyBlocks(page.blocks());
     boolean isAtTip = chain.getHeight() >= page.tipHeight() && chain.getHeight() > 0;
     if (isAtTip) {
-chain.confirmTip();
-}
-if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
+      chain.confirmTip();
+    }
+    if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
       setAmnesiaHeight(chain.getHeight());
     }
     if (context == null ? isAtTip : chain.getHeight() > heightBefore) {
@@ -195,8 +192,9 @@ if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
                   operator.id(),
                   startedAtMicros,
                   chain.getHeight(),
-                  this::onPeerMessage, amnesiaHeight);
-requests = new PeerRequests(context);
+                  this::onPeerMessage,
+                  amnesiaHeight);
+          requests = new PeerRequests(context);
         }
       }
     }
@@ -217,9 +215,9 @@ requests = new PeerRequests(context);
       host.send(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
-if (requests != null) {
-requests.onTick();
-}
+    if (requests != null) {
+      requests.onTick();
+    }
     for (Replica replica : replicas.values()) {
       replica.onTick(elapsedMicros);
     }

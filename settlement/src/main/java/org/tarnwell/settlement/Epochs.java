@@ -117,7 +117,8 @@ final class Epochs {
     if (endorsed.operatorSignature() != null) {
       signatures.requireValid(operator.key(), configuration, endorsed.operatorSignature());
     } else if (configuration.base() != null || operator.id() != current.operator()) {
-      throw new RefusedException("the configuration lacks the signature of operator=" + operator.id());
+      throw new RefusedException(
+          "the configuration lacks the signature of operator=" + operator.id());
     }
     int previousMember = -1;
     for (SignedAcceptance signed : configuration.members()) {

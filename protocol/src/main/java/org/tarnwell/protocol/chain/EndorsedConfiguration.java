@@ -1,8 +1,7 @@
 package org.tarnwell.protocol.chain;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.NodeSignature;
 
@@ -13,4 +12,6 @@ import org.tarnwell.protocol.update.NodeSignature;
  *     operator needs none, so that the operator cannot block it
  */
 public record EndorsedConfiguration(
-    Configuration configuration, List<NodeSignature> endorsements, @Nullable Signature operatorSignature) {}
+    Configuration configuration,
+    List<NodeSignature> endorsements,
+    @Nullable Signature operatorSignature) {}

@@ -1,10 +1,9 @@
 package org.tarnwell.replication.replica;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -85,7 +84,8 @@ public final class Archive {
       return null;
     }
     long from = updates.getLast().update().header().height();
-    return new PeerMessage.History(fetch.ledger(), updates, log.listCertificates(from, through, MAX_HISTORY_UPDATES));
+    return new PeerMessage.History(
+        fetch.ledger(), updates, log.listCertificates(from, through, MAX_HISTORY_UPDATES));
   }
 
   @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
@@ -94,10 +94,12 @@ public final class Archive {
     int index = fetch.chunkIndex();
     if (manifest == null
         || (fetch.height() != 0 && fetch.height() != manifest.header().height())
-        || index < 0 || index >= manifest.chunkCount()) {
+        || index < 0
+        || index >= manifest.chunkCount()) {
       return null;
     }
-    return new PeerMessage.SnapshotChunk(fetch.ledger(), manifest, index, snapshots.getChunk(index));
+    return new PeerMessage.SnapshotChunk(
+        fetch.ledger(), manifest, index, snapshots.getChunk(index));
   }
 
   public Answer getUpdates(int ledger, long fromHeight) {

@@ -42,7 +42,9 @@ final class Backfill {
   }
 
   void onTick() {
-    if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros() || peer < 0 || ++turnTickCount >= TURN_TICKS) {
+    if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros()
+        || peer < 0
+        || ++turnTickCount >= TURN_TICKS) {
       endTurn();
       request();
     }
@@ -80,10 +82,13 @@ final class Backfill {
       stored.add(executed.update().header());
     }
     boolean progressed = !stored.isEmpty();
- updatesWithoutCertificate += stored.size();
+    updatesWithoutCertificate += stored.size();
     for (QuorumProof.Certificate certificate : history.certificates()) {
       if (stored.remove(certificate.header()) && context.verify(certificate)) {
-        updatesWithoutCertificate = Math.min(updatesWithoutCertificate, certificate.header().height() - log.getState().backfillHeight());
+        updatesWithoutCertificate =
+            Math.min(
+                updatesWithoutCertificate,
+                certificate.header().height() - log.getState().backfillHeight());
         if (certificate.header().height() > replica.head.getCertifiedHeight()) {
           replica.addCertificate(certificate);
         } else {

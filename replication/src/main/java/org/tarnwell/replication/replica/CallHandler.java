@@ -111,7 +111,8 @@ final class CallHandler {
   }
 
   private Answer.Problem createOverloaded() {
-    return Answer.Problem.create(ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
+    return Answer.Problem.create(
+        ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
   }
 
   private static Answer.Problem createUnavailable(String detail) {

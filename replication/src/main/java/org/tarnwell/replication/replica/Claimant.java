@@ -42,8 +42,10 @@ final class Claimant {
   }
 
   void onEndorsement(int member, Configuration configuration, Signature signature) {
-    boolean keepsOperator = configuration.base() == null && configuration.operator() == session.operator;
-    if (configuration.ledger() != replica.id || configuration.members().size() > replica.getRecord().quorumSize()
+    boolean keepsOperator =
+        configuration.base() == null && configuration.operator() == session.operator;
+    if (configuration.ledger() != replica.id
+        || configuration.members().size() > replica.getRecord().quorumSize()
         || (configuration.operator() != context.self() && !keepsOperator)) {
       return;
     }

@@ -1,7 +1,5 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.replication.storage.HistoryIndex;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.HistoryIndex;
 
 /** The requests and reads that wallets escalated to this member, and how long each has waited. */
 final class Escalations {
@@ -42,7 +41,7 @@ final class Escalations {
 
   void addRequest(int currentOperator, SignedRequest request) {
     if (requests.putIfAbsent(request, 0L) == null) {
-admittedInTickCount++;
+      admittedInTickCount++;
       replica.context.send(
           currentOperator, new PeerMessage.Forward(replica.id, List.of(request), List.of()));
     }
@@ -50,7 +49,7 @@ admittedInTickCount++;
 
   void addNonce(int currentOperator, ReadNonce nonce) {
     if (nonces.putIfAbsent(nonce, 0L) == null) {
-admittedInTickCount++;
+      admittedInTickCount++;
       replica.context.send(
           currentOperator, new PeerMessage.Forward(replica.id, List.of(), List.of(nonce)));
     }
@@ -86,7 +85,9 @@ admittedInTickCount++;
         .keySet()
         .removeIf(
             signed ->
-                ledger == null || index.findRequest(HistoryIndex.RequestKey.create(signed.request())) != null || ledger.checkRequest(signed.request(), replica.context.chain())
+                ledger == null
+                    || index.findRequest(HistoryIndex.RequestKey.create(signed.request())) != null
+                    || ledger.checkRequest(signed.request(), replica.context.chain())
                         != Admission.APPLIED);
     requests.replaceAll((_, micros) -> micros + watchedMicros);
     nonces.replaceAll((_, micros) -> micros + watchedMicros);

@@ -1,19 +1,18 @@
 package org.tarnwell.replication.replica;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.update.SignedAttestation;
-
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
@@ -85,8 +84,8 @@ final class FaultDetector {
       silentMicros = 0;
       unsavedMicros = 0;
       handoverMicros = 0;
-unheardMicros = 0;
-notVotingMicros.clear();
+      unheardMicros = 0;
+      notVotingMicros.clear();
       recentHeadHeights.clear();
       return;
     }
@@ -142,7 +141,11 @@ notVotingMicros.clear();
             && unsavedMicros >= (hasSaved ? 1 : 1 + NEW_EPOCH_GRACE_BLOCKS) * blockMicros
             && chainHeight > chainHeightAtSave
             && session.members.stream().noneMatch(this::isInStartGrace);
-    return isStalled || unheardMicros > UNHEARD_OPERATOR_BLOCKS * blockMicros || (operator != null && operator.amnesia()) ? Accusation.Kind.STALL : null;
+    return isStalled
+            || unheardMicros > UNHEARD_OPERATOR_BLOCKS * blockMicros
+            || (operator != null && operator.amnesia())
+        ? Accusation.Kind.STALL
+        : null;
   }
 
   private boolean isInStartGrace(int peer) {
@@ -184,7 +187,8 @@ notVotingMicros.clear();
   List<Integer> listNotVoting() {
     Set<Integer> voters = listVerifiedVoters();
     // What kept this node from voting, such as unanswered handshakes, may hold for the others too.
-    boolean areVotesOverdue = voters.contains(context.self())
+    boolean areVotesOverdue =
+        voters.contains(context.self())
             && recentHeadHeights.size() == VOTE_SLACK_TICKS
             && recentHeadHeights.getFirst() > session.getCertifiedHeight();
     List<Integer> notVoting = new ArrayList<>();
@@ -209,7 +213,8 @@ notVotingMicros.clear();
       }
       for (SignedAttestation signed : session.collector.listAttestations(update)) {
         if (signed.attestation().kind() == Attestation.Kind.VOTE
-            && !voters.contains(signed.signer()) && context.verify(signed)) {
+            && !voters.contains(signed.signer())
+            && context.verify(signed)) {
           voters.add(signed.signer());
         }
       }

@@ -77,7 +77,10 @@ final class FraudMonitor {
     SignedAttestation first = equivocation.first();
     SignedAttestation second = equivocation.second();
     UpdateId update = first.attestation().update();
-    if (first.signer() == second.signer() && hasRole(first) && hasRole(second) && update.ledger() == replica.id
+    if (first.signer() == second.signer()
+        && hasRole(first)
+        && hasRole(second)
+        && update.ledger() == replica.id
         && update.epoch() == session.epoch
         && update.conflictsWith(second.attestation().update())
         && !(first.signer() == session.operator && evidence instanceof PeerMessage.Conflict)

@@ -1,7 +1,6 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -270,7 +269,7 @@ final class InboundChannels {
     if (epoch.ledger() == replica.id && epoch.state() == EpochRecord.State.ACTIVE) {
       held.values().forEach(waiting -> waiting.watchedMicros = 0);
     }
-    }
+  }
 
   /** Offers the sources' certificates to their open report windows, again in every block. */
   void onChainAdvanced() {

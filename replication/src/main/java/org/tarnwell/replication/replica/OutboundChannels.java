@@ -102,15 +102,21 @@ final class OutboundChannels {
     Channel channel = channels.get(pull.destination());
     Head head = channel == null ? null : channel.saved;
     return head != null && pull.afterSequence() >= 0 && pull.afterSequence() < head.sequence()
-        ? findDelivery(head, pull.afterSequence()) : null;
+        ? findDelivery(head, pull.afterSequence())
+        : null;
   }
 
   private @Nullable PeerMessage findDelivery(Head head, long afterSequence) {
     Ledger ledger = replica.head.findLedger();
     List<ChannelMessage> messages =
-        ledger == null ? List.of() : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
-    ResultProof proof = messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
-    return proof == null ? null : new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof));
+        ledger == null
+            ? List.of()
+            : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
+    ResultProof proof =
+        messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
+    return proof == null
+        ? null
+        : new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof));
   }
 
   /** Sends the notices of a tenth of the destinations, so that each is visited once a block. */

@@ -40,8 +40,10 @@ public final class PeerRequests {
   public boolean handle(int peer, PeerMessage message, @Nullable Replica replica) {
     switch (message) {
       case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
-      case PeerMessage.FetchUpdates fetch -> respondAfterSync(peer, () -> archive.getUpdates(fetch));
-      case PeerMessage.FetchHistory fetch -> respondAfterSync(peer, () -> archive.findHistory(fetch));
+      case PeerMessage.FetchUpdates fetch ->
+          respondAfterSync(peer, () -> archive.getUpdates(fetch));
+      case PeerMessage.FetchHistory fetch ->
+          respondAfterSync(peer, () -> archive.findHistory(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
       case PeerMessage.Invite invite -> respond(peer, () -> findAcceptance(peer, invite));
       case PeerMessage.ChannelPull pull ->
@@ -54,13 +56,16 @@ public final class PeerRequests {
   }
 
   public void sendBlocks(int peer, long fromHeight) {
-    respond(peer, () -> {
-      List<SignedBlock> blocks = context.chain().listBlocks(fromHeight);
-      return blocks.isEmpty() ? null : new PeerMessage.Blocks(-1, blocks);
-    });
+    respond(
+        peer,
+        () -> {
+          List<SignedBlock> blocks = context.chain().listBlocks(fromHeight);
+          return blocks.isEmpty() ? null : new PeerMessage.Blocks(-1, blocks);
+        });
   }
 
-  private void sendSnapshotChunk(int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
+  private void sendSnapshotChunk(
+      int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
     Runnable send = () -> respond(peer, () -> archive.findSnapshotChunk(fetch));
     if (fetch.height() == 0 && replica != null && admitRequest(peer) && replica.prepareSnapshot()) {
       context.host().schedule(context.getTickMicros() / 2, send);
@@ -72,11 +77,15 @@ public final class PeerRequests {
   private @Nullable PeerMessage findAcceptance(int peer, PeerMessage.Invite invite) {
     LedgerRecord ledger = context.chain().findLedger(invite.ledger());
     EpochRecord epoch = context.chain().findCurrentEpoch(invite.ledger());
-    if (ledger == null || epoch == null || epoch.findSeat(peer) == null || invite.epoch() != ledger.nextEpoch()) {
+    if (ledger == null
+        || epoch == null
+        || epoch.findSeat(peer) == null
+        || invite.epoch() != ledger.nextEpoch()) {
       return null;
     }
     SignedAcceptance acceptance =
-        Lottery.acceptSeat(context.settings().signer(), context.self(), ledger.id(), invite.epoch());
+        Lottery.acceptSeat(
+            context.settings().signer(), context.self(), ledger.id(), invite.epoch());
     return new PeerMessage.Accept(ledger.id(), List.of(acceptance));
   }
 
@@ -95,7 +104,8 @@ public final class PeerRequests {
     }
   }
 
-  private @Nullable PeerMessage createWithinBudget(int peer, Supplier<@Nullable PeerMessage> createResponse) {
+  private @Nullable PeerMessage createWithinBudget(
+      int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = admitRequest(peer) ? createResponse.get() : null;
     if (response != null) {
       spentBytes.merge(peer, (long) Encoding.encode(PeerMessage.class, response).length, Long::sum);

@@ -179,7 +179,9 @@ final class Reconfigurer {
         // A resignation that nobody accepts must not block the replacement of a member.
         ranking.add(session.operator);
       }
-      operator = ranking.get(Math.floorMod(context.chain().getHeight() / SUCCESSOR_TURN_BLOCKS, ranking.size()));
+      operator =
+          ranking.get(
+              Math.floorMod(context.chain().getHeight() / SUCCESSOR_TURN_BLOCKS, ranking.size()));
     }
     return createPlan(operator, retained, seed, null);
   }

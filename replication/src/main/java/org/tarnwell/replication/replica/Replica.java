@@ -1,7 +1,5 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.update.Update;
-
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -20,6 +18,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeStatus;
@@ -262,7 +261,7 @@ public final class Replica {
       case PeerMessage.Deliver deliver -> inbound.onDelivery(peer, deliver.delivery());
       case PeerMessage.ChannelNotice notice ->
           inbound.expect(notice.source(), notice.sequence(), peer);
-      
+
       default -> {
         for (EpochSession session : List.copyOf(sessions.values())) {
           session.onMessage(peer, message);

@@ -19,7 +19,7 @@ final class SnapshotDownload {
   private static final int MAX_CATCH_UP_UPDATES = 4096;
 
   private static final int MAX_CHUNK_BYTES = 1 << 20;
-  
+
   /**
    * Chunks cannot be verified before the last one arrives, so the first round of peers may offer
    * only this many. The limit, and the time that a peer gets, double with every round that fails.
@@ -62,7 +62,8 @@ final class SnapshotDownload {
       stop();
       attemptCount = 0;
       chunkLimit = INITIAL_CHUNK_LIMIT;
-    } else if (peer < 0 || ++idleTickCount >= (manifest == null ? 2 : ATTEMPTS_PER_PEER)
+    } else if (peer < 0
+        || ++idleTickCount >= (manifest == null ? 2 : ATTEMPTS_PER_PEER)
         || ++peerTickCount > chunkLimit / MIN_CHUNKS_PER_TICK) {
       switchPeer();
     } else {
@@ -128,7 +129,8 @@ final class SnapshotDownload {
     if (header.ledger() != replica.id
         || header.height() <= replica.head.getHeight()
         || header.chainHeight() > context.chain().getHeight()
-        || offered.chunkCount() < 1 || offered.chunkCount() > chunkLimit) {
+        || offered.chunkCount() < 1
+        || offered.chunkCount() > chunkLimit) {
       return false;
     }
     if (proof == null) {

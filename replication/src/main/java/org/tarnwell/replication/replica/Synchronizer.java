@@ -1,9 +1,7 @@
 package org.tarnwell.replication.replica;
 
-import java.util.HashSet;
-import java.util.TreeSet;
-
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
@@ -49,7 +48,8 @@ final class Synchronizer {
 
   /** Notes a peer's height. It is fetched if the head is still below it a tick later. */
   void recordClaim(int peer, long height) {
-    if (height > replica.head.getHeight() && isHolder(peer)) { claimedHeights.merge(peer, height, Math::max);
+    if (height > replica.head.getHeight() && isHolder(peer)) {
+      claimedHeights.merge(peer, height, Math::max);
     }
   }
 
@@ -60,7 +60,11 @@ final class Synchronizer {
   /** Fetches from peer now if it claims more than the head and no fetch is outstanding. */
   void fetchNow(int peer, long height) {
     recordClaim(peer, height);
-    if (height > replica.head.getHeight() && !isAwaiting() && !replica.ingest.isBusy() && isHolder(peer)) { fetch(peer);
+    if (height > replica.head.getHeight()
+        && !isAwaiting()
+        && !replica.ingest.isBusy()
+        && isHolder(peer)) {
+      fetch(peer);
     }
   }
 
@@ -190,7 +194,7 @@ final class Synchronizer {
         && update.height() == own.height() + 1
         && replica.head.getFinalHeight() < own.height()) {
       replica.rollBack(replica.head.getFinalHeight());
- requestedPeers.clear();
+      requestedPeers.clear();
       awaitedPeer = NO_PEER;
     }
   }
