@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -17,14 +18,20 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Request;
 
 /**
- * The 128-bit fingerprints of the (wallet, id) pairs of all saved requests that have not expired.
- * The owner keeps expiries within {@code Limits.MAX_EXPIRY_BLOCKS} of the chain height.
+ * The 128-bit fingerprints of the (wallet, id) pairs of the recently saved requests. A
+ * fingerprint's expiry is the last chain height at which it is kept.
  */
 final class ReplayWindow {
   /** An index reference is a row number followed by this many low bits of the expiry. */
   private static final int EXPIRY_BITS = 6;
 
   private static final int RING_SIZE = 1 << EXPIRY_BITS;
+
+  /**
+   * A fingerprint outlives its own request, and any other signature of its id that the wallet made
+   * while the request was pending, even if the header's chain height lagged by three blocks.
+   */
+  static final int RETENTION_BLOCKS = Limits.MAX_EXPIRY_BLOCKS + 3;
 
   @Domain(32)
   record RequestKey(PublicKey wallet, UUID id) {}

@@ -30,7 +30,8 @@ final class RequestExecutor {
   }
 
   void executeRequest(Request request, UUID fingerprint) {
-    state.replayWindow.addFingerprint(fingerprint, request.expiry());
+    state.replayWindow.addFingerprint(
+        fingerprint, state.chainHeight + ReplayWindow.RETENTION_BLOCKS);
     Reason reason = applyAction(request);
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));

@@ -3,7 +3,6 @@ package org.tarnwell.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -75,7 +74,7 @@ final class SnapshotReader {
 
   private void readFingerprints(SnapshotChunk.Fingerprints fingerprints) {
     long expiry = fingerprints.expiry();
-    if (expiry < state.chainHeight || expiry - state.chainHeight > Limits.MAX_EXPIRY_BLOCKS) {
+    if (expiry < state.chainHeight || expiry - state.chainHeight > ReplayWindow.RETENTION_BLOCKS) {
       throw new MalformedException(
           "snapshot has expiry=" + expiry + " at chainHeight=" + state.chainHeight);
     }

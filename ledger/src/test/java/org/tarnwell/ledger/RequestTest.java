@@ -70,11 +70,11 @@ final class RequestTest {
   }
 
   @Test
-  void remembersAnIdExactlyUntilItsExpiry() {
+  void remembersAnIdUntilEverySignatureMadeWhilePendingHasExpired() {
     assertThat(ledger.offerEntry(createOpen(1, 62))).isEqualTo(Admission.EXPIRY_TOO_FAR);
     assertThat(ledger.offerEntry(createOpen(1, Long.MIN_VALUE))).isEqualTo(Admission.EXPIRED);
     assertThat(ledger.offerEntry(createOpen(1, 61))).isEqualTo(Admission.APPLIED);
-    chain.advanceBlocks(60);
+    chain.advanceBlocks(63);
     assertThat(ledger.offerEntry(createOpen(1, 70))).isEqualTo(Admission.DUPLICATE);
     chain.advanceBlocks(1);
     assertThat(ledger.offerEntry(createOpen(1, 61))).isEqualTo(Admission.EXPIRED);
