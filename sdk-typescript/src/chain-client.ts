@@ -1,0 +1,150 @@
+import { requireProof } from "./errors.js";
+import { hashRecord, hashVariant } from "./hashing.js";
+import type { HttpTransport } from "./http.js";
+import { parseJson } from "./json.js";
+import type {
+  Block,
+  ChainFact,
+  ChainFact_Route,
+  EpochRecord,
+  NetworkDescriptor,
+} from "./schema.generated.js";
+import { isValidSignature } from "./signatures.js";
+import { waitForDelay } from "./timeouts.js";
+
+interface RouteCache {
+  route?: ChainFact_Route;
+  queriedAtMs: number;
+  query?: Promise<ChainFact_Route> | undefined;
+}
+
+/** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
+export class ChainClient {
+  readonly pollIntervalMs: number;
+  readonly #routes = new Map<number, RouteCache>();
+  /** Only epochs whose record can no longer change. */
+  readonly #finalEpochs = new Map<string, EpochRecord>();
+  #height = 0n;
+  #heightSeenAtMs = Number.NEGATIVE_INFINITY;
+
+  constructor(
+    private readonly network: NetworkDescriptor,
+    private readonly transport: HttpTransport,
+  ) {
+    this.pollIntervalMs = Math.max(20, network.blockIntervalMs / 20);
+  }
+
+  /** The highest chain height of any verified fact or header. */
+  get verifiedHeight(): bigint {
+    return this.#height;
+  }
+
+  recordHeight(height: bigint): void {
+    if (height < this.#height) return;
+    this.#height = height;
+    this.#heightSeenAtMs = performance.now();
+  }
+
+  /** Returns undefined if the last verified height is 5 or more block intervals old. */
+  estimateHeight(): bigint | undefined {
+    const blockCount = (performance.now() - this.#heightSeenAtMs) / this.network.blockIntervalMs;
+    return blockCount < 5 ? this.#height + BigInt(Math.floor(blockCount)) : undefined;
+  }
+
+  /** Returns the cached route without waiting, and refreshes it if it is older than maxAgeMs. */
+  getCachedRoute(
+    ledger: number,
+    maxAgeMs = this.network.blockIntervalMs,
+  ): ChainFact_Route | undefined {
+    const cache = this.#routes.get(ledger);
+    if (cache?.route && performance.now() - cache.queriedAtMs >= maxAgeMs) {
+      // Payments continue on the cached route while the chain is down.
+      this.fetchRoute(ledger).catch(() => {});
+    }
+    return cache?.route;
+  }
+
+  fetchRoute(ledger: number): Promise<ChainFact_Route> {
+    const cache = this.#routes.get(ledger) ?? { queriedAtMs: Number.NEGATIVE_INFINITY };
+    this.#routes.set(ledger, cache);
+    cache.query ??= this.#queryRoute(ledger, cache).finally(() => {
+      cache.query = undefined;
+      cache.queriedAtMs = performance.now();
+    });
+    return cache.query;
+  }
+
+  async findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined> {
+    const cacheKey = `${ledger}/${epoch}`;
+    const finalRecord = this.#finalEpochs.get(cacheKey);
+    if (finalRecord) return finalRecord;
+    let route = this.getCachedRoute(ledger);
+    const isForming = route?.epochs.some(
+      (record) => record.epoch === epoch && record.state === "forming",
+    );
+    if (!route || isForming || epoch >= route.ledger.nextEpoch)
+      route = await this.fetchRoute(ledger);
+    const routeRecord = route.epochs.find((record) => record.epoch === epoch);
+    if (routeRecord || epoch < 1 || epoch >= route.ledger.nextEpoch) return routeRecord;
+    const fact = await this.#fetchFact(`/v1/ledgers/${ledger}/epochs/${epoch}`, "epoch");
+    const record = fact.epoch;
+    requireProof(
+      record.ledger === ledger &&
+        record.epoch === epoch &&
+        (record.end || record.state === "cancelled"),
+      `chain did not answer with the final record of ledger=${ledger} epoch=${epoch}`,
+    );
+    this.#finalEpochs.set(cacheKey, record);
+    return record;
+  }
+
+  /** Returns a page of verified blocks, starting at fromHeight. */
+  async fetchBlocks(fromHeight: bigint): Promise<Block[]> {
+    const text = await this.transport.fetchText(
+      `${this.network.chainUrl}/v1/blocks?from=${fromHeight}`,
+    );
+    return parseJson("BlockPage", text).blocks.map(({ block, signature }, index) => {
+      this.#checkSignature(hashRecord("Block", block), signature);
+      requireProof(
+        block.height === fromHeight + BigInt(index),
+        `block at index=${index} has height=${block.height}`,
+      );
+      return block;
+    });
+  }
+
+  async #queryRoute(ledger: number, cache: RouteCache): Promise<ChainFact_Route> {
+    const delayMs = cache.queriedAtMs + this.pollIntervalMs - performance.now();
+    if (delayMs > 0) await waitForDelay(delayMs);
+    const route = await this.#fetchFact(`/v1/ledgers/${ledger}`, "route");
+    requireProof(
+      route.ledger.id === ledger,
+      `route is for ledger=${route.ledger.id}, expected ${ledger}`,
+    );
+    if (!cache.route || route.chainHeight >= cache.route.chainHeight) cache.route = route;
+    return cache.route;
+  }
+
+  async #fetchFact<Kind extends ChainFact["kind"]>(
+    path: string,
+    kind: Kind,
+  ): Promise<Extract<ChainFact, { kind: Kind }>> {
+    const text = await this.transport.fetchText(this.network.chainUrl + path);
+    const { fact, signature } = parseJson("SignedFact", text);
+    this.#checkSignature(hashVariant("ChainFact", fact), signature);
+    requireProof(
+      fact.kind === kind,
+      `fact at path=${path} has kind=${fact.kind}, expected ${kind}`,
+    );
+    this.recordHeight(fact.chainHeight);
+    return fact as Extract<ChainFact, { kind: Kind }>;
+  }
+
+  #checkSignature(recordHash: string, signature: string): void {
+    const { chainKey, networkId } = this.network;
+    requireProof(
+      isValidSignature(chainKey, networkId, recordHash, signature),
+      `answer is not signed by chain_key=${chainKey}`,
+    );
+  }
+}

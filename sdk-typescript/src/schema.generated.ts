@@ -1,0 +1,819 @@
+// Generated from docs/schema.md by "npm run generate". Do not edit.
+
+export type Answer =
+  | ({ kind: "outcome" } & Answer_Outcome)
+  | ({ kind: "wallet_page" } & Answer_WalletPage)
+  | ({ kind: "update_page" } & Answer_UpdatePage)
+  | ({ kind: "head" } & Answer_Head)
+  | ({ kind: "problem" } & Answer_Problem);
+export interface Answer_Head {
+  certificate: QuorumProof_Certificate;
+}
+export interface Answer_Outcome {
+  proof: ResultProof;
+  credit?: ResultProof;
+}
+export interface Answer_Problem {
+  code: ProblemCode;
+  detail: string;
+  operatorUrl?: string;
+}
+export interface Answer_UpdatePage {
+  updates: Update[];
+}
+export interface Answer_WalletPage {
+  state: WalletState;
+  statePath: MerklePath;
+  header: HeaderProof;
+  noncePath?: MerklePath;
+  entries: Result_WalletEntry[];
+  anchor?: ResultProof;
+}
+export interface Batch {
+  calls: LedgerCall[];
+}
+export interface Batch_Item {
+  index: number;
+  answer: Answer;
+}
+export interface BlockPage {
+  tipHeight: bigint;
+  blocks: SignedBlock[];
+}
+export type Call =
+  | ({ kind: "submit" } & Call_Submit)
+  | ({ kind: "get_outcome" } & Call_GetOutcome)
+  | ({ kind: "get_credit" } & Call_GetCredit)
+  | ({ kind: "read" } & Call_Read)
+  | ({ kind: "watch" } & Call_Watch)
+  | ({ kind: "get_updates" } & Call_GetUpdates)
+  | ({ kind: "get_head" } & Call_GetHead);
+export interface Call_GetCredit {
+  source: number;
+  channelSequence: bigint;
+}
+export interface Call_GetHead {
+}
+export interface Call_GetOutcome {
+  wallet: string;
+  id: string;
+}
+export interface Call_GetUpdates {
+  fromHeight: bigint;
+}
+export interface Call_Read {
+  wallet: string;
+  nonce?: string;
+  after: bigint;
+  limit: number;
+}
+export interface Call_Submit {
+  request: SignedRequest;
+}
+export interface Call_Watch {
+  wallet: string;
+  after: bigint;
+}
+export type ChainFact =
+  | ({ kind: "summary" } & ChainFact_Summary)
+  | ({ kind: "route" } & ChainFact_Route)
+  | ({ kind: "epoch" } & ChainFact_Epoch)
+  | ({ kind: "account" } & ChainFact_Account)
+  | ({ kind: "payout" } & ChainFact_Payout);
+export interface ChainFact_Account {
+  chainHeight: bigint;
+  key: string;
+  balance: bigint;
+  nonce: bigint;
+  operator?: OperatorRecord;
+}
+export interface ChainFact_Epoch {
+  chainHeight: bigint;
+  epoch: EpochRecord;
+}
+export interface ChainFact_Payout {
+  chainHeight: bigint;
+  ledger: number;
+  entryHash: string;
+  paid: boolean;
+}
+export interface ChainFact_Route {
+  chainHeight: bigint;
+  ledger: LedgerRecord;
+  epochs: EpochRecord[];
+  operators: OperatorRecord[];
+}
+export interface ChainFact_Summary {
+  chainHeight: bigint;
+  blockCapacity: number;
+  stakeAmount: bigint;
+  ledgerCount: number;
+  operatorCount: number;
+  mempoolSize: number;
+  poolBalance: bigint;
+  totalSupply: bigint;
+  accountBalances: bigint;
+  stakeBalances: bigint;
+}
+export interface LedgerCall {
+  ledger: number;
+  escalate: boolean;
+  call: Call;
+}
+export type ProblemCode = "malformed" | "too_large" | "bad_signature" | "expired" | "expiry_too_far" | "not_found" | "not_operator" | "unavailable" | "destination_unavailable" | "overloaded" | "timeout" | "conflict" | "unauthorized" | "invalid_transaction";
+export interface SignedFact {
+  fact: ChainFact;
+  signature: string;
+}
+export interface AccountOrder {
+  account: string;
+  nonce: bigint;
+  instruction: AccountOrder_Instruction;
+}
+export interface AccountOrder_AddLiquidity {
+  ledger: number;
+  amount: bigint;
+}
+export interface AccountOrder_Deposit {
+  wallet: string;
+  amount: bigint;
+}
+export type AccountOrder_Instruction =
+  | ({ kind: "pay" } & AccountOrder_Pay)
+  | ({ kind: "deposit" } & AccountOrder_Deposit)
+  | ({ kind: "add_liquidity" } & AccountOrder_AddLiquidity)
+  | ({ kind: "register_operator" } & AccountOrder_RegisterOperator)
+  | ({ kind: "open_ledger" } & AccountOrder_OpenLedger);
+export interface AccountOrder_OpenLedger {
+  fee: bigint;
+  minimumHeadroom: bigint;
+  quorumSize: number;
+  liquidity: bigint;
+}
+export interface AccountOrder_Pay {
+  recipient: string;
+  amount: bigint;
+}
+export interface AccountOrder_RegisterOperator {
+  peerAddress: string;
+  apiUrl: string;
+}
+export interface Block {
+  height: bigint;
+  parent: string;
+  timestampMs: bigint;
+  transactions: Transaction[];
+  operators: OperatorRecord[];
+  ledgers: LedgerRecord[];
+  epochs: EpochRecord[];
+  outcomes: TakeoverOutcome[];
+  vaultEvents: VaultEvent[];
+  stakeEvents: StakeEvent[];
+  poolBalance: bigint;
+  deferredLedgers: number[];
+}
+export interface Configuration {
+  ledger: number;
+  previousEpoch: number;
+  epoch: number;
+  operator: number;
+  members: SignedAcceptance[];
+  base?: UpdateId;
+}
+export interface EndorsedConfiguration {
+  configuration: Configuration;
+  endorsements: NodeSignature[];
+  operatorSignature: string;
+}
+export interface EpochRecord {
+  ledger: number;
+  epoch: number;
+  operator: number;
+  operatorKey: string;
+  members: Seat[];
+  state: EpochRecord_State;
+  registeredAt: bigint;
+  stoppedAt: bigint;
+  drawSeed: string;
+  start?: UpdateId;
+  end?: UpdateId;
+}
+export type EpochRecord_State = "forming" | "registered" | "active" | "frozen" | "ended" | "cancelled";
+export interface FraudVerdict {
+  invalidUpdate: UpdateId;
+}
+export interface LedgerRecord {
+  id: number;
+  fee: bigint;
+  minimumHeadroom: bigint;
+  quorumSize: number;
+  createdAt: bigint;
+  currentEpoch: number;
+  pendingEpoch: number;
+  nextEpoch: number;
+  stake: bigint;
+  vault: Vault;
+  takeover?: Takeover;
+}
+export interface NetworkDescriptor {
+  version: number;
+  networkId: string;
+  chainKey: string;
+  chainUrl: string;
+  blockIntervalMs: number;
+}
+export interface OperatorRecord {
+  id: number;
+  key: string;
+  peerAddress: string;
+  apiUrl: string;
+  convicted: boolean;
+  stakedLedgerCount: number;
+  seatCount: number;
+}
+export interface Presence {
+  ledger: number;
+  epoch: number;
+}
+export interface Report {
+  ledger: number;
+  epoch: number;
+  member: number;
+  proof?: QuorumProof;
+  hashes: string[];
+  handover?: Header;
+  verdict: Verdict;
+  invalidUpdate?: UpdateId;
+  notVoting: number[];
+  recovered: boolean;
+  secret?: string;
+}
+export interface Seat {
+  operator: number;
+  key: string;
+  commitment: string;
+}
+export interface SeatAcceptance {
+  ledger: number;
+  epoch: number;
+  operator: number;
+  commitment: string;
+}
+export interface SignedAcceptance {
+  acceptance: SeatAcceptance;
+  signature: string;
+}
+export interface SignedBlock {
+  block: Block;
+  signature: string;
+}
+export interface SignedReport {
+  report: Report;
+  signature: string;
+}
+export interface StakeEvent {
+  ledger: number;
+  epoch: number;
+  operator: number;
+  kind: StakeEvent_Kind;
+  amount: bigint;
+}
+export type StakeEvent_Kind = "posted" | "seized" | "forfeited" | "awarded" | "returned";
+export interface Takeover {
+  frozenAt: bigint;
+  reporters: number[];
+  highestHeight: bigint;
+  outcome?: TakeoverOutcome;
+}
+export interface TakeoverOutcome {
+  closedAt: bigint;
+  base: UpdateId;
+  verdict: Verdict;
+  seed: string;
+  ranking: number[];
+  retainedMembers: number[];
+}
+export type Transaction =
+  | ({ kind: "order" } & Transaction_Order)
+  | ({ kind: "anchor" } & Transaction_Anchor)
+  | ({ kind: "withdrawal" } & Transaction_Withdrawal)
+  | ({ kind: "equivocation" } & Transaction_Equivocation)
+  | ({ kind: "invalid_update" } & Transaction_InvalidUpdate)
+  | ({ kind: "freeze" } & Transaction_Freeze)
+  | ({ kind: "add_certificate" } & Transaction_AddCertificate)
+  | ({ kind: "claim" } & Transaction_Claim)
+  | ({ kind: "rotation" } & Transaction_Rotation)
+  | ({ kind: "accept_seat" } & Transaction_AcceptSeat)
+  | ({ kind: "redeem" } & Transaction_Redeem);
+export interface Transaction_AcceptSeat {
+  acceptance: SignedAcceptance;
+}
+export interface Transaction_AddCertificate {
+  certificate: QuorumProof_Certificate;
+}
+export interface Transaction_Anchor {
+  certificate: QuorumProof_Certificate;
+}
+export interface Transaction_Claim {
+  reports: SignedReport[];
+  configuration: EndorsedConfiguration;
+}
+export interface Transaction_Equivocation {
+  first: SignedAttestation;
+  second: SignedAttestation;
+}
+export interface Transaction_Freeze {
+  reports: SignedReport[];
+}
+export interface Transaction_InvalidUpdate {
+  verdict: FraudVerdict;
+  verdicts: NodeSignature[];
+  attestations: SignedAttestation[];
+}
+export interface Transaction_Order {
+  order: AccountOrder;
+  signature: string;
+}
+export interface Transaction_Redeem {
+  presence: Presence;
+  signature: string;
+}
+export interface Transaction_Rotation {
+  configuration: EndorsedConfiguration;
+}
+export interface Transaction_Withdrawal {
+  proof: ResultProof;
+}
+export interface Vault {
+  balance: bigint;
+  paidToPool: bigint;
+  drawnFromPool: bigint;
+  withdrawn: bigint;
+  anchoredHeight: bigint;
+}
+export interface VaultEvent {
+  ledger: number;
+  kind: VaultEvent_Kind;
+  amount: bigint;
+  account?: string;
+  wallet?: string;
+}
+export type VaultEvent_Kind = "deposit" | "add_liquidity" | "forfeit_liquidity" | "draw";
+export type Verdict = "blameless" | "unresponsive" | "fraud";
+export interface MerklePath {
+  index: number;
+  siblings: string[];
+}
+export interface Attestation {
+  kind: Attestation_Kind;
+  update: UpdateId;
+}
+export type Attestation_Kind = "propose" | "vote" | "cosign";
+export interface ChannelMessage {
+  sequence: bigint;
+  acknowledged: bigint;
+  payload: ChannelMessage_Payload;
+}
+export interface ChannelMessage_Acknowledgement {
+}
+export interface ChannelMessage_Credit {
+  sender: string;
+  recipient: string;
+  id: string;
+  amount: bigint;
+  memo: string;
+}
+export type ChannelMessage_Payload =
+  | ({ kind: "credit" } & ChannelMessage_Credit)
+  | ({ kind: "refund" } & ChannelMessage_Refund)
+  | ({ kind: "acknowledgement" } & ChannelMessage_Acknowledgement);
+export interface ChannelMessage_Refund {
+  creditSequence: bigint;
+}
+export type Entry =
+  | ({ kind: "submission" } & Entry_Submission)
+  | ({ kind: "delivery" } & Entry_Delivery)
+  | ({ kind: "acknowledge" } & Entry_Acknowledge)
+  | ({ kind: "allocation" } & Entry_Allocation);
+export interface Entry_Acknowledge {
+  source: number;
+}
+export interface Entry_Allocation {
+  wallets: Entry_OpeningBalance[];
+}
+export interface Entry_Delivery {
+  messages: ChannelMessage[];
+  proof: ResultProof;
+}
+export interface Entry_OpeningBalance {
+  key: string;
+  balance: bigint;
+}
+export interface Entry_Submission {
+  request: SignedRequest;
+}
+export interface ExecutedUpdate {
+  update: Update;
+  results: Result[];
+}
+export interface Header {
+  ledger: number;
+  epoch: number;
+  height: bigint;
+  parent: string;
+  chainHeight: bigint;
+  bodyHash: string;
+  resultsRoot: string;
+  stateRoot: string;
+  readsRoot: string;
+  totals: Totals;
+  handoverEpoch: number;
+}
+export interface HeaderProof {
+  ancestors: Header[];
+  certificate: QuorumProof_Certificate;
+}
+export interface NodeSignature {
+  signer: number;
+  signature: string;
+}
+export type QuorumProof =
+  | ({ kind: "lock" } & QuorumProof_Lock)
+  | ({ kind: "certificate" } & QuorumProof_Certificate);
+export interface QuorumProof_Certificate {
+  header: Header;
+  signatures: NodeSignature[];
+}
+export interface QuorumProof_Lock {
+  header: Header;
+  signatures: NodeSignature[];
+}
+export interface ReadNonce {
+  value: string;
+}
+export interface Receipt {
+  version: number;
+  debit: ResultProof;
+  credit: ResultProof;
+}
+export type Result =
+  | ({ kind: "wallet_entry" } & Result_WalletEntry)
+  | ({ kind: "rejection" } & Result_Rejection)
+  | ({ kind: "refusal" } & Result_Refusal)
+  | ({ kind: "channel_head" } & Result_ChannelHead);
+export interface Result_ChannelHead {
+  destination: number;
+  sequence: bigint;
+  head: string;
+}
+export interface Result_Refusal {
+  source: number;
+  channelSequence: bigint;
+  reason: Reason;
+}
+export interface Result_Rejection {
+  request: Request;
+  reason: Reason;
+}
+export interface Result_WalletEntry {
+  wallet: string;
+  sequence: bigint;
+  previous: string;
+  chainHeight: bigint;
+  type: EntryType;
+  amount: bigint;
+  fee: bigint;
+  balance: bigint;
+  id: string;
+  counterparty?: string;
+  channelSequence: bigint;
+  memo: string;
+}
+export interface ResultProof {
+  result: Result;
+  path: MerklePath;
+  header: HeaderProof;
+}
+export interface SignedAttestation {
+  attestation: Attestation;
+  signer: number;
+  signature: string;
+}
+export interface Thresholds {
+  memberCount: number;
+  majority: number;
+  voteThreshold: number;
+  agreementThreshold: number;
+}
+export interface Totals {
+  balances: bigint;
+  pendingOutbound: bigint;
+  reserves: bigint;
+  netPosition: bigint;
+  paidToPool: bigint;
+  drawnFromPool: bigint;
+  withdrawn: bigint;
+}
+export interface Update {
+  header: Header;
+  signature: string;
+  body: UpdateBody;
+}
+export interface UpdateBody {
+  entries: Entry[];
+  nonces: ReadNonce[];
+}
+export interface UpdateId {
+  ledger: number;
+  epoch: number;
+  height: bigint;
+  hash: string;
+}
+export type Action =
+  | ({ kind: "open" } & Action_Open)
+  | ({ kind: "transfer" } & Action_Transfer)
+  | ({ kind: "withdraw" } & Action_Withdraw)
+  | ({ kind: "enroll" } & Action_Enroll)
+  | ({ kind: "release_liquidity" } & Action_ReleaseLiquidity);
+export interface Action_Enroll {
+  customer: string;
+  amount: bigint;
+}
+export interface Action_Open {
+}
+export interface Action_ReleaseLiquidity {
+  amount: bigint;
+}
+export interface Action_Transfer {
+  recipient: string;
+  amount: bigint;
+  maxFee: bigint;
+  memo: string;
+}
+export interface Action_Withdraw {
+  account: string;
+  amount: bigint;
+}
+export type EntryType = "open" | "debit" | "credit" | "refund" | "deposit" | "withdrawal" | "fee" | "liquidity_release";
+export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full";
+export interface Request {
+  wallet: string;
+  id: string;
+  expiry: bigint;
+  action: Action;
+}
+export interface SignedRequest {
+  request: Request;
+  signature: string;
+}
+export interface WalletState {
+  key: string;
+  balance: bigint;
+  sequence: bigint;
+  head: string;
+}
+
+/** Maps each name in docs/schema.md to its type. */
+export interface Schema {
+  "Answer": Answer;
+  "Answer.Head": Answer_Head;
+  "Answer.Outcome": Answer_Outcome;
+  "Answer.Problem": Answer_Problem;
+  "Answer.UpdatePage": Answer_UpdatePage;
+  "Answer.WalletPage": Answer_WalletPage;
+  "Batch": Batch;
+  "Batch.Item": Batch_Item;
+  "BlockPage": BlockPage;
+  "Call": Call;
+  "Call.GetCredit": Call_GetCredit;
+  "Call.GetHead": Call_GetHead;
+  "Call.GetOutcome": Call_GetOutcome;
+  "Call.GetUpdates": Call_GetUpdates;
+  "Call.Read": Call_Read;
+  "Call.Submit": Call_Submit;
+  "Call.Watch": Call_Watch;
+  "ChainFact": ChainFact;
+  "ChainFact.Account": ChainFact_Account;
+  "ChainFact.Epoch": ChainFact_Epoch;
+  "ChainFact.Payout": ChainFact_Payout;
+  "ChainFact.Route": ChainFact_Route;
+  "ChainFact.Summary": ChainFact_Summary;
+  "LedgerCall": LedgerCall;
+  "ProblemCode": ProblemCode;
+  "SignedFact": SignedFact;
+  "AccountOrder": AccountOrder;
+  "AccountOrder.AddLiquidity": AccountOrder_AddLiquidity;
+  "AccountOrder.Deposit": AccountOrder_Deposit;
+  "AccountOrder.Instruction": AccountOrder_Instruction;
+  "AccountOrder.OpenLedger": AccountOrder_OpenLedger;
+  "AccountOrder.Pay": AccountOrder_Pay;
+  "AccountOrder.RegisterOperator": AccountOrder_RegisterOperator;
+  "Block": Block;
+  "Configuration": Configuration;
+  "EndorsedConfiguration": EndorsedConfiguration;
+  "EpochRecord": EpochRecord;
+  "EpochRecord.State": EpochRecord_State;
+  "FraudVerdict": FraudVerdict;
+  "LedgerRecord": LedgerRecord;
+  "NetworkDescriptor": NetworkDescriptor;
+  "OperatorRecord": OperatorRecord;
+  "Presence": Presence;
+  "Report": Report;
+  "Seat": Seat;
+  "SeatAcceptance": SeatAcceptance;
+  "SignedAcceptance": SignedAcceptance;
+  "SignedBlock": SignedBlock;
+  "SignedReport": SignedReport;
+  "StakeEvent": StakeEvent;
+  "StakeEvent.Kind": StakeEvent_Kind;
+  "Takeover": Takeover;
+  "TakeoverOutcome": TakeoverOutcome;
+  "Transaction": Transaction;
+  "Transaction.AcceptSeat": Transaction_AcceptSeat;
+  "Transaction.AddCertificate": Transaction_AddCertificate;
+  "Transaction.Anchor": Transaction_Anchor;
+  "Transaction.Claim": Transaction_Claim;
+  "Transaction.Equivocation": Transaction_Equivocation;
+  "Transaction.Freeze": Transaction_Freeze;
+  "Transaction.InvalidUpdate": Transaction_InvalidUpdate;
+  "Transaction.Order": Transaction_Order;
+  "Transaction.Redeem": Transaction_Redeem;
+  "Transaction.Rotation": Transaction_Rotation;
+  "Transaction.Withdrawal": Transaction_Withdrawal;
+  "Vault": Vault;
+  "VaultEvent": VaultEvent;
+  "VaultEvent.Kind": VaultEvent_Kind;
+  "Verdict": Verdict;
+  "MerklePath": MerklePath;
+  "Attestation": Attestation;
+  "Attestation.Kind": Attestation_Kind;
+  "ChannelMessage": ChannelMessage;
+  "ChannelMessage.Acknowledgement": ChannelMessage_Acknowledgement;
+  "ChannelMessage.Credit": ChannelMessage_Credit;
+  "ChannelMessage.Payload": ChannelMessage_Payload;
+  "ChannelMessage.Refund": ChannelMessage_Refund;
+  "Entry": Entry;
+  "Entry.Acknowledge": Entry_Acknowledge;
+  "Entry.Allocation": Entry_Allocation;
+  "Entry.Delivery": Entry_Delivery;
+  "Entry.OpeningBalance": Entry_OpeningBalance;
+  "Entry.Submission": Entry_Submission;
+  "ExecutedUpdate": ExecutedUpdate;
+  "Header": Header;
+  "HeaderProof": HeaderProof;
+  "NodeSignature": NodeSignature;
+  "QuorumProof": QuorumProof;
+  "QuorumProof.Certificate": QuorumProof_Certificate;
+  "QuorumProof.Lock": QuorumProof_Lock;
+  "ReadNonce": ReadNonce;
+  "Receipt": Receipt;
+  "Result": Result;
+  "Result.ChannelHead": Result_ChannelHead;
+  "Result.Refusal": Result_Refusal;
+  "Result.Rejection": Result_Rejection;
+  "Result.WalletEntry": Result_WalletEntry;
+  "ResultProof": ResultProof;
+  "SignedAttestation": SignedAttestation;
+  "Thresholds": Thresholds;
+  "Totals": Totals;
+  "Update": Update;
+  "UpdateBody": UpdateBody;
+  "UpdateId": UpdateId;
+  "Action": Action;
+  "Action.Enroll": Action_Enroll;
+  "Action.Open": Action_Open;
+  "Action.ReleaseLiquidity": Action_ReleaseLiquidity;
+  "Action.Transfer": Action_Transfer;
+  "Action.Withdraw": Action_Withdraw;
+  "EntryType": EntryType;
+  "Reason": Reason;
+  "Request": Request;
+  "SignedRequest": SignedRequest;
+  "WalletState": WalletState;
+}
+
+/** The records that have a hash domain. */
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "AccountOrder" | "Block" | "Configuration" | "FraudVerdict" | "Presence" | "Report" | "SeatAcceptance" | "Attestation" | "ChannelMessage" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "WalletState";
+
+export type Definition =
+  | { domain?: number; fields: [property: string, jsonProperty: string, type: string][] }
+  | { variants: [tag: number, kind: string, type: string][] }
+  | { constants: string[] };
+
+export const DEFINITIONS: Record<keyof Schema, Definition> = {
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"]]},
+  "Answer.Head": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
+  "Answer.Outcome": {"fields":[["proof","proof","ResultProof"],["credit","credit","ResultProof?"]]},
+  "Answer.Problem": {"fields":[["code","code","ProblemCode"],["detail","detail","string"],["operatorUrl","operator_url","string?"]]},
+  "Answer.UpdatePage": {"fields":[["updates","updates","Update[]"]]},
+  "Answer.WalletPage": {"fields":[["state","state","WalletState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath?"],["entries","entries","Result.WalletEntry[]"],["anchor","anchor","ResultProof?"]]},
+  "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
+  "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
+  "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"]]},
+  "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
+  "Call.GetHead": {"fields":[]},
+  "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
+  "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
+  "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
+  "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
+  "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
+  "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"]]},
+  "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"]]},
+  "ChainFact.Epoch": {"domain":21,"fields":[["chainHeight","chain_height","long"],["epoch","epoch","EpochRecord"]]},
+  "ChainFact.Payout": {"domain":23,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","int"],["entryHash","entry_hash","hash"],["paid","paid","boolean"]]},
+  "ChainFact.Route": {"domain":20,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","LedgerRecord"],["epochs","epochs","EpochRecord[]"],["operators","operators","OperatorRecord[]"]]},
+  "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"]]},
+  "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"]]},
+  "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction"]},
+  "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
+  "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
+  "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},
+  "AccountOrder.Deposit": {"fields":[["wallet","wallet","Address"],["amount","amount","long"]]},
+  "AccountOrder.Instruction": {"variants":[[1,"pay","AccountOrder.Pay"],[2,"deposit","AccountOrder.Deposit"],[3,"add_liquidity","AccountOrder.AddLiquidity"],[4,"register_operator","AccountOrder.RegisterOperator"],[5,"open_ledger","AccountOrder.OpenLedger"]]},
+  "AccountOrder.OpenLedger": {"fields":[["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["liquidity","liquidity","long"]]},
+  "AccountOrder.Pay": {"fields":[["recipient","recipient","public_key"],["amount","amount","long"]]},
+  "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
+  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"]]},
+  "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
+  "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature"]]},
+  "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"]]},
+  "EpochRecord.State": {"constants":["forming","registered","active","frozen","ended","cancelled"]},
+  "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"]]},
+  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"]]},
+  "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"]]},
+  "OperatorRecord": {"fields":[["id","id","int"],["key","key","public_key"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"],["convicted","convicted","boolean"],["stakedLedgerCount","staked_ledger_count","int"],["seatCount","seat_count","int"]]},
+  "Presence": {"domain":16,"fields":[["ledger","ledger","int"],["epoch","epoch","int"]]},
+  "Report": {"domain":12,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["proof","proof","QuorumProof?"],["hashes","hashes","hash[]"],["handover","handover","Header?"],["verdict","verdict","Verdict"],["invalidUpdate","invalid_update","UpdateId?"],["notVoting","not_voting","int[]"],["recovered","recovered","boolean"],["secret","secret","hash?"]]},
+  "Seat": {"fields":[["operator","operator","int"],["key","key","public_key"],["commitment","commitment","hash"]]},
+  "SeatAcceptance": {"domain":14,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["commitment","commitment","hash"]]},
+  "SignedAcceptance": {"fields":[["acceptance","acceptance","SeatAcceptance"],["signature","signature","signature"]]},
+  "SignedBlock": {"fields":[["block","block","Block"],["signature","signature","signature"]]},
+  "SignedReport": {"fields":[["report","report","Report"],["signature","signature","signature"]]},
+  "StakeEvent": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["kind","kind","StakeEvent.Kind"],["amount","amount","long"]]},
+  "StakeEvent.Kind": {"constants":["posted","seized","forfeited","awarded","returned"]},
+  "Takeover": {"fields":[["frozenAt","frozen_at","long"],["reporters","reporters","int[]"],["highestHeight","highest_height","long"],["outcome","outcome","TakeoverOutcome?"]]},
+  "TakeoverOutcome": {"fields":[["closedAt","closed_at","long"],["base","base","UpdateId"],["verdict","verdict","Verdict"],["seed","seed","hash"],["ranking","ranking","int[]"],["retainedMembers","retained_members","int[]"]]},
+  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"]]},
+  "Transaction.AcceptSeat": {"fields":[["acceptance","acceptance","SignedAcceptance"]]},
+  "Transaction.AddCertificate": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
+  "Transaction.Anchor": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
+  "Transaction.Claim": {"fields":[["reports","reports","SignedReport[]"],["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.Equivocation": {"fields":[["first","first","SignedAttestation"],["second","second","SignedAttestation"]]},
+  "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"]]},
+  "Transaction.InvalidUpdate": {"fields":[["verdict","verdict","FraudVerdict"],["verdicts","verdicts","NodeSignature[]"],["attestations","attestations","SignedAttestation[]"]]},
+  "Transaction.Order": {"fields":[["order","order","AccountOrder"],["signature","signature","signature"]]},
+  "Transaction.Redeem": {"fields":[["presence","presence","Presence"],["signature","signature","signature"]]},
+  "Transaction.Rotation": {"fields":[["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.Withdrawal": {"fields":[["proof","proof","ResultProof"]]},
+  "Vault": {"fields":[["balance","balance","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"],["anchoredHeight","anchored_height","long"]]},
+  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"]]},
+  "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw"]},
+  "Verdict": {"constants":["blameless","unresponsive","fraud"]},
+  "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
+  "Attestation": {"domain":11,"fields":[["kind","kind","Attestation.Kind"],["update","update","UpdateId"]]},
+  "Attestation.Kind": {"constants":["propose","vote","cosign"]},
+  "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
+  "ChannelMessage.Acknowledgement": {"fields":[]},
+  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"]]},
+  "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
+  "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
+  "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"]]},
+  "Entry.Acknowledge": {"fields":[["source","source","int"]]},
+  "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"]]},
+  "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"]]},
+  "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},
+  "Entry.Submission": {"fields":[["request","request","SignedRequest"]]},
+  "ExecutedUpdate": {"fields":[["update","update","Update"],["results","results","Result[]"]]},
+  "Header": {"domain":8,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["parent","parent","hash"],["chainHeight","chain_height","long"],["bodyHash","body_hash","hash"],["resultsRoot","results_root","hash"],["stateRoot","state_root","hash"],["readsRoot","reads_root","hash"],["totals","totals","Totals"],["handoverEpoch","handover_epoch","int"]]},
+  "HeaderProof": {"fields":[["ancestors","ancestors","Header[]"],["certificate","certificate","QuorumProof.Certificate"]]},
+  "NodeSignature": {"fields":[["signer","signer","int"],["signature","signature","signature"]]},
+  "QuorumProof": {"variants":[[1,"lock","QuorumProof.Lock"],[2,"certificate","QuorumProof.Certificate"]]},
+  "QuorumProof.Certificate": {"fields":[["header","header","Header"],["signatures","signatures","NodeSignature[]"]]},
+  "QuorumProof.Lock": {"fields":[["header","header","Header"],["signatures","signatures","NodeSignature[]"]]},
+  "ReadNonce": {"domain":9,"fields":[["value","value","uuid"]]},
+  "Receipt": {"fields":[["version","version","int"],["debit","debit","ResultProof"],["credit","credit","ResultProof"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"]]},
+  "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
+  "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
+  "Result.Rejection": {"domain":4,"fields":[["request","request","Request"],["reason","reason","Reason"]]},
+  "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"]]},
+  "ResultProof": {"fields":[["result","result","Result"],["path","path","MerklePath"],["header","header","HeaderProof"]]},
+  "SignedAttestation": {"fields":[["attestation","attestation","Attestation"],["signer","signer","int"],["signature","signature","signature"]]},
+  "Thresholds": {"fields":[["memberCount","member_count","int"],["majority","majority","int"],["voteThreshold","vote_threshold","int"],["agreementThreshold","agreement_threshold","int"]]},
+  "Totals": {"fields":[["balances","balances","long"],["pendingOutbound","pending_outbound","long"],["reserves","reserves","long"],["netPosition","net_position","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"]]},
+  "Update": {"fields":[["header","header","Header"],["signature","signature","signature"],["body","body","UpdateBody"]]},
+  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"]]},
+  "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
+  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"]]},
+  "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
+  "Action.Open": {"fields":[]},
+  "Action.ReleaseLiquidity": {"fields":[["amount","amount","long"]]},
+  "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"]]},
+  "Action.Withdraw": {"fields":[["account","account","public_key"],["amount","amount","long"]]},
+  "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release"]},
+  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full"]},
+  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"]]},
+  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"]]},
+  "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"]]},
+};

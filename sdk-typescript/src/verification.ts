@@ -1,0 +1,322 @@
+// The rules of docs/client.md, "Verification". Each check throws VerificationError.
+import { formatAddress, parseAddress } from "./address.js";
+import { ConflictError, requireProof } from "./errors.js";
+import { hashRecord, hashVariant, isValidPath, ZERO_HASH } from "./hashing.js";
+import type {
+  Action,
+  Answer_Outcome,
+  Answer_WalletPage,
+  Call_Read,
+  EntryType,
+  EpochRecord,
+  Header,
+  HeaderProof,
+  QuorumProof_Certificate,
+  Receipt,
+  Request,
+  Result_WalletEntry,
+  ResultProof,
+} from "./schema.generated.js";
+import { isValidSignature } from "./signatures.js";
+
+export type WalletEntry = Result_WalletEntry;
+export type EpochSource = (ledger: number, epoch: number) => Promise<EpochRecord | undefined>;
+
+/** What a valid receipt proves. */
+export interface VerifiedPayment {
+  id: string;
+  sender: string;
+  /** With sender, identifies the payment: a receipt can be presented twice. */
+  senderSequence: bigint;
+  recipient: string;
+  amount: bigint;
+  fee: bigint;
+  memo: string;
+}
+
+export const RECEIPT_VERSION = 1;
+/** As `after` of a read, selects the newest entries. */
+export const NEWEST_ENTRIES = -1n;
+const OUTCOME_TYPES: EntryType[] = ["open", "debit", "withdrawal", "liquidity_release"];
+
+/** A credit carries an id that its sender chose, so it is never the outcome of a request. */
+export function isOutcomeEntry(entry: WalletEntry): boolean {
+  return OUTCOME_TYPES.includes(entry.type);
+}
+
+export function getBalanceChange({ type, amount, fee }: WalletEntry): bigint {
+  return type === "debit" || type === "withdrawal" ? -(amount + fee) : amount + fee;
+}
+
+export function getProvenHeader(proof: HeaderProof): Header {
+  return proof.ancestors[0] ?? proof.certificate.header;
+}
+
+export function checkEntryLink(previous: WalletEntry, entry: WalletEntry): void {
+  requireProof(
+    entry.previous === hashRecord("Result.WalletEntry", previous) &&
+      entry.balance === previous.balance + getBalanceChange(entry),
+    `entry sequence=${entry.sequence} does not follow from sequence=${previous.sequence}`,
+  );
+}
+
+function formatContent(action: Action): string {
+  return JSON.stringify(
+    Object.entries(action)
+      .filter(([field]) => field !== "maxFee")
+      .map(String)
+      .sort(),
+  );
+}
+
+function isEntryOfRequest(entry: WalletEntry, { wallet, action }: Request): boolean {
+  if (action.kind === "open") return entry.type === "open";
+  if (entry.amount !== action.amount) return false;
+  switch (action.kind) {
+    case "transfer":
+      return (
+        entry.type === "debit" &&
+        entry.counterparty === action.recipient &&
+        entry.memo === action.memo
+      );
+    case "enroll": {
+      const customer = formatAddress({ ledger: parseAddress(wallet).ledger, key: action.customer });
+      return entry.type === "debit" && entry.counterparty === customer && entry.memo === "";
+    }
+    case "withdraw":
+      return (
+        entry.type === "withdrawal" &&
+        entry.counterparty !== undefined &&
+        parseAddress(entry.counterparty).key === action.account
+      );
+    case "release_liquidity":
+      return entry.type === "liquidity_release";
+  }
+}
+
+/** Throws ConflictError unless a verified outcome has the content of `request`. */
+export function checkContent(request: Request, { proof: { result } }: Answer_Outcome): void {
+  const isSame =
+    result.kind === "rejection"
+      ? formatContent(result.request.action) === formatContent(request.action)
+      : result.kind === "wallet_entry" && isEntryOfRequest(result, request);
+  if (!isSame) throw new ConflictError(`id=${request.id} was already used with other content`);
+}
+
+export function getDebit({ result }: ResultProof): WalletEntry & { counterparty: string } {
+  requireProof(
+    result.kind === "wallet_entry" && result.type === "debit" && result.counterparty !== undefined,
+    "result is not a debit",
+  );
+  return { ...result, counterparty: result.counterparty };
+}
+
+export class ProofVerifier {
+  constructor(
+    private readonly networkId: string,
+    private readonly findEpoch: EpochSource,
+  ) {}
+
+  async verifyCertificate(
+    ledger: number,
+    { header, signatures }: QuorumProof_Certificate,
+  ): Promise<void> {
+    const { epoch, height } = header;
+    const position = `ledger=${header.ledger} epoch=${epoch} height=${height}`;
+    requireProof(header.ledger === ledger, `certificate at ${position} is not on ledger=${ledger}`);
+    const record = await this.findEpoch(ledger, epoch);
+    requireProof(
+      record && record.state !== "forming" && record.state !== "cancelled",
+      `certificate at ${position} has epoch state=${record?.state ?? "unknown"}`,
+    );
+    requireProof(
+      !record.end || height <= record.end.height,
+      `certificate at ${position} is past the epoch's end height=${record.end?.height}`,
+    );
+    const majority = Math.floor(record.members.length / 2) + 1;
+    requireProof(
+      signatures.length === majority,
+      `certificate at ${position} has ${signatures.length} signatures, expected ${majority}`,
+    );
+    const attestationHash = hashRecord("Attestation", {
+      kind: "cosign",
+      update: { ledger, epoch, height, hash: hashRecord("Header", header) },
+    });
+    let previousSigner = -1;
+    for (const { signer, signature } of signatures) {
+      const seat = record.members.find((member) => member.operator === signer);
+      requireProof(
+        seat &&
+          signer > previousSigner &&
+          isValidSignature(seat.key, this.networkId, attestationHash, signature),
+        `certificate at ${position} has an invalid co-signature from signer=${signer}`,
+      );
+      previousSigner = signer;
+    }
+  }
+
+  /** Returns the proven header. */
+  async verifyHeader(ledger: number, proof: HeaderProof): Promise<Header> {
+    proof.ancestors.forEach((ancestor, index) => {
+      const child = proof.ancestors[index + 1] ?? proof.certificate.header;
+      requireProof(
+        ancestor.ledger === ledger && child.parent === hashRecord("Header", ancestor),
+        `ancestor height=${ancestor.height} is not the parent of height=${child.height}`,
+      );
+    });
+    await this.verifyCertificate(ledger, proof.certificate);
+    return getProvenHeader(proof);
+  }
+
+  async verifyResult(ledger: number, { result, path, header }: ResultProof): Promise<void> {
+    const { resultsRoot, height } = await this.verifyHeader(ledger, header);
+    requireProof(
+      isValidPath(hashVariant("Result", result), path, resultsRoot),
+      `result is not in the update at ledger=${ledger} height=${height}`,
+    );
+  }
+
+  async verifyOutcome(
+    wallet: string,
+    id: string,
+    { proof, credit }: Answer_Outcome,
+  ): Promise<void> {
+    const { ledger, key } = parseAddress(wallet);
+    const { result } = proof;
+    requireProof(
+      result.kind === "rejection"
+        ? result.request.wallet === wallet && result.request.id === id
+        : result.kind === "wallet_entry" &&
+            isOutcomeEntry(result) &&
+            result.wallet === key &&
+            result.id === id,
+      `result is not the outcome of id=${id}`,
+    );
+    await this.verifyResult(ledger, proof);
+    const isLocalDebit =
+      result.kind === "wallet_entry" &&
+      result.type === "debit" &&
+      parseAddress(getDebit(proof).counterparty).ledger === ledger;
+    requireProof(
+      isLocalDebit === (credit !== undefined),
+      `outcome of id=${id} must have a credit exactly if it is a local debit`,
+    );
+    if (credit) await this.verifyCredit(proof, credit);
+  }
+
+  /** `debitProof` must already be verified. */
+  async verifyCredit(debitProof: ResultProof, creditProof: ResultProof): Promise<void> {
+    const debit = getDebit(debitProof);
+    const debitHeader = getProvenHeader(debitProof.header);
+    const recipient = parseAddress(debit.counterparty);
+    const credit = creditProof.result;
+    requireProof(
+      credit.kind === "wallet_entry" &&
+        credit.type === "credit" &&
+        credit.wallet === recipient.key &&
+        credit.counterparty === formatAddress({ ledger: debitHeader.ledger, key: debit.wallet }) &&
+        credit.id === debit.id &&
+        credit.amount === debit.amount &&
+        credit.memo === debit.memo &&
+        credit.channelSequence === debit.channelSequence,
+      `result is not the credit of debit id=${debit.id}`,
+    );
+    requireProof(
+      recipient.ledger !== debitHeader.ledger ||
+        hashRecord("Header", debitHeader) ===
+          hashRecord("Header", getProvenHeader(creditProof.header)),
+      `local credit of id=${debit.id} is not in the debit's update`,
+    );
+    await this.verifyResult(recipient.ledger, creditProof);
+  }
+
+  /** `debitProof` must already be verified. */
+  async verifyRefusal(debitProof: ResultProof, refusalProof: ResultProof): Promise<void> {
+    const debit = getDebit(debitProof);
+    const refusal = refusalProof.result;
+    requireProof(
+      refusal.kind === "refusal" &&
+        refusal.source === getProvenHeader(debitProof.header).ledger &&
+        refusal.channelSequence === debit.channelSequence,
+      `result is not the refusal of debit id=${debit.id}`,
+    );
+    await this.verifyResult(parseAddress(debit.counterparty).ledger, refusalProof);
+  }
+
+  async verifyReceipt(receipt: Receipt): Promise<VerifiedPayment> {
+    requireProof(
+      receipt.version === RECEIPT_VERSION,
+      `receipt version=${receipt.version} is not ${RECEIPT_VERSION}`,
+    );
+    const { id, wallet, sequence, counterparty, amount, fee, memo } = getDebit(receipt.debit);
+    const { ledger } = getProvenHeader(receipt.debit.header);
+    await this.verifyResult(ledger, receipt.debit);
+    await this.verifyCredit(receipt.debit, receipt.credit);
+    const sender = formatAddress({ ledger, key: wallet });
+    return { id, sender, senderSequence: sequence, recipient: counterparty, amount, fee, memo };
+  }
+
+  /** A `read` without a limit is a Watch, whose page has at least one entry. */
+  async verifyPage(
+    ledger: number,
+    read: Omit<Call_Read, "limit"> & { limit?: number },
+    page: Answer_WalletPage,
+  ): Promise<void> {
+    const { state, entries } = page;
+    const header = await this.verifyHeader(ledger, page.header);
+    requireProof(
+      state.key === read.wallet &&
+        isValidPath(hashRecord("WalletState", state), page.statePath, header.stateRoot),
+      `state of wallet=${read.wallet} is not proven at height=${header.height}`,
+    );
+    requireProof(
+      read.nonce === undefined ||
+        (page.noncePath &&
+          isValidPath(
+            hashRecord("ReadNonce", { value: read.nonce }),
+            page.noncePath,
+            header.readsRoot,
+          )),
+      `header at height=${header.height} does not commit to nonce=${read.nonce}`,
+    );
+    const limit = BigInt(read.limit ?? Math.max(1, entries.length));
+    const after =
+      read.after !== NEWEST_ENTRIES
+        ? read.after
+        : state.sequence > limit
+          ? state.sequence - limit
+          : 0n;
+    const remainingCount = state.sequence > after ? state.sequence - after : 0n;
+    const expectedCount = remainingCount < limit ? remainingCount : limit;
+    requireProof(
+      BigInt(entries.length) === expectedCount && (read.limit !== undefined || entries.length > 0),
+      `page has ${entries.length} entries after=${after} with limit=${limit} and sequence=${state.sequence}`,
+    );
+    entries.forEach((entry, index) => {
+      const sequence = after + BigInt(index + 1);
+      requireProof(
+        entry.wallet === state.key &&
+          entry.sequence === sequence &&
+          (sequence > 1n || entry.previous === ZERO_HASH),
+        `entry at index=${index} is not the wallet's sequence=${sequence}`,
+      );
+      const previous = entries[index - 1];
+      if (previous) checkEntryLink(previous, entry);
+    });
+    const last = entries.at(-1);
+    if (!last) return;
+    const lastHash = hashRecord("Result.WalletEntry", last);
+    if (last.sequence === state.sequence) {
+      requireProof(
+        lastHash === state.head && last.balance === state.balance,
+        `entry sequence=${last.sequence} is not the wallet's head`,
+      );
+    } else {
+      requireProof(
+        page.anchor && hashVariant("Result", page.anchor.result) === lastHash,
+        `page has no anchor for sequence=${last.sequence}`,
+      );
+      await this.verifyResult(ledger, page.anchor);
+    }
+  }
+}

@@ -1,0 +1,245 @@
+// The tests share one cluster and run in order; the last one kills an operator.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { hashRecord } from "../src/hashing.js";
+import {
+  ConflictError,
+  createKey,
+  formatKeyFile,
+  getKeyAddress,
+  NetworkClient,
+  parseJson,
+  parseKeyFile,
+  type Request,
+  type RequestResult,
+  Wallet,
+  type WalletKey,
+  WalletReader,
+} from "../src/index.js";
+import { signHash } from "../src/signatures.js";
+import { Cluster, runProgram, runTarnwell } from "./cluster.js";
+
+const cluster = new Cluster();
+const payerKey = createKey(0);
+let client: NetworkClient;
+let payer: Wallet;
+let shop: Wallet;
+
+function signRequest(key: WalletKey, request: Request) {
+  return {
+    request,
+    signature: signHash(key.seed, client.network.networkId, hashRecord("Request", request)),
+  };
+}
+
+function formatResult(result: RequestResult): string {
+  return "reason" in result ? `${result.status} ${result.reason}` : result.status;
+}
+
+/** Returns the payer's wallet on a client whose exchanges with ledger 0's operator go to `respond`. */
+async function interceptOperator(
+  respond: (sendRequest: () => Promise<Response>) => Promise<Response>,
+): Promise<Wallet> {
+  const { ledgers, operators } = await cluster.getStatus();
+  const operatorUrl = operators[ledgers[0]?.operator ?? -1]?.url;
+  const interceptedClient = new NetworkClient(client.network, {
+    fetch: (url, init) =>
+      url === `${operatorUrl}/v1/batch` ? respond(() => fetch(url, init)) : fetch(url, init),
+  });
+  return new Wallet(interceptedClient, payerKey);
+}
+
+before(async () => {
+  await cluster.startCluster();
+  client = NetworkClient.parseNetworkFile(cluster.readNetworkFile());
+  const shopKeyFile = join(cluster.directory, "shop.json");
+  const created = await runTarnwell(
+    "wallet",
+    "create",
+    "--network",
+    cluster.networkFile,
+    "--key",
+    shopKeyFile,
+    "--ledger=1",
+  );
+  shop = new Wallet(client, parseKeyFile(readFileSync(shopKeyFile, "utf8")));
+  assert.equal(shop.address, created.address);
+  payer = new Wallet(client, payerKey);
+  await Promise.all([payer.openWallet(), shop.openWallet()]);
+  await cluster.fundWallet(payer.address, 100_000n);
+});
+
+after(() => cluster.deleteCluster());
+
+test("the examples run on the packed SDK, and the command line accepts their receipt", async () => {
+  const sdkDirectory = fileURLToPath(new URL("..", import.meta.url));
+  const projectDirectory = join(cluster.directory, "project");
+  const packageDirectory = join(projectDirectory, "node_modules/@tarnwell/sdk");
+  mkdirSync(packageDirectory, { recursive: true });
+  const { stdout } = await runProgram(
+    "npm",
+    ["pack", "--silent", "--pack-destination", projectDirectory],
+    { cwd: sdkDirectory },
+  );
+  await runProgram("tar", [
+    "xzf",
+    join(projectDirectory, stdout.trim()),
+    "--strip-components=1",
+    "-C",
+    packageDirectory,
+  ]);
+  for (const scope of ["@noble", "@scure"]) {
+    symlinkSync(
+      join(sdkDirectory, "../node_modules", scope),
+      join(projectDirectory, "node_modules", scope),
+    );
+  }
+  cpSync(join(sdkDirectory, "examples"), projectDirectory, { recursive: true });
+  writeFileSync(join(projectDirectory, "key.json"), formatKeyFile(payerKey), { mode: 0o600 });
+
+  const { sequence } = await shop.getHistory();
+  const options = { cwd: projectDirectory };
+  const merchant = spawn(
+    process.execPath,
+    ["accept-payments.mjs", cluster.networkFile, shop.address, `${sequence}`],
+    options,
+  );
+  try {
+    const output = once(merchant.stdout, "data", { signal: AbortSignal.timeout(60_000) });
+    await runProgram(
+      process.execPath,
+      ["pay.mjs", cluster.networkFile, "key.json", shop.address, "250", "receipt.json"],
+      options,
+    );
+    assert.equal(String(await output), `cursor=${sequence + 1n} amount=250\n`);
+  } finally {
+    merchant.kill();
+  }
+  const receiptFile = join(projectDirectory, "receipt.json");
+  await runTarnwell("receipt", "verify", "--network", cluster.networkFile, receiptFile);
+  const { sender, recipient, amount } = await client.verifyReceipt(
+    parseJson("Receipt", readFileSync(receiptFile, "utf8")),
+  );
+  assert.deepEqual([sender, recipient, amount], [payer.address, shop.address, 250n]);
+  const { balance } = await runTarnwell(
+    "wallet",
+    "balance",
+    "--network",
+    cluster.networkFile,
+    "--key",
+    join(projectDirectory, "key.json"),
+  );
+  assert.equal(BigInt(balance), await payer.getBalance());
+});
+
+test("a repeated request applies once, and other content under its id is a conflict", async () => {
+  const balance = await shop.getBalance();
+  const signed = await payer.preparePayment({ to: shop.address, amount: 7n, memo: "\ufeffcafé" });
+  const results = await Promise.all([payer.sendRequest(signed), payer.sendRequest(signed)]);
+  results.push(await payer.getStatus(signed.request.id));
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    ["completed", "completed", "completed"],
+  );
+  assert.equal(await shop.getBalance(), balance + 7n);
+  await assert.rejects(
+    payer.sendRequest(signRequest(payerKey, { ...signed.request, action: { kind: "open" } })),
+    ConflictError,
+  );
+});
+
+test("rejected, refunded, expired and local payments have the right status and balance", async () => {
+  const balance = await payer.getBalance();
+  const absentWallet = getKeyAddress(createKey(2));
+  assert.equal(
+    formatResult(await payer.pay({ to: shop.address, amount: 2n ** 62n })),
+    "rejected insufficient_funds",
+  );
+  assert.equal(
+    formatResult(await payer.pay({ to: absentWallet, amount: 5n })),
+    "refunded unknown_recipient",
+  );
+  const { request } = await payer.preparePayment({ to: shop.address, amount: 5n });
+  assert.equal((await payer.getStatus(request.id)).status, "unknown");
+  assert.equal(
+    (await payer.sendRequest(signRequest(payerKey, { ...request, expiry: 1n }))).status,
+    "expired",
+  );
+  assert.equal(await payer.getBalance(), balance);
+  assert.equal((await payer.pay({ to: payer.address, amount: 5n })).status, "completed");
+  await assert.rejects(new WalletReader(client, absentWallet).getBalance(), { code: "not_found" });
+  await assert.rejects(payer.pay({ to: shop.address, amount: 0n }), /amount=0/);
+  await assert.rejects(
+    payer.pay({ to: shop.address, amount: 1n, memo: "é".repeat(65) }),
+    /130 bytes/,
+  );
+});
+
+test("the members answer when the operator's answers are false, replayed or missing", async () => {
+  let firstAnswer: string | undefined;
+  const faults: Parameters<typeof interceptOperator>[0][] = [
+    async (sendRequest) =>
+      new Response((await (await sendRequest()).text()).replaceAll('"balance":"', '"balance":"1')),
+    async (sendRequest) => {
+      firstAnswer ??= await (await sendRequest()).text();
+      return new Response(firstAnswer);
+    },
+    async () =>
+      Response.json({ index: 0, answer: { kind: "problem", code: "not_found", detail: "" } }),
+    () => new Promise(() => {}),
+  ];
+  for (const fault of faults) {
+    const wallet = await interceptOperator(fault);
+    const balance = await wallet.getBalance();
+    assert.equal((await wallet.pay({ to: shop.address, amount: 3n })).status, "completed");
+    assert.equal(await wallet.getBalance(), await payer.getBalance());
+    assert.ok((await payer.getBalance()) <= balance - 3n);
+  }
+});
+
+test("a timeout gives the status unknown, and the same bytes complete later", async () => {
+  const signed = await payer.preparePayment({ to: shop.address, amount: 9n });
+  const offlineClient = new NetworkClient(client.network, {
+    fetch: () => Promise.reject(new Error("offline")),
+  });
+  const result = await new Wallet(offlineClient, payerKey).sendRequest(signed, { timeoutMs: 100 });
+  assert.ok(result.status === "unknown" && result.request);
+  assert.equal((await payer.sendRequest(result.request)).status, "completed");
+});
+
+test("a network file with another chain key is refused", async () => {
+  const otherClient = new NetworkClient({ ...client.network, chainKey: payer.publicKey });
+  await assert.rejects(
+    new WalletReader(otherClient, payer.address).getBalance(),
+    /not signed by chain_key/,
+  );
+});
+
+test("payments and the event stream follow a takeover", async () => {
+  const { sequence, balance } = await shop.getHistory();
+  const stream = shop.followHistory({ after: sequence, signal: AbortSignal.timeout(120_000) });
+  const first = await payer.pay({ to: shop.address, amount: 1n });
+  assert.equal((await stream.next()).value.id, first.id);
+  const nextEntry = stream.next();
+
+  const killedOperator = await cluster.killOperator(shop.ledger);
+  const [incoming, outgoing] = await Promise.all([
+    payer.pay({ to: shop.address, amount: 100n }),
+    shop.pay({ to: payer.address, amount: 20n }),
+  ]);
+  assert.deepEqual([incoming.status, outgoing.status], ["completed", "completed"]);
+  assert.notEqual((await cluster.getStatus()).ledgers[shop.ledger]?.operator, killedOperator);
+
+  const entries = [(await nextEntry).value, (await stream.next()).value];
+  assert.deepEqual(entries.map(({ id }) => id).sort(), [incoming.id, outgoing.id].sort());
+  assert.equal(await shop.getBalance(), balance + 81n - entries[0].fee - entries[1].fee);
+  const resumedStream = shop.followHistory({ after: entries[0].sequence });
+  assert.deepEqual((await resumedStream.next()).value, entries[1]);
+  assert.ok(first.status === "completed" && first.receipt);
+  assert.equal((await client.verifyReceipt(first.receipt)).amount, 1n);
+});

@@ -1,0 +1,133 @@
+// Runs the files in test-vectors/, which the Java SDK also runs.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hex } from "@scure/base";
+import { encodeBinary } from "../src/binary.js";
+import { hashRecord, isValidPath } from "../src/hashing.js";
+import { ConflictError, decodeJson, formatJson, VerificationError } from "../src/index.js";
+import { derivePublicKey, isValidEd25519, isValidSignature, signHash } from "../src/signatures.js";
+import { checkContent, ProofVerifier } from "../src/verification.js";
+
+function readVectors(name: string) {
+  return JSON.parse(
+    readFileSync(new URL(`../../test-vectors/${name}.json`, import.meta.url), "utf8"),
+  );
+}
+
+const client = readVectors("client");
+
+function createVerifier(epochs: unknown[] = client.epochs): ProofVerifier {
+  const records = epochs.map((json) => decodeJson("EpochRecord", json));
+  return new ProofVerifier(client.network_id, async (ledger, epoch) =>
+    records.find((record) => record.ledger === ledger && record.epoch === epoch),
+  );
+}
+
+async function getVerdict(check: Promise<unknown>): Promise<string> {
+  try {
+    await check;
+    return "valid";
+  } catch (error) {
+    if (error instanceof ConflictError) return "conflict";
+    if (error instanceof VerificationError) return "invalid";
+    throw error;
+  }
+}
+
+test("encoding.json", () => {
+  const vector = readVectors("encoding");
+  const request = decodeJson("Request", vector.request);
+  assert.deepEqual(JSON.parse(formatJson("Request", request)), vector.request);
+  assert.equal(hex.encode(encodeBinary("Request", request)), vector.encoding);
+  assert.equal(hashRecord("Request", request), vector.hash);
+  assert.equal(signHash(hex.decode(vector.seed), vector.network_id, vector.hash), vector.signature);
+  const path = decodeJson("MerklePath", vector.merkle_path);
+  const leaf = vector.merkle_leaves[path.index];
+  assert.ok(isValidPath(leaf, path, vector.merkle_root));
+  for (const index of [path.index ^ 1, path.index + 4, path.index - 4]) {
+    assert.ok(!isValidPath(leaf, { ...path, index }, vector.merkle_root));
+  }
+});
+
+for (const { description, key, message, signature, valid } of readVectors("signatures").vectors) {
+  test(`signature: ${description}`, () => {
+    assert.equal(
+      isValidEd25519(hex.decode(key), hex.decode(message), hex.decode(signature)),
+      valid,
+    );
+  });
+}
+
+for (const vector of client.requests) {
+  test(`request: ${vector.description}`, () => {
+    const { request, signature } = decodeJson("SignedRequest", vector.signed);
+    const seed = hex.decode(vector.seed);
+    assert.equal(hex.encode(encodeBinary("Request", request)), vector.encoding);
+    assert.equal(hashRecord("Request", request), vector.hash);
+    assert.equal(signHash(seed, client.network_id, vector.hash) === signature, vector.valid);
+    assert.equal(
+      isValidSignature(derivePublicKey(seed), client.network_id, vector.hash, signature),
+      vector.valid,
+    );
+  });
+}
+
+for (const vector of client.outcomes) {
+  test(`outcome: ${vector.description}`, async () => {
+    const request = decodeJson("Request", vector.request);
+    const outcome = decodeJson("Answer.Outcome", vector.outcome);
+    const check = createVerifier()
+      .verifyOutcome(request.wallet, request.id, outcome)
+      .then(() => checkContent(request, outcome));
+    assert.equal(await getVerdict(check), vector.verdict);
+  });
+}
+
+for (const vector of client.receipts) {
+  test(`receipt: ${vector.description}`, async () => {
+    const check = createVerifier(vector.epochs).verifyReceipt(
+      decodeJson("Receipt", vector.receipt),
+    );
+    assert.equal(await getVerdict(check), vector.valid ? "valid" : "invalid");
+  });
+}
+
+for (const vector of client.pages) {
+  test(`page: ${vector.description}`, async () => {
+    const check = createVerifier().verifyPage(
+      vector.ledger,
+      decodeJson("Call.Read", vector.read),
+      decodeJson("Answer.WalletPage", vector.page),
+    );
+    assert.equal(await getVerdict(check), vector.valid ? "valid" : "invalid");
+  });
+}
+
+test("a change to any value in a receipt invalidates it", async () => {
+  const { receipt } = client.receipts[0];
+  const verifier = createVerifier();
+  let mutationCount = 0;
+  async function mutateValues(container: Record<string, unknown>): Promise<void> {
+    for (const [property, value] of Object.entries(container)) {
+      if (typeof value === "object") {
+        await mutateValues(value as Record<string, unknown>);
+        continue;
+      }
+      const text = String(value);
+      container[property] =
+        typeof value === "number"
+          ? value + 1
+          : text.slice(0, -1) + (text.endsWith("1") ? "2" : "1");
+      await assert.rejects(
+        async () => verifier.verifyReceipt(decodeJson("Receipt", receipt)),
+        /FormatError|VerificationError/,
+        property,
+      );
+      container[property] = value;
+      mutationCount++;
+    }
+  }
+  await mutateValues(receipt);
+  assert.ok(mutationCount > 50);
+});
