@@ -41,6 +41,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   private final CoreLoop loop;
   private final RocksStore store;
+  private final Path dataDirectory;
   private final PeerTransport transport;
   private final SignatureVerifier verifier;
   private final TransactionSubmitter submitter;
@@ -64,6 +65,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
     this.loop = loop;
     this.store = store;
+    this.dataDirectory = configFile.resolveSibling(config.dataDirectory());
     this.transport = new PeerTransport(loop, settings.signer(), settings.verifier(), this);
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
     this.submitter = new TransactionSubmitter(loop, settings.network().chainUrl());
@@ -85,8 +87,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     apiRouter.addRoute("GET", "/metrics", this::handleMetrics);
     if (config.adminListen() != null) {
       Path tokenFile = configFile.resolveSibling(Objects.requireNonNull(config.adminTokenFile()));
-      new AdminApi(tokenFile, node, store, configFile.resolveSibling(config.dataDirectory()))
-          .addRoutes(adminRouter);
+      new AdminApi(tokenFile, node, store, dataDirectory).addRoutes(adminRouter);
       var _ =
           new HttpListener(
               loop,
@@ -129,6 +130,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     NodeMetrics.addStatus(page, node.getStatus());
     NodeMetrics.addCalls(page, calls);
     NodeMetrics.addPeers(page, transport.getStatistics());
+    page.addGauge(
+        "disk_free_bytes",
+        "Usable space of the data directory's file system",
+        dataDirectory.toFile().getUsableSpace());
+    page.addGauge(
+        "disk_size_bytes",
+        "Size of the data directory's file system",
+        dataDirectory.toFile().getTotalSpace());
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);
     page.addCounter(
         "signature_checks", "Signatures checked in batches", verifier.getCompletedChecks());
