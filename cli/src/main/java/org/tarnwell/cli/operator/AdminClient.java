@@ -18,6 +18,8 @@ import org.tarnwell.server.NodeConfig;
 /** Calls the administration API of the node that an operator's directory configures. */
 final class AdminClient {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final OperatorDirectory operator;
 
@@ -33,8 +35,15 @@ final class AdminClient {
     return body == null ? null : Json.read(NodeStatus.class, body);
   }
 
-  NodeStatus getStatus() throws IOException, InterruptedException {
-    return requireAnswer(findStatus());
+  /** Allows for a node that has just been started, and throws if none answers. */
+  void waitForNode() throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
+    NodeStatus status = findStatus();
+    while (status == null && System.nanoTime() - deadlineNs < 0) {
+      Thread.sleep(POLL_INTERVAL);
+      status = findStatus();
+    }
+    requireAnswer(status);
   }
 
   void requestResignation(int ledger) throws IOException, InterruptedException {
