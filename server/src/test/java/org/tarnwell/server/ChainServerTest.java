@@ -1,0 +1,154 @@
+package org.tarnwell.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.testing.LoopThread;
+
+class ChainServerTest {
+  @TempDir Path directory;
+
+  private static Transaction createPayment(ServerFixture fixture, Signer signer) {
+    AccountOrder order =
+        new AccountOrder(
+            fixture.accountSigner.getPublicKey(),
+            0,
+            new AccountOrder.Pay(fixture.chainSigner.getPublicKey(), 300));
+    return new Transaction.Order(order, signer.sign(order));
+  }
+
+  private static ChainFact fetchFact(ServerFixture fixture, String path) throws Exception {
+    SignedFact signed =
+        Json.read(SignedFact.class, fixture.sendGet(fixture.chainPort, path).body());
+    assertThat(
+            new Verifier(Ed25519.SCHEME, ServerFixture.NETWORK)
+                .verify(
+                    fixture.chainSigner.getPublicKey(), (Record) signed.fact(), signed.signature()))
+        .isTrue();
+    return signed.fact();
+  }
+
+  @Test
+  void nodeFollowsOneHistoryAcrossChainRestarts() throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 5)) {
+      LoopThread node = fixture.startNode();
+      LoopThread chain = fixture.startChain();
+      List<SignedBlock> blocks = fixture.node.blocks;
+      node.runOnLoop(() -> fixture.node.host.submit(createPayment(fixture, fixture.accountSigner)));
+      waitUntil(
+          "the payment is in a block",
+          () -> blocks.stream().anyMatch(block -> !block.block().transactions().isEmpty()));
+      for (int extraBlocks : new int[] {3, 110, 3}) {
+        chain.close();
+        chain = fixture.startChain();
+        int expectedHeight = blocks.size() + extraBlocks;
+        waitUntil("the chain grows", () -> blocks.size() >= expectedHeight);
+      }
+      for (int index = 1, count = blocks.size(); index < count; index++) {
+        assertThat(blocks.get(index).block().parent())
+            .isEqualTo(Hashing.hash(blocks.get(index - 1).block()));
+      }
+      assertThat(
+              ((ChainFact.Account)
+                      fetchFact(fixture, "/v1/accounts/" + fixture.accountSigner.getPublicKey()))
+                  .balance())
+          .isEqualTo(700);
+    }
+  }
+
+  @Test
+  void servesSignedFactsAndRefusesInvalidInput() throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 200)) {
+      fixture.startChain();
+      int port = fixture.chainPort;
+      long height = fetchFact(fixture, "/v1/chain").chainHeight();
+      BlockPage page =
+          Json.read(
+              BlockPage.class,
+              fixture.sendGet(port, "/v1/blocks?wait=true&from=" + (height + 2)).body());
+      assertThat(page.blocks().getFirst().block().height()).isEqualTo(height + 2);
+      assertThat(fetchFact(fixture, "/v1/chain").chainHeight()).isGreaterThanOrEqualTo(height + 2);
+      assertThat(fetchFact(fixture, "/v1/ledgers/0")).isInstanceOf(ChainFact.Route.class);
+      assertThat(fetchFact(fixture, "/v1/ledgers/0/epochs/1")).isInstanceOf(ChainFact.Epoch.class);
+      assertThat(fetchFact(fixture, "/v1/ledgers/0/payouts/" + Hash.ZERO))
+          .isInstanceOf(ChainFact.Payout.class);
+      assertThat(
+              fixture
+                  .sendRequest(
+                      port,
+                      "POST",
+                      "/v1/transactions",
+                      Json.write(createPayment(fixture, fixture.chainSigner)))
+                  .statusCode())
+          .isIn(400, 422);
+      assertThat(
+              fixture
+                  .sendRequest(
+                      port,
+                      "POST",
+                      "/v1/transactions",
+                      Json.write(createPayment(fixture, fixture.accountSigner)))
+                  .statusCode())
+          .isEqualTo(202);
+      for (var expected :
+          Map.of(
+                  "/v1/ledgers/1",
+                  404,
+                  "/v1/ledgers/-1",
+                  404,
+                  "/v1/ledgers/0/epochs/-1",
+                  404,
+                  "/v1/accounts/00",
+                  400,
+                  "/v1/blocks?from=0",
+                  400,
+                  "/v1/blocks",
+                  200,
+                  "/v1/blocks?from=" + Long.MAX_VALUE,
+                  200,
+                  "/v1/ledgers/-1/payouts/" + Hash.ZERO,
+                  200,
+                  "/metrics",
+                  200,
+                  "/ready",
+                  200)
+              .entrySet()) {
+        assertThat(fixture.sendGet(port, expected.getKey()).statusCode())
+            .as(expected.getKey())
+            .isEqualTo(expected.getValue());
+      }
+      assertThat(ServerFixture.sendRaw(port, "GET /test-page.html HTTP/1.0\r\n\r\n"))
+          .contains("200 OK", "text/html", "<title>test</title>");
+      assertThat(ServerFixture.sendRaw(port, "GET /../web/test-page.html HTTP/1.0\r\n\r\n"))
+          .startsWith("HTTP/1.1 404");
+    }
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherKey() throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 10_000)) {
+      fixture.startChain().close();
+      fixture.writeJson(
+          "chain.json", new ChainConfig(1, "genesis.json", "node.key", "chain-data", "0"));
+      assertThatThrownBy(fixture::startChain).hasMessageContaining("another network or chain key");
+    }
+  }
+}

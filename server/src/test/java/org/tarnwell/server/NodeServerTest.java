@@ -1,0 +1,260 @@
+package org.tarnwell.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.testing.LoopThread;
+
+class NodeServerTest {
+  private static final List<Update> GENESIS =
+      List.of(
+          new Update(
+              ServerFixture.HEADER,
+              Signature.wrap(new byte[64]),
+              new UpdateBody(List.of(), List.of())));
+
+  @TempDir Path directory;
+  private Path data;
+  private ServerFixture fixture;
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new ServerFixture(directory, 100);
+    data = directory.resolve("data");
+    GenesisFiles.write(data, 7, GENESIS);
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    fixture.close();
+  }
+
+  private Path findStoreFile(String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(data.resolve("store"))) {
+      return files
+          .filter(file -> file.toString().endsWith(suffix))
+          .sorted()
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private static void flipByte(Path file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[offset] ^= 1;
+    Files.write(file, content);
+  }
+
+  @Test
+  void passesGenesisOnlyOnTheFirstStart() throws Exception {
+    fixture.startNode().close();
+    assertThat(fixture.node.genesis).isEqualTo(GENESIS);
+    assertThat(data.resolve("genesis")).doesNotExist();
+    GenesisFiles.write(data, 7, GENESIS);
+    fixture.startNode();
+    assertThat(fixture.node.genesis).isEmpty();
+    assertThat(fixture.node.hadState).isTrue();
+  }
+
+  @Test
+  void restoredMarkerSuppressesGenesisAndAppliesOnce() throws Exception {
+    Files.createFile(data.resolve("restored"));
+    fixture.startNode().close();
+    assertThat(fixture.node.settings.restored()).isTrue();
+    assertThat(fixture.node.genesis).isEmpty();
+    fixture.startNode();
+    assertThat(fixture.node.settings.restored()).isFalse();
+  }
+
+  @Test
+  void refusesSecondInstanceOnTheDirectory() throws Exception {
+    fixture.startNode();
+    assertThatThrownBy(fixture::startNode).hasMessageContaining("in use by another process");
+  }
+
+  @Test
+  void startsEmptyAfterLogCorruption() throws Exception {
+    fixture.startNode().close();
+    flipByte(findStoreFile(".log"), 50);
+    GenesisFiles.write(data, 7, GENESIS);
+    fixture.startNode();
+    assertThat(fixture.node.hadState).isFalse();
+    assertThat(fixture.node.genesis).isEmpty();
+    assertThat(data).isDirectoryContaining("glob:**/store-corrupt-*");
+  }
+
+  @Test
+  void restartsEmptyWhenReadFindsCorruption() throws Exception {
+    byte[] key = {9};
+    try (LoopThread thread = fixture.startNode()) {
+      thread.runOnLoop(
+          () -> {
+            fixture.node.store.put(new byte[] {2}, new byte[20_000]);
+            fixture.node.store.put(key, new byte[20_000]);
+          });
+    }
+    // Recovery moves the log into a table file.
+    fixture.startNode().close();
+    flipByte(findStoreFile(".sst"), 30_000);
+    LoopThread thread = fixture.startNode();
+    StubNode damaged = fixture.node;
+    assertThat(damaged.hadState).isTrue();
+    assertThatThrownBy(() -> thread.callOnLoop(() -> damaged.store.get(key)))
+        .hasStackTraceContaining(".sst");
+    waitUntil(
+        "the node starts again", () -> fixture.node != damaged && fixture.node.genesis != null);
+    assertThat(fixture.node.hadState).isFalse();
+  }
+
+  @Test
+  void failedEventLeavesNoPartialWrites() throws Exception {
+    LoopThread thread = fixture.startNode();
+    StubNode failing = fixture.node;
+    java.util.concurrent.CountDownLatch failed = new java.util.concurrent.CountDownLatch(1);
+    thread.runOnLoop(
+        () ->
+            failing.host.schedule(
+                0,
+                () -> {
+                  failing.store.put(new byte[] {5}, new byte[1]);
+                  failing.host.sync(() -> {});
+                  failed.countDown();
+                  throw new IllegalStateException("invariant violated");
+                }));
+    failed.await();
+    assertThatThrownBy(() -> fixture.stopServer(thread)).hasRootCauseMessage("invariant violated");
+    assertThat(fixture.startNode().callOnLoop(() -> fixture.node.store.get(new byte[] {5})))
+        .isNull();
+  }
+
+  @Test
+  void adminRoutesRequireTheToken() throws Exception {
+    fixture.startNode();
+    String[] token = {"authorization", "Bearer " + ServerFixture.TOKEN};
+    for (String route : fixture.runtime.listRoutes()) {
+      String[] parts = route.replace("{ledger}", "7").split(" ");
+      if (parts[1].startsWith("/admin")) {
+        assertThat(
+                fixture
+                    .sendRequest(fixture.adminPort, parts[0], parts[1], new byte[0])
+                    .statusCode())
+            .isEqualTo(401);
+        assertThat(
+                fixture
+                    .sendRequest(
+                        fixture.adminPort,
+                        parts[0],
+                        parts[1],
+                        new byte[0],
+                        token[0],
+                        token[1] + "x")
+                    .statusCode())
+            .isEqualTo(401);
+        assertThat(
+                fixture
+                    .sendRequest(fixture.adminPort, parts[0], parts[1], new byte[0], token)
+                    .statusCode())
+            .isIn(200, 202);
+      }
+    }
+    assertThat(data).isDirectoryContaining("glob:**/checkpoint-*");
+    assertThat(
+            Json.read(
+                NodeStatus.class,
+                fixture.sendGet(fixture.adminPort, "/admin/v1/status", token).body()))
+        .isEqualTo(fixture.node.getStatus());
+    assertThat(
+            fixture
+                .sendRequest(
+                    fixture.adminPort, "POST", "/admin/v1/ledgers/8/resign", new byte[0], token)
+                .statusCode())
+        .isEqualTo(421);
+  }
+
+  @Test
+  void reportsReadinessAndMetrics() throws Exception {
+    fixture.startNode();
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(503);
+    fixture.startChain();
+    waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(200);
+    fixture.node.phase = NodeStatus.Phase.FROZEN;
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(503);
+    fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/updates");
+    assertThat(
+            new String(fixture.sendGet(fixture.apiPort, "/metrics").body(), StandardCharsets.UTF_8))
+        .contains(
+            "tarnwell_ledger_headroom{ledger=\"7\"} 15",
+            "tarnwell_call_duration_seconds_count{call=\"get_updates\"} 1",
+            "tarnwell_chain_connected 1");
+  }
+
+  @Test
+  void servesHttps() throws Exception {
+    Path keyStoreFile = directory.resolve("tls.p12");
+    assertThat(
+            new ProcessBuilder(
+                    Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                    "-genkeypair",
+                    "-keyalg",
+                    "EC",
+                    "-dname",
+                    "CN=test",
+                    "-ext",
+                    "san=ip:127.0.0.1",
+                    "-storepass",
+                    "password",
+                    "-keystore",
+                    keyStoreFile.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    KeyStore keys = KeyStore.getInstance(keyStoreFile.toFile(), "password".toCharArray());
+    writePem("tls.crt", "CERTIFICATE", keys.getCertificate("mykey").getEncoded());
+    writePem("tls.key", "PRIVATE KEY", keys.getKey("mykey", "password".toCharArray()).getEncoded());
+    fixture.configureNode(new TlsConfig("tls.crt", "tls.key"), null);
+    fixture.startNode();
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(keys);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + fixture.apiPort + "/health"))
+              .build();
+      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(200);
+    }
+  }
+
+  private void writePem(String name, String label, byte[] content) throws IOException {
+    Files.writeString(
+        directory.resolve(name),
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+            .formatted(label, Base64.getMimeEncoder().encodeToString(content), label));
+  }
+}

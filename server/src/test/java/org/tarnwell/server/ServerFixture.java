@@ -1,0 +1,216 @@
+package org.tarnwell.server;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.WireFormat;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.NodeFactory;
+import org.tarnwell.server.node.NodeRuntime;
+import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.server.testing.Polling;
+import org.tarnwell.settlement.Genesis;
+import org.tarnwell.settlement.GenesisAccount;
+import org.tarnwell.settlement.GenesisLedger;
+import org.tarnwell.settlement.GenesisOperator;
+
+/**
+ * The files of one chain and one node on loopback. Checks every response against the OpenAPI file.
+ */
+final class ServerFixture implements AutoCloseable {
+  static final Hash NETWORK = Hashing.hashBytes(new byte[] {2});
+  static final String TOKEN = "0123456789abcdef0123";
+  static final String BINARY = WireFormat.BINARY.getMediaType();
+  static final Header HEADER =
+      new Header(
+          7,
+          1,
+          1,
+          Hash.ZERO,
+          1,
+          Hash.ZERO,
+          Hash.ZERO,
+          Hash.ZERO,
+          Hash.ZERO,
+          new Totals(0, 0, 0, 0, 0, 0, 0),
+          0);
+
+  final Path directory;
+  final int chainPort = Polling.findFreePort();
+  final int apiPort = Polling.findFreePort();
+  final int adminPort = Polling.findFreePort();
+  final Signer chainSigner;
+  final Signer accountSigner;
+  final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<LoopThread> threads = new ArrayList<>();
+  volatile StubNode node;
+  volatile NodeRuntime runtime;
+
+  ServerFixture(Path directory, int blockIntervalMs) throws IOException {
+    this.directory = directory;
+    chainSigner = KeyFiles.create(directory.resolve("chain.key"), null).createSigner(NETWORK);
+    accountSigner = KeyFiles.create(directory.resolve("node.key"), null).createSigner(NETWORK);
+    List<GenesisOperator> operators =
+        IntStream.range(0, 4)
+            .mapToObj(
+                id ->
+                    new GenesisOperator(
+                        new Signer(
+                                Ed25519.SCHEME, NETWORK, Hashing.hashBytes(new byte[id]).getArray())
+                            .getPublicKey(),
+                        "127.0.0.1:1",
+                        "http://127.0.0.1:1"))
+            .toList();
+    List<Seat> seats =
+        IntStream.range(1, 4)
+            .mapToObj(id -> new Seat(id, operators.get(id).key(), NETWORK))
+            .toList();
+    writeJson(
+        "genesis.json",
+        new Genesis(
+            1,
+            NETWORK,
+            blockIntervalMs,
+            50,
+            100,
+            operators,
+            List.of(new GenesisAccount(accountSigner.getPublicKey(), 1000)),
+            List.of(new GenesisLedger(0, seats, 0, 0, UpdateId.createOrigin(0), 0, 10))));
+    writeJson(
+        "network.json",
+        new NetworkDescriptor(
+            1,
+            NETWORK,
+            chainSigner.getPublicKey(),
+            "http://127.0.0.1:" + chainPort,
+            blockIntervalMs));
+    writeJson(
+        "chain.json",
+        new ChainConfig(1, "genesis.json", "chain.key", "chain-data", "" + chainPort));
+    Files.writeString(directory.resolve("token"), TOKEN + "\n");
+    configureNode(null, null);
+  }
+
+  void configureNode(TlsConfig tls, ResourceLimits limits) throws IOException {
+    writeJson(
+        "node.json",
+        new NodeConfig(
+            1,
+            "network.json",
+            "node.key",
+            "data",
+            "0",
+            "" + apiPort,
+            "" + adminPort,
+            "token",
+            tls,
+            limits));
+  }
+
+  void writeJson(String name, Record value) throws IOException {
+    Files.write(directory.resolve(name), Json.write(value));
+  }
+
+  LoopThread startChain() throws Exception {
+    threads.add(
+        new LoopThread(
+            runLoop ->
+                ChainServer.serve(
+                    directory.resolve("chain.json"), runLoop, LoopThread::rethrowFailure)));
+    return threads.getLast();
+  }
+
+  LoopThread startNode() throws Exception {
+    NodeFactory factory =
+        (settings, store, host) -> {
+          runtime = (NodeRuntime) host;
+          node = new StubNode(settings, store, host);
+          return node;
+        };
+    threads.add(
+        new LoopThread(
+            runLoop ->
+                new NodeServer(directory.resolve("node.json"), factory)
+                    .serve(runLoop, LoopThread::rethrowFailure)));
+    return threads.getLast();
+  }
+
+  /** Throws the server's failure, if it had one. */
+  void stopServer(LoopThread thread) throws Exception {
+    threads.remove(thread);
+    thread.close();
+  }
+
+  static String readMetrics(int port) {
+    try {
+      return sendRaw(port, "GET /metrics HTTP/1.0\r\n\r\n");
+    } catch (IOException exception) {
+      throw new java.io.UncheckedIOException(exception);
+    }
+  }
+
+  static HttpRequest createRequest(
+      int port, String method, String path, byte[] body, String... headers) {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .timeout(Duration.ofSeconds(Polling.TIMEOUT_SECONDS))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    return (headers.length == 0 ? builder : builder.headers(headers)).build();
+  }
+
+  HttpResponse<byte[]> sendRequest(
+      int port, String method, String path, byte[] body, String... headers) throws Exception {
+    HttpResponse<byte[]> response =
+        client.send(
+            createRequest(port, method, path, body, headers),
+            HttpResponse.BodyHandlers.ofByteArray());
+    OpenApiDocument.checkResponse(port == chainPort ? "chain" : "node", response);
+    return response;
+  }
+
+  HttpResponse<byte[]> sendGet(int port, String path, String... headers) throws Exception {
+    return sendRequest(port, "GET", path, new byte[0], headers);
+  }
+
+  static Socket openSocket(int port) throws IOException {
+    Socket socket = new Socket("127.0.0.1", port);
+    socket.setSoTimeout(Polling.TIMEOUT_SECONDS * 1000);
+    return socket;
+  }
+
+  /** Returns all that the server sends before it closes the connection. */
+  static String sendRaw(int port, String request) throws IOException {
+    try (Socket socket = openSocket(port)) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    client.shutdownNow();
+    for (LoopThread thread : threads.reversed()) {
+      thread.close();
+    }
+  }
+}

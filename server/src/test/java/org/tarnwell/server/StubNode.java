@@ -1,0 +1,95 @@
+package org.tarnwell.server;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** A state machine that records its inputs and answers calls as a test directs. */
+final class StubNode implements NodeEvents {
+  static final byte[] STARTED_KEY = {1};
+
+  final NodeSettings settings;
+  final Store store;
+  final NodeHost host;
+  final List<SignedBlock> blocks = new CopyOnWriteArrayList<>();
+  final List<LedgerCall> calls = new CopyOnWriteArrayList<>();
+  volatile List<Update> genesis;
+  volatile boolean hadState;
+  volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
+  volatile BiConsumer<LedgerCall, Consumer<Answer>> callHandler =
+      (_, reply) -> reply.accept(new Answer.UpdatePage(List.of()));
+
+  StubNode(NodeSettings settings, Store store, NodeHost host) {
+    this.settings = settings;
+    this.store = store;
+    this.host = host;
+  }
+
+  @Override
+  public void start(List<Update> updates) {
+    hadState = store.get(STARTED_KEY) != null;
+    store.put(STARTED_KEY, new byte[100]);
+    genesis = updates;
+  }
+
+  @Override
+  public long getChainHeight() {
+    return blocks.size();
+  }
+
+  @Override
+  public void onBlocks(BlockPage page) {
+    blocks.addAll(page.blocks());
+  }
+
+  @Override
+  public void onPeerMessage(int peer, PeerMessage message) {}
+
+  @Override
+  public void onPeerReset(int peer) {}
+
+  @Override
+  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+    calls.add(call);
+    callHandler.accept(call, reply);
+  }
+
+  @Override
+  public boolean resign(int ledger) {
+    return ledger == 7;
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return new NodeStatus(
+        0,
+        getChainHeight(),
+        List.of(
+            new NodeStatus.ReplicaStatus(
+                7,
+                1,
+                NodeStatus.Role.OPERATOR,
+                phase,
+                5,
+                4,
+                0,
+                2,
+                new Totals(10, 0, 25, 0, 0, 0, 0),
+                0,
+                0,
+                0)));
+  }
+}

@@ -1,0 +1,403 @@
+package org.tarnwell.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.server.ServerFixture.BINARY;
+import static org.tarnwell.server.ServerFixture.HEADER;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import java.io.DataInputStream;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletState;
+import org.tarnwell.server.http.ProblemDocument;
+import org.tarnwell.server.testing.LoopThread;
+
+class WalletApiTest {
+  private static final UUID ID = new UUID(1, 2);
+  private static final HeaderProof PROOF =
+      new HeaderProof(List.of(), new QuorumProof.Certificate(HEADER, List.of()));
+  private static final MerklePath PATH = new MerklePath(0, List.of());
+  private static final Answer EMPTY_PAGE = new Answer.UpdatePage(List.of());
+
+  private ServerFixture fixture;
+  private LoopThread thread;
+  private Address address;
+  private int port;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) throws Exception {
+    fixture = new ServerFixture(directory, 10_000);
+    thread = fixture.startNode();
+    address = new Address(7, fixture.accountSigner.getPublicKey());
+    port = fixture.apiPort;
+  }
+
+  @AfterEach
+  void stopNode() throws Exception {
+    fixture.close();
+  }
+
+  private void restartNode(ResourceLimits limits) throws Exception {
+    thread.close();
+    fixture.configureNode(null, limits);
+    thread = fixture.startNode();
+  }
+
+  private static Batch createBatch(int callCount) {
+    return new Batch(
+        IntStream.range(0, callCount)
+            .mapToObj(index -> new LedgerCall(index, false, new Call.GetHead()))
+            .toList());
+  }
+
+  private SignedRequest createTransfer(long amount) {
+    Request request = new Request(address, ID, 9, new Action.Transfer(address, amount, 1, ""));
+    return new SignedRequest(request, fixture.accountSigner.sign(request));
+  }
+
+  private Result.WalletEntry createEntry(long sequence, long amount) {
+    return new Result.WalletEntry(
+        address.key(), sequence, Hash.ZERO, 1, EntryType.DEBIT, amount, 0, 0, ID, address, 0, "");
+  }
+
+  private Answer createPage(List<Result.WalletEntry> entries) {
+    return new Answer.WalletPage(
+        new WalletState(address.key(), 0, 9, Hash.ZERO), PATH, PROOF, null, entries, null);
+  }
+
+  private static ProblemDocument expectProblem(
+      HttpResponse<byte[]> response, int status, ProblemCode code) {
+    ProblemDocument problem = Json.read(ProblemDocument.class, response.body());
+    assertThat(
+            List.of(response.statusCode(), problem.status(), problem.code(), problem.retryable()))
+        .containsExactly(status, status, code, code.isRetryable());
+    assertThat(response.headers().firstValue("retry-after").isPresent())
+        .isEqualTo(status == 429 || status == 503);
+    return problem;
+  }
+
+  @Test
+  void translatesEachRouteToItsCall() throws Exception {
+    String wallet = "/v1/wallets/" + address;
+    Answer page = createPage(List.of(createEntry(1, 5)));
+    Answer outcome = new Answer.Outcome(new ResultProof(createEntry(1, 5), PATH, PROOF), null);
+    record Case(String path, Call call, Answer answer) {}
+    for (Case route :
+        List.of(
+            new Case(wallet + "/requests/" + ID, new Call.GetOutcome(address.key(), ID), outcome),
+            new Case(
+                wallet + "/balance?nonce=" + ID, new Call.Read(address.key(), ID, -1, 0), page),
+            new Case(wallet + "/history", new Call.Read(address.key(), null, 0, 100), page),
+            new Case(
+                wallet + "/history?after=3&limit=4&escalate=true",
+                new Call.Read(address.key(), null, 3, 4),
+                page),
+            new Case(
+                "/v1/ledgers/7/channels/3/9007199254740993",
+                new Call.GetCredit(3, 9007199254740993L),
+                outcome),
+            new Case("/v1/ledgers/7/updates?from=5", new Call.GetUpdates(5), EMPTY_PAGE),
+            new Case(
+                "/v1/ledgers/7/head", new Call.GetHead(), new Answer.Head(PROOF.certificate())))) {
+      fixture.node.callHandler = (_, reply) -> reply.accept(route.answer());
+      assertThat(Json.read(Answer.class, fixture.sendGet(port, route.path()).body()))
+          .isEqualTo(route.answer());
+      assertThat(
+              Encoding.decode(
+                  Answer.class, fixture.sendGet(port, route.path(), "accept", BINARY).body()))
+          .isEqualTo(route.answer());
+      assertThat(fixture.node.calls.getLast())
+          .isEqualTo(new LedgerCall(7, route.path().contains("escalate"), route.call()));
+    }
+  }
+
+  @Test
+  void reusedIdWithOtherAmountConflicts() throws Exception {
+    Answer.Outcome saved =
+        new Answer.Outcome(new ResultProof(createEntry(1, 9007199254740993L), PATH, PROOF), null);
+    fixture.node.callHandler = (_, reply) -> reply.accept(saved);
+    assertThat(
+            fixture
+                .sendRequest(
+                    port,
+                    "POST",
+                    "/v1/ledgers/7/requests",
+                    Json.write(createTransfer(9007199254740993L)))
+                .statusCode())
+        .isEqualTo(200);
+    var conflict =
+        fixture.sendRequest(
+            port, "POST", "/v1/ledgers/7/requests", Json.write(createTransfer(9007199254740992L)));
+    assertThat(expectProblem(conflict, 409, ProblemCode.CONFLICT).outcome()).isEqualTo(saved);
+    expectProblem(
+        fixture.sendRequest(port, "POST", "/v1/ledgers/8/requests", Json.write(createTransfer(1))),
+        400,
+        ProblemCode.MALFORMED);
+  }
+
+  @Test
+  void mapsEveryProblemToItsStatus() throws Exception {
+    for (ProblemCode code : ProblemCode.values()) {
+      fixture.node.callHandler =
+          (_, reply) -> reply.accept(new Answer.Problem(code, "detail", "http://operator"));
+      assertThat(
+              expectProblem(fixture.sendGet(port, "/v1/ledgers/7/head"), code.getHttpStatus(), code)
+                  .operatorUrl())
+          .isEqualTo("http://operator");
+    }
+  }
+
+  @Test
+  void batchStreamsEachAnswerWhenItIsReady() throws Exception {
+    List<Consumer<Answer>> replies = new CopyOnWriteArrayList<>();
+    fixture.node.callHandler = (_, reply) -> replies.add(reply);
+    var pending =
+        fixture.client.sendAsync(
+            ServerFixture.createRequest(
+                port,
+                "POST",
+                "/v1/batch",
+                Encoding.encode(Batch.class, createBatch(3)),
+                "content-type",
+                BINARY,
+                "accept",
+                BINARY),
+            HttpResponse.BodyHandlers.ofInputStream());
+    waitUntil("all calls start", () -> replies.size() == 3);
+    DataInputStream input = null;
+    for (int index : new int[] {2, 0, 1}) {
+      thread.runOnLoop(() -> replies.get(index).accept(EMPTY_PAGE));
+      input = input == null ? new DataInputStream(pending.get().body()) : input;
+      assertThat(Encoding.decode(Batch.Item.class, input.readNBytes(input.readInt())))
+          .isEqualTo(new Batch.Item(index, EMPTY_PAGE));
+    }
+    assertThat(input.read()).isEqualTo(-1);
+  }
+
+  @Test
+  void jsonBatchAnswersEveryCallOnce() throws Exception {
+    for (int callCount : new int[] {0, 1, Limits.MAX_BATCH_CALLS}) {
+      String body =
+          new String(
+              fixture
+                  .sendRequest(port, "POST", "/v1/batch", Json.write(createBatch(callCount)))
+                  .body(),
+              StandardCharsets.UTF_8);
+      assertThat(
+              body.lines().map(line -> Json.read(Batch.Item.class, line).index()).sorted().toList())
+          .isEqualTo(IntStream.range(0, callCount).boxed().toList());
+    }
+  }
+
+  @Test
+  void eventStreamResumesFromCursorAndEndsWithProblem() throws Exception {
+    fixture.node.callHandler =
+        (call, reply) ->
+            reply.accept(
+                !(call.call() instanceof Call.Watch watch)
+                    ? createPage(List.of())
+                    : watch.after() < 6
+                        ? createPage(List.of(createEntry(watch.after() + 1, 1)))
+                        : Answer.Problem.create(ProblemCode.NOT_OPERATOR, "deposed"));
+    String body =
+        new String(
+            fixture
+                .sendGet(port, "/v1/wallets/" + address + "/events?after=1", "last-event-id", "4")
+                .body(),
+            StandardCharsets.UTF_8);
+    assertThat(body.lines().filter(line -> line.startsWith("id:") || line.startsWith("event:")))
+        .containsExactly("id: 5", "event: page", "id: 6", "event: page", "event: problem");
+  }
+
+  @Test
+  void refusesInvalidInputWithoutCallingTheNode() throws Exception {
+    String wallet = "/v1/wallets/" + address;
+    for (String path :
+        List.of(
+            "/v1/ledgers/x/head",
+            "/v1/ledgers/7/head?escalate=1",
+            "/v1/ledgers/7/updates?from=1&from=2",
+            wallet + "q/balance",
+            wallet + "/balance?nonce=1-1-1-1-1",
+            wallet + "/history?limit=1001",
+            wallet + "/history?after=1.5",
+            wallet + "/events?after=-1")) {
+      expectProblem(fixture.sendGet(port, path), 400, ProblemCode.MALFORMED);
+    }
+    expectProblem(fixture.sendGet(port, "/admin/v1/status"), 404, ProblemCode.NOT_FOUND);
+    expectProblem(fixture.sendGet(port, "/v1/batch"), 405, ProblemCode.MALFORMED);
+    expectProblem(
+        fixture.sendRequest(port, "POST", "/v1/batch", new byte[1], "content-type", "text/plain"),
+        415,
+        ProblemCode.MALFORMED);
+    expectProblem(
+        fixture.sendRequest(
+            port, "POST", "/v1/batch", "[".repeat(100_000).getBytes(StandardCharsets.UTF_8)),
+        400,
+        ProblemCode.MALFORMED);
+    expectProblem(
+        fixture.sendRequest(port, "POST", "/v1/batch", new byte[2 << 20]),
+        413,
+        ProblemCode.TOO_LARGE);
+    assertThat(ServerFixture.sendRaw(port, "GET /" + "a".repeat(9000) + " HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+    assertThat(
+            ServerFixture.sendRaw(
+                port,
+                "POST /v1/batch HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n100001\r\n"
+                    + "a".repeat(0x100001)))
+        .startsWith("HTTP/1.1 413");
+    assertThat(ServerFixture.sendRaw(port, "POST /v1/batch HTTP/1.1\r\ncontent-length: -1\r\n\r\n"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(ServerFixture.sendRaw(port, "GET /v1/ledgers/7/updates?from=%zz HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(fixture.node.calls).isEmpty();
+  }
+
+  @Test
+  void survivesMutatedRequests() throws Exception {
+    String body = Json.writeString(createTransfer(5));
+    List<String> requests =
+        List.of(
+            "POST /v1/ledgers/7/requests?escalate=true HTTP/1.1\r\ncontent-length: "
+                + body.length()
+                + "\r\n\r\n"
+                + body,
+            "GET /v1/wallets/"
+                + address
+                + "/history?after=1&nonce="
+                + ID
+                + " HTTP/1.1\r\naccept: */*\r\n\r\n");
+    Random random = new Random(5);
+    for (int round = 0; round < 500; round++) {
+      byte[] bytes = requests.get(round % 2).getBytes(StandardCharsets.UTF_8);
+      for (int count = 1 + random.nextInt(3); count > 0; count--) {
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+      }
+      try (Socket socket = ServerFixture.openSocket(port)) {
+        socket.getOutputStream().write(bytes);
+      }
+    }
+    assertThat(fixture.sendGet(port, "/v1/ledgers/7/updates").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    fixture.node.callHandler =
+        (call, reply) ->
+            fixture.node.host.schedule(
+                call.ledger() * 10_000L,
+                () ->
+                    reply.accept(
+                        Answer.Problem.create(ProblemCode.NOT_FOUND, "ledger" + call.ledger())));
+    assertThat(
+            ServerFixture.sendRaw(
+                port,
+                "GET /v1/ledgers/3/head HTTP/1.1\r\n\r\nGET /v1/ledgers/0/head HTTP/1.1\r\n\r\nOPTIONS /v1/batch HTTP/1.1\r\nconnection: close\r\n\r\n"))
+        .containsSubsequence(
+            "access-control-allow-origin: *",
+            "ledger3",
+            "ledger0",
+            "HTTP/1.1 204",
+            "access-control-allow-methods");
+  }
+
+  @Test
+  void refusesCallsPastThePendingLimitUntilOthersFinish() throws Exception {
+    restartNode(new ResourceLimits(null, null, null, 2, null, null, null, null));
+    List<Consumer<Answer>> replies = new CopyOnWriteArrayList<>();
+    fixture.node.callHandler =
+        (call, reply) -> {
+          if (call.ledger() == 7) {
+            reply.accept(EMPTY_PAGE);
+          } else {
+            replies.add(reply);
+          }
+        };
+    fixture.client.sendAsync(
+        ServerFixture.createRequest(port, "POST", "/v1/batch", Json.write(createBatch(2))),
+        HttpResponse.BodyHandlers.discarding());
+    waitUntil("both calls start", () -> replies.size() == 2);
+    expectProblem(fixture.sendGet(port, "/v1/ledgers/7/updates"), 429, ProblemCode.OVERLOADED);
+    thread.runOnLoop(() -> replies.getFirst().accept(EMPTY_PAGE));
+    assertThat(fixture.sendGet(port, "/v1/ledgers/7/updates").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void limitsTheRateOfAnAddress() throws Exception {
+    restartNode(new ResourceLimits(null, null, 2, null, null, null, null, null));
+    assertThat(
+            fixture
+                .sendRequest(port, "POST", "/v1/batch", Json.write(createBatch(1000)))
+                .statusCode())
+        .isEqualTo(200);
+    expectProblem(fixture.sendGet(port, "/v1/ledgers/7/head"), 429, ProblemCode.OVERLOADED);
+  }
+
+  @Test
+  void limitsConnections() throws Exception {
+    restartNode(new ResourceLimits(1, null, null, null, null, null, null, null));
+    assertThat(fixture.sendGet(port, "/health").statusCode()).isEqualTo(200);
+    assertThat(ServerFixture.sendRaw(port, "")).startsWith("HTTP/1.1 429");
+  }
+
+  @Test
+  void closesIdleConnections() throws Exception {
+    restartNode(new ResourceLimits(null, null, null, null, 50, null, null, null));
+    assertThat(ServerFixture.sendRaw(port, "GET /health HT")).isEmpty();
+  }
+
+  @Test
+  void slowReaderGetsProblemsInsteadOfLargeAnswers() throws Exception {
+    Answer large = createPage(Collections.nCopies(1000, createEntry(1, 1)));
+    fixture.node.callHandler = (_, reply) -> reply.accept(large);
+    InputStream body =
+        fixture
+            .client
+            .send(
+                ServerFixture.createRequest(
+                    port, "POST", "/v1/batch", Json.write(createBatch(1000))),
+                HttpResponse.BodyHandlers.ofInputStream())
+            .body();
+    waitUntil(
+        "every call is answered",
+        () -> ServerFixture.readMetrics(port).contains("tarnwell_pending_calls 0"));
+    List<String> lines = new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+    assertThat(lines.size()).isEqualTo(1000);
+    assertThat(lines.stream().filter(line -> line.contains("overloaded")).count())
+        .isGreaterThan(800);
+  }
+}

@@ -1,0 +1,362 @@
+package org.tarnwell.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SeatAcceptance;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Sockets;
+import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.server.testing.Polling;
+
+class PeerTransportTest {
+  private static final Hash NETWORK = Hashing.hashBytes(new byte[] {1});
+  private final List<TestPeer> peers = new ArrayList<>();
+
+  private static Signer createSigner(int id) {
+    return new Signer(
+        Ed25519.SCHEME, NETWORK, Hashing.hashBytes(new byte[] {(byte) id}).getArray());
+  }
+
+  private final class TestPeer implements PeerTransport.Listener {
+    final int id;
+    final List<PeerMessage> received = new CopyOnWriteArrayList<>();
+    final Set<Integer> senders = java.util.concurrent.ConcurrentHashMap.newKeySet();
+    final AtomicInteger resets = new AtomicInteger();
+    final LoopThread thread;
+    volatile PeerTransport transport;
+    volatile int port;
+
+    TestPeer(int id) throws Exception {
+      this.id = id;
+      thread =
+          new LoopThread(
+              runLoop -> {
+                try (CoreLoop loop = new CoreLoop()) {
+                  transport =
+                      new PeerTransport(
+                          loop, createSigner(id), new Verifier(Ed25519.SCHEME, NETWORK), this);
+                  port = transport.listen("0");
+                  LoopThread.rethrowFailure(runLoop.apply(loop));
+                }
+              });
+      peers.add(this);
+    }
+
+    void addPeer(int peer, String address) {
+      thread.runOnLoop(
+          () ->
+              transport.updatePeer(
+                  new OperatorRecord(
+                      peer, createSigner(peer).getPublicKey(), address, "", false, 1, 0)));
+    }
+
+    void sendMessage(int peer, PeerMessage message) {
+      thread.runOnLoop(() -> transport.send(peer, message));
+    }
+
+    long getRejections() {
+      return thread.callOnLoop(() -> transport.getStatistics().rejections());
+    }
+
+    /** Blocks the loop, as SIGSTOP would, until the result is completed. */
+    CompletableFuture<Void> pauseLoop() {
+      CompletableFuture<Void> paused = new CompletableFuture<>();
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      transport
+          .getLoop()
+          .post(
+              () -> {
+                paused.complete(null);
+                resumed.join();
+              });
+      paused.join();
+      return resumed;
+    }
+
+    @Override
+    public void onPeerMessage(int peer, PeerMessage message) {
+      senders.add(peer);
+      received.add(message);
+    }
+
+    @Override
+    public void onPeerReset(int peer) {
+      resets.incrementAndGet();
+    }
+  }
+
+  @AfterEach
+  void stopPeers() throws Exception {
+    for (TestPeer peer : peers) {
+      peer.thread.close();
+    }
+  }
+
+  private static void introducePeers(TestPeer first, TestPeer second) {
+    first.addPeer(second.id, "127.0.0.1:" + second.port);
+    second.addPeer(first.id, "localhost:" + first.port);
+  }
+
+  private static PeerMessage createMessage(int index) {
+    return new PeerMessage.FetchUpdates(0, index);
+  }
+
+  private static PeerMessage createLargeMessage(int bytes) {
+    Signature signature = Signature.wrap(new byte[Signature.LENGTH]);
+    SignedAcceptance item = new SignedAcceptance(new SeatAcceptance(0, 1, 2, Hash.ZERO), signature);
+    int itemCount = bytes / Encoding.encode(SignedAcceptance.class, item).length;
+    return new PeerMessage.Accept(0, Collections.nCopies(itemCount, item));
+  }
+
+  @Test
+  void simultaneousDialsLoseNothing() throws Exception {
+    List<PeerMessage> expected =
+        IntStream.range(0, 50).mapToObj(PeerTransportTest::createMessage).toList();
+    for (int round = 0; round < 20; round++) {
+      TestPeer first = new TestPeer(2 * round);
+      TestPeer second = new TestPeer(2 * round + 1);
+      first.addPeer(second.id, "127.0.0.1:" + second.port);
+      second.addPeer(first.id, "127.0.0.1:" + first.port);
+      for (PeerMessage message : expected) {
+        first.transport.getLoop().post(() -> first.transport.send(second.id, message));
+        second.transport.getLoop().post(() -> second.transport.send(first.id, message));
+      }
+      waitUntil(
+          "both peers receive everything",
+          () -> first.received.size() == 50 && second.received.size() == 50);
+      assertThat(first.received).isEqualTo(expected).isEqualTo(second.received);
+      assertThat(first.senders).containsExactly(second.id);
+      assertThat(first.resets.get() + second.resets.get()).isZero();
+    }
+  }
+
+  @Test
+  void repliesUseTheDialersConnectionAndCarryLargeFrames() throws Exception {
+    TestPeer first = new TestPeer(0);
+    TestPeer second = new TestPeer(1);
+    first.addPeer(1, "localhost:" + second.port);
+    second.addPeer(0, "not an address");
+    first.sendMessage(1, createMessage(1));
+    waitUntil("the request arrives", () -> second.received.size() == 1);
+    PeerMessage large = createLargeMessage(13 << 20);
+    second.sendMessage(0, large);
+    waitUntil("the reply arrives", () -> first.received.contains(large));
+  }
+
+  @Test
+  void unreachablePeerCausesResetAndIsReachedLater() throws Exception {
+    TestPeer first = new TestPeer(0);
+    first.sendMessage(1, createMessage(0));
+    waitUntil("an unknown peer is reset", () -> first.resets.get() == 1);
+    first.addPeer(1, "not an address");
+    first.sendMessage(1, createMessage(1));
+    waitUntil("an invalid address is reset", () -> first.resets.get() == 2);
+    TestPeer stopped = new TestPeer(1);
+    introducePeers(first, stopped);
+    first.sendMessage(1, createMessage(2));
+    waitUntil("the message arrives", () -> stopped.received.size() == 1);
+    stopped.thread.close();
+    waitUntil("a closed connection is reset", () -> first.resets.get() == 3);
+    TestPeer restarted = new TestPeer(1);
+    introducePeers(first, restarted);
+    first.sendMessage(1, createMessage(3));
+    waitUntil("the message arrives", () -> restarted.received.equals(List.of(createMessage(3))));
+  }
+
+  @Test
+  void secondInstanceIsRefusedUntilTheFirstStopsAnswering() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer primary = new TestPeer(1);
+    TestPeer standby = new TestPeer(1);
+    introducePeers(hub, standby);
+    introducePeers(hub, primary);
+    primary.sendMessage(0, createMessage(1));
+    waitUntil("the primary connects", () -> hub.received.size() == 1);
+    standby.sendMessage(0, createMessage(2));
+    waitUntil("the standby is refused", () -> standby.resets.get() == 1);
+    CompletableFuture<Void> resume = primary.pauseLoop();
+    try {
+      standby.sendMessage(0, createMessage(3));
+      waitUntil(
+          "the standby replaces the primary",
+          () -> hub.received.size() == 2 && hub.resets.get() == 1);
+    } finally {
+      resume.complete(null);
+    }
+    assertThat(hub.received).containsExactly(createMessage(1), createMessage(3));
+  }
+
+  @Test
+  void slowPeerLosesMessagesAndCausesReset() throws Exception {
+    TestPeer sender = new TestPeer(0);
+    TestPeer slow = new TestPeer(1);
+    introducePeers(sender, slow);
+    sender.sendMessage(1, createMessage(0));
+    waitUntil("the peers connect", () -> slow.received.size() == 1);
+    CompletableFuture<Void> resume = slow.pauseLoop();
+    PeerMessage large = createLargeMessage(1 << 20);
+    for (int count = 0; count < 100; count++) {
+      sender.sendMessage(1, large);
+    }
+    resume.complete(null);
+    waitUntil("the loss is reported", () -> sender.resets.get() > 0);
+    sender.sendMessage(1, createMessage(1));
+    waitUntil("sending resumes", () -> slow.received.contains(createMessage(1)));
+    assertThat(slow.received.size()).isLessThan(100);
+  }
+
+  @Test
+  void refusesUnregisteredDialerAndWrongListener() throws Exception {
+    TestPeer listener = new TestPeer(0);
+    TestPeer dialer = new TestPeer(1);
+    dialer.addPeer(0, "127.0.0.1:" + listener.port);
+    dialer.sendMessage(0, createMessage(1));
+    waitUntil("the unregistered dialer is refused", () -> dialer.resets.get() == 1);
+    listener.addPeer(1, "127.0.0.1:" + dialer.port);
+    dialer.addPeer(2, "127.0.0.1:" + listener.port);
+    dialer.sendMessage(2, createMessage(2));
+    waitUntil("the dialer notices the wrong key", () -> dialer.getRejections() == 1);
+    assertThat(listener.received).isEmpty();
+  }
+
+  /**
+   * Completes TLS, sends what createBytes returns for the listener's certificate, and waits for the
+   * close.
+   */
+  private static void expectClose(
+      TestPeer client, TestPeer server, Function<Hash, byte[]> createBytes) throws Exception {
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    long rejections = server.getRejections();
+    client.thread.runOnLoop(
+        () ->
+            Sockets.connect(
+                client.transport.getLoop(),
+                Sockets.parseAddress("" + server.port),
+                (Consumer<io.netty.channel.epoll.EpollSocketChannel>)
+                    channel -> {
+                      SslHandler tls =
+                          client.transport.getTls().createHandler(channel.alloc(), true);
+                      channel
+                          .pipeline()
+                          .addLast(
+                              tls,
+                              new SimpleChannelInboundHandler<Object>() {
+                                @Override
+                                protected void channelRead0(
+                                    ChannelHandlerContext context, Object message) {}
+
+                                @Override
+                                public void exceptionCaught(
+                                    ChannelHandlerContext context, Throwable cause) {}
+                              });
+                      tls.handshakeFuture()
+                          .addListener(
+                              _ ->
+                                  ((Channel) channel)
+                                      .writeAndFlush(
+                                          Unpooled.wrappedBuffer(
+                                              createBytes.apply(
+                                                  server
+                                                      .transport
+                                                      .getTls()
+                                                      .getCertificateHash()))));
+                      channel.closeFuture().addListener(_ -> closed.complete(null));
+                    }));
+    closed.get(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    assertThat(server.getRejections()).isEqualTo(rejections + 1);
+  }
+
+  private static byte[] createHello(
+      TestPeer client, int version, Hash recipientCertificate, byte[] suffix) {
+    Signer signer = createSigner(client.id);
+    Signature signature =
+        signer.sign(
+            new Hello.Binding(
+                version,
+                true,
+                client.transport.getTls().getCertificateHash(),
+                recipientCertificate));
+    byte[] frame =
+        PeerConnection.encodeFrame(
+            PeerConnection.HELLO,
+            Encoding.encode(Hello.class, new Hello(version, signer.getPublicKey(), signature)));
+    return ByteBuffer.allocate(frame.length + suffix.length).put(frame).put(suffix).array();
+  }
+
+  @Test
+  void invalidInputClosesOnlyItsConnection() throws Exception {
+    TestPeer server = new TestPeer(0);
+    TestPeer honest = new TestPeer(1);
+    TestPeer faulty = new TestPeer(2);
+    introducePeers(server, honest);
+    introducePeers(server, faulty);
+    honest.sendMessage(0, createMessage(1));
+    waitUntil("the honest peer connects", () -> server.received.size() == 1);
+    byte[] message =
+        PeerConnection.encodeFrame(
+            PeerConnection.MESSAGE, Encoding.encode(PeerMessage.class, createMessage(9)));
+    expectClose(faulty, server, _ -> message);
+    expectClose(faulty, server, _ -> ByteBuffer.allocate(4).putInt(257).array());
+    expectClose(faulty, server, _ -> createHello(faulty, 1, Hash.ZERO, message));
+    expectClose(faulty, server, certificate -> createHello(faulty, 2, certificate, message));
+    Random random = new Random(3);
+    List<byte[]> suffixes =
+        new ArrayList<>(
+            List.of(
+                new byte[4],
+                ByteBuffer.allocate(4).putInt(Limits.MAX_PEER_FRAME_BYTES + 1).array(),
+                PeerConnection.encodeFrame((byte) 9, new byte[0])));
+    for (int count = 0; count < 20; count++) {
+      byte[] payload = new byte[100 + random.nextInt(200)];
+      random.nextBytes(payload);
+      payload[0] = (byte) (1 + count);
+      suffixes.add(PeerConnection.encodeFrame(PeerConnection.MESSAGE, payload));
+    }
+    for (byte[] suffix : suffixes) {
+      expectClose(faulty, server, certificate -> createHello(faulty, 1, certificate, suffix));
+    }
+    try (Socket plain = new Socket("127.0.0.1", server.port)) {
+      long rejections = server.getRejections();
+      plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      waitUntil("plain text is rejected", () -> server.getRejections() > rejections);
+    }
+    honest.sendMessage(0, createMessage(2));
+    waitUntil("the honest peer is still connected", () -> server.received.size() == 2);
+    assertThat(server.received).containsExactly(createMessage(1), createMessage(2));
+    assertThat(honest.resets.get()).isZero();
+  }
+}

@@ -1,0 +1,188 @@
+package org.tarnwell.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.server.testing.Polling;
+
+class RocksStoreTest {
+  @TempDir Path directory;
+  private volatile RocksStore store;
+
+  private LoopThread openStore(Path path) throws Exception {
+    return new LoopThread(
+        runLoop -> {
+          try (CoreLoop loop = new CoreLoop();
+              RocksStore opened =
+                  new RocksStore(
+                      path, new ResourceLimits(null, null, null, null, null, 1, 1, null), loop)) {
+            store = opened;
+            LoopThread.rethrowFailure(runLoop.apply(loop));
+          }
+        });
+  }
+
+  private static byte[] createKey(int index) {
+    return ByteBuffer.allocate(4).putInt(index).array();
+  }
+
+  private void writeSyncedRows(int rowCount, int valueBytes) throws Exception {
+    try (LoopThread thread = openStore(directory)) {
+      for (int index = 0; index < rowCount; index++) {
+        byte[] key = createKey(index);
+        thread.runOnLoop(
+            () -> {
+              store.put(key, new byte[valueBytes]);
+              store.syncBlocking();
+            });
+      }
+    }
+  }
+
+  private int countRows(Path path) throws Exception {
+    try (LoopThread thread = openStore(path)) {
+      return thread.callOnLoop(
+          () -> store.scan(createKey(0), createKey(-1), Integer.MAX_VALUE).size());
+    }
+  }
+
+  private Path findNewestLog() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.toString().endsWith(".log"))
+          .max(Comparator.naturalOrder())
+          .orElseThrow();
+    }
+  }
+
+  @Test
+  void readsMatchSortedMapWhileBatchesAreInFlight() throws Exception {
+    Random random = new Random(1);
+    TreeMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    List<Integer> callbacks = new CopyOnWriteArrayList<>();
+    try (LoopThread thread = openStore(directory)) {
+      for (int round = 0; round < 600; round++) {
+        int index = round;
+        thread.runOnLoop(
+            () -> {
+              for (int count = random.nextInt(6); count > 0; count--) {
+                byte[] key = {(byte) random.nextInt(256)};
+                if (random.nextInt(3) == 0) {
+                  store.delete(key);
+                  model.remove(key);
+                } else {
+                  byte[] value = new byte[random.nextInt(3)];
+                  random.nextBytes(value);
+                  store.put(key, value);
+                  model.put(key, value);
+                }
+              }
+              byte[] from = {(byte) random.nextInt(128)};
+              byte[] to = {(byte) (128 + random.nextInt(128))};
+              int limit = random.nextInt(60);
+              assertThat(store.get(from)).isEqualTo(model.get(from));
+              assertThat(store.scan(from, to, limit))
+                  .isEqualTo(
+                      model.subMap(from, to).entrySet().stream()
+                          .limit(limit)
+                          .map(
+                              entry ->
+                                  new Store.Row(
+                                      Bytes.wrap(entry.getKey()), Bytes.wrap(entry.getValue())))
+                          .toList());
+              store.sync(() -> callbacks.add(index));
+            });
+      }
+      Polling.waitUntil("every sync completes", () -> callbacks.size() == 600);
+    }
+    assertThat(callbacks).isSorted();
+    try (LoopThread thread = openStore(directory)) {
+      thread.runOnLoop(
+          () ->
+              IntStream.range(0, 256)
+                  .forEach(
+                      key ->
+                          assertThat(store.get(new byte[] {(byte) key}))
+                              .isEqualTo(model.get(new byte[] {(byte) key}))));
+    }
+  }
+
+  @Test
+  void keepsEveryRowWhenLogFilesAreRecycled() throws Exception {
+    writeSyncedRows(330, 20_000);
+    assertThat(countRows(directory)).isEqualTo(330);
+  }
+
+  @Test
+  void ignoresTornFinalRecord() throws Exception {
+    writeSyncedRows(20, 500);
+    Path log = findNewestLog();
+    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 200), StandardOpenOption.APPEND);
+    assertThat(countRows(directory)).isEqualTo(20);
+  }
+
+  @Test
+  void detectsDamagedEarlierRecordAtEveryStart() throws Exception {
+    writeSyncedRows(20, 500);
+    Path log = findNewestLog();
+    byte[] content = Files.readAllBytes(log);
+    content[3000] ^= 1;
+    Files.write(log, content);
+    assertThatThrownBy(() -> openStore(directory))
+        .hasCauseInstanceOf(CorruptStoreException.class)
+        .hasMessageContaining(log.getFileName().toString());
+    assertThatThrownBy(() -> openStore(directory)).hasCauseInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void detectsDeletedLog() throws Exception {
+    writeSyncedRows(3, 10);
+    Files.delete(findNewestLog());
+    assertThatThrownBy(() -> openStore(directory)).hasCauseInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void refusesUnknownFormatVersion() throws Exception {
+    writeSyncedRows(1, 10);
+    Files.write(
+        directory.resolve(SyncMarker.FILE_NAME), ByteBuffer.allocate(16).putLong(2).array());
+    assertThatThrownBy(() -> openStore(directory))
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("version=2");
+  }
+
+  @Test
+  void checkpointOpensAsStore(@TempDir Path other) throws Exception {
+    try (LoopThread thread = openStore(directory)) {
+      CompletableFuture<IOException> failure = new CompletableFuture<>();
+      thread.runOnLoop(
+          () -> {
+            store.put(createKey(1), new byte[1]);
+            store.createCheckpoint(other.resolve("copy"), failure::complete);
+          });
+      assertThat((Throwable) failure.get()).isNull();
+    }
+    assertThat(countRows(other.resolve("copy"))).isEqualTo(1);
+  }
+}
