@@ -39,6 +39,7 @@ public final class ByzantineNode implements NodeEvents {
             new ForkAttack(context),
             new TheftAttack(context),
             new ServiceAttack(context),
+            new FramingAttack(context),
             new VoteAttack(context),
             new ReportAttack(context),
             new MutationAttack(context),

@@ -87,7 +87,8 @@ final class Fork {
   /** Returns the fork's update at the position of original, or null past the fork's end. */
   @Nullable Update getCounterpart(Update original) {
     long index = original.header().height() - branchHeight - 1;
-    if (index == branches.size() && index < (behavior == Behavior.EQUIVOCATE ? MAX_UPDATES : 1)) {
+    if (index == branches.size()
+        && index < (behavior == Behavior.INFLATE_BALANCE ? 1 : MAX_UPDATES)) {
       branches.add(createBranch(original));
     }
     return index < branches.size() ? branches.get((int) index).update() : null;
@@ -139,7 +140,11 @@ final class Fork {
   private Branch createBranch(Update original) {
     UpdateBuilder builder =
         state.beginUpdate(epoch.epoch(), original.header().chainHeight(), context.getChain());
-    if (behavior == Behavior.FORGE_TRANSFER) {
+    if (behavior == Behavior.FORGE_TRANSFER && branches.isEmpty()) {
+      // Members share out signature checks by index, so the index of the forgery varies.
+      for (int count = context.random.nextInt(epoch.members().size()); count > 0; count--) {
+        builder.add(new Entry.Submission(signWithdrawal()));
+      }
       builder.add(new Entry.Submission(forgeTransfer(original)));
     } else {
       EpochRecord destination = context.findCurrentEpoch(epoch.ledger() == 0 ? 1 : 0);

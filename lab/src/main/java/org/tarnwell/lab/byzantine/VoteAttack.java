@@ -1,7 +1,9 @@
 package org.tarnwell.lab.byzantine;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -18,12 +20,14 @@ import org.tarnwell.replication.message.PeerMessage;
  */
 final class VoteAttack implements Attack {
   private static final int MAX_REMEMBERED_POSITIONS = 4096;
+  private static final long FORK_WAIT_MICROS = 30_000;
 
   private record Position(int ledger, int epoch, long height) {}
 
   private record AnsweredVote(int peer, UpdateId id) {}
 
   private final AttackContext context;
+  private final Set<Position> forkedPositions = new HashSet<>();
   private final LinkedHashSet<AnsweredVote> answeredVotes = new LinkedHashSet<>();
   private final LinkedHashMap<Position, Hash> firstHashes = new LinkedHashMap<>();
 
@@ -55,6 +59,14 @@ final class VoteAttack implements Attack {
     if (message instanceof PeerMessage.Propose) {
       context.send(epoch.operator(), vote);
       context.send(epoch.operator(), createAttest(Attestation.Kind.COSIGN, id));
+      // The operator sends both forks at once. With only one, every member may see the vote.
+      context.host.schedule(
+          FORK_WAIT_MICROS,
+          () -> {
+            if (!forkedPositions.contains(new Position(id.ledger(), id.epoch(), id.height()))) {
+              context.sendToMembers(epoch, vote);
+            }
+          });
       if (!context.collusion.hidesEvidence()) {
         context.host.schedule(
             context.getBlockMicros() / 20, () -> context.sendToMembers(epoch, vote));
@@ -106,8 +118,11 @@ final class VoteAttack implements Attack {
   }
 
   private boolean isFirstAtPosition(UpdateId id) {
-    Hash first =
-        firstHashes.putIfAbsent(new Position(id.ledger(), id.epoch(), id.height()), id.hash());
+    Position position = new Position(id.ledger(), id.epoch(), id.height());
+    Hash first = firstHashes.putIfAbsent(position, id.hash());
+    if (first != null && !first.equals(id.hash())) {
+      forkedPositions.add(position);
+    }
     if (firstHashes.size() > MAX_REMEMBERED_POSITIONS) {
       firstHashes.pollFirstEntry();
     }

@@ -53,7 +53,7 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(13)) {
+    switch (random.nextInt(14)) {
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> equivocate(epoch);
       case 4, 5 -> misbehave(epoch);
@@ -61,6 +61,7 @@ final class RandomAttacks {
       case 8, 9 -> raceHandover(epoch);
       case 10 -> crashCandidates(epoch);
       case 11 -> prolongWindow(epoch);
+      case 12 -> forge(epoch);
       default -> loseDiskInTakeover(epoch);
     }
     simulation.getTraffic().scheduleBurst(ledger);
@@ -119,6 +120,14 @@ final class RandomAttacks {
             1);
       }
     }
+  }
+
+  /**
+   * The accomplices vouch for the forgery, and then try to convict the members that were misled.
+   */
+  private void forge(EpochRecord epoch) {
+    corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION));
+    corrupt(epoch.operator(), List.of(Behavior.FORGE_TRANSFER), epoch);
   }
 
   private void misbehave(EpochRecord epoch) {
@@ -252,7 +261,7 @@ final class RandomAttacks {
   }
 
   private void corrupt(int node, List<Behavior> behaviors, EpochRecord epoch) {
-    if (canLoseOperator()) {
+    if (canLoseOperator() && simulation.getModel().hasHonestPeerInEveryQuorum(node)) {
       boolean everySeat = random.nextInt(4) == 0;
       faults.corrupt(node, behaviors, ledger -> everySeat || ledger == epoch.ledger());
     }

@@ -108,9 +108,21 @@ public final class FaultModel implements SimulationObserver {
     return listSeats(node).stream().allMatch(epoch -> hasRoom(node, epoch));
   }
 
+  /**
+   * Returns whether each quorum of node has another member that is honest and not gone for good.
+   */
+  public boolean hasHonestPeerInEveryQuorum(int node) {
+    return listSeats(node).stream()
+        .allMatch(
+            epoch ->
+                epoch.members().stream()
+                    .anyMatch(seat -> seat.operator() != node && !mayLoseStake(seat.operator())));
+  }
+
   /** A second terminated node could share a quorum of 3 that is not yet on the chain. */
   boolean canTerminate(int node) {
     return canFail(node)
+        && hasHonestPeerInEveryQuorum(node)
         && terminatedNodes.cardinality() < world.getTopology().otherQuorumSize() / 2;
   }
 

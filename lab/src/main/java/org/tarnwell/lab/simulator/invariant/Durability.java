@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -23,6 +24,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -229,6 +231,16 @@ public final class Durability implements SimulationObserver {
 
   private void execute(Update update) {
     int ledger = update.header().ledger();
+    for (Entry entry : update.body().entries()) {
+      List<SignatureCheck> checks = EntryChecks.listChecks(entry, world.getChain().getReader());
+      if (checks == null || !checks.stream().allMatch(world.getVerifier()::verify)) {
+        throw new InvariantViolation(
+            "SavedUpdatesAreValid",
+            "update=%s has an invalid signature in entry=%s",
+            update.header().computeId(),
+            entry);
+      }
+    }
     Execution execution;
     try {
       execution = ledgers.get(ledger).execute(update, world.getChain().getReader());

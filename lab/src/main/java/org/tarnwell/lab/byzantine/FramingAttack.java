@@ -1,0 +1,66 @@
+package org.tarnwell.lab.byzantine;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FraudVerdict;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * Tries to convict other members with their own signatures: it shows the chain every attestation
+ * that it holds of an update that has been found invalid.
+ */
+final class FramingAttack implements Attack {
+  private static final int MAX_REMEMBERED_ATTESTATIONS = 256;
+
+  private final AttackContext context;
+  private final Deque<SignedAttestation> attestations = new ArrayDeque<>();
+  private final Set<UpdateId> invalidUpdates = new HashSet<>();
+  private final Set<SignedAttestation> evidence = new LinkedHashSet<>();
+
+  FramingAttack(AttackContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public PeerMessage filterInbound(int peer, PeerMessage message) {
+    if (!context.isEnabled(Behavior.FALSE_ACCUSATION)) {
+      return message;
+    }
+    if (message instanceof PeerMessage.Attest attest && attest.attestation().signer() == peer) {
+      attestations.addLast(attest.attestation());
+      if (attestations.size() > MAX_REMEMBERED_ATTESTATIONS) {
+        attestations.removeFirst();
+      }
+    } else if (message instanceof PeerMessage.Invalid invalid) {
+      invalidUpdates.add(invalid.update().header().computeId());
+      attestations.stream()
+          .filter(signed -> invalidUpdates.contains(signed.attestation().update()))
+          .forEach(evidence::add);
+    }
+    return message;
+  }
+
+  @Override
+  public void advance() {
+    for (SignedAttestation signed : evidence) {
+      context.host.submit(
+          new Transaction.InvalidUpdate(
+              new FraudVerdict(signed.attestation().update()), List.of(), List.of(signed)));
+    }
+    // Once the epoch has ended, the chain has had its verdict for at least one submission.
+    evidence.removeIf(
+        signed -> {
+          UpdateId update = signed.attestation().update();
+          EpochRecord epoch = context.getChain().findEpoch(update.ledger(), update.epoch());
+          return epoch == null || epoch.end() != null;
+        });
+  }
+}
