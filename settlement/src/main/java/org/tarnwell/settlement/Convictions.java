@@ -73,6 +73,9 @@ final class Convictions {
         throw new RefusedException(
             "attestation of signer=" + signed.signer() + " is not on invalidUpdate=" + update);
       }
+      if (signed.attestation().kind() == Attestation.Kind.PREVOTE) {
+        throw new RefusedException("a prevote does not vouch for the whole update");
+      }
       requireValid(signed, epoch);
       offenders.add(signed.signer());
     }

@@ -9,6 +9,8 @@ public record Attestation(Kind kind, UpdateId update) {
   public enum Kind {
     PROPOSE,
     VOTE,
-    COSIGN
+    COSIGN,
+    /** Vouches only for the signer's share of the entries' signatures. It counts in no lock. */
+    PREVOTE
   }
 }

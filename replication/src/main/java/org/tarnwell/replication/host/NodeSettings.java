@@ -15,4 +15,18 @@ public record NodeSettings(
     Signer signer,
     Verifier verifier,
     long incarnation,
-    boolean restored) {}
+    boolean restored,
+    CommitTuning tuning) {
+  public NodeSettings(
+      NetworkDescriptor network,
+      Signer signer,
+      Verifier verifier,
+      long incarnation,
+      boolean restored) {
+    this(network, signer, verifier, incarnation, restored, CommitTuning.DEFAULTS);
+  }
+
+  public NodeSettings withTuning(CommitTuning next) {
+    return new NodeSettings(network, signer, verifier, incarnation, restored, next);
+  }
+}

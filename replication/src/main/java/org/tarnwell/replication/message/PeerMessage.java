@@ -54,7 +54,11 @@ public sealed interface PeerMessage {
   record Propose(int ledger, Update update, QuorumProof.@Nullable Certificate certificate)
       implements PeerMessage {}
 
-  /** The sender's own vote or co-signature. */
+  /** Asks the members to take the locked path for the updates up to throughHeight. */
+  @Tag(40)
+  record RequestLock(int ledger, int epoch, long throughHeight) implements PeerMessage {}
+
+  /** The sender's own prevote, vote or co-signature. */
   @Tag(3)
   record Attest(int ledger, SignedAttestation attestation) implements PeerMessage {}
 

@@ -203,6 +203,7 @@ final class EpochSession {
   void resume() {
     if (voter != null) {
       voter.vote();
+      freezer.report();
     }
     if (proposer != null) {
       proposer.wake();
@@ -231,6 +232,9 @@ final class EpochSession {
       collector.discardThrough(height);
       if (detector != null) {
         detector.onSaved();
+      }
+      if (proposer != null) {
+        proposer.onCertified((Certificate) proof);
       }
     }
     if (detector != null && isHigher) {
@@ -261,6 +265,9 @@ final class EpochSession {
       case PeerMessage.Status status when status.epoch() == epoch -> roster.onStatus(peer, status);
       case PeerMessage.Attest attest -> onAttestation(peer, attest.attestation());
       case PeerMessage.Forward forward when proposer != null -> proposer.onForward(peer, forward);
+      case PeerMessage.RequestLock request
+          when request.epoch() == epoch && peer == operator && voter != null ->
+          voter.requestLock(request.throughHeight());
       case PeerMessage.Accuse accuse -> freezer.onAccusations(accuse.accusations());
       case PeerMessage.Reports reports -> freezer.onReports(reports.reports());
       case PeerMessage.Claimed claimed when claimed.epoch() == epoch -> freezer.onClaimed(peer);
@@ -295,6 +302,9 @@ final class EpochSession {
     if (isHeartbeat) {
       roster.broadcastStatus();
       fraud.repeatEvidence();
+      if (voter != null) {
+        voter.sharePrevote();
+      }
     }
     if (voter != null && detector != null) {
       voter.repair();

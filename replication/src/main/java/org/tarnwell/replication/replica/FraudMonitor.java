@@ -141,6 +141,7 @@ final class FraudMonitor {
     if (peer != session.operator && verdict.update().header().epoch() == session.epoch) {
       verdicts.put(peer, verdict);
       replica.offerPushedUpdate(peer, verdict.update());
+      replica.deferredChecks.checkAll();
       prosecuteInvalidUpdate();
     }
   }

@@ -119,6 +119,7 @@ final class Freezer {
     if (earlier == null) {
       context.host().log("freeze", replica.id, "epoch=" + session.epoch);
       repeatAccusations();
+      replica.deferredChecks.checkAll();
       // The heartbeats make every member fetch the longest chain before it reports.
       session.roster.broadcastStatus();
       context
@@ -139,7 +140,8 @@ final class Freezer {
     }
   }
 
-  private void report() {
+  /** Signs this member's one report, once it is frozen and able to. */
+  void report() {
     EpochState state = session.getState();
     EpochState.Freeze freeze = state.freeze();
     if (freeze == null
@@ -151,6 +153,10 @@ final class Freezer {
         || replica.findFinalUpdate(session.getRecord()) != null
         || session.roster.countAnswers() < session.thresholds.majority()
         || (state.amnesia() && !session.roster.hasRecovered())) {
+      return;
+    }
+    if (replica.deferredChecks.getCheckedHeight() < replica.head.getHeight()) {
+      replica.deferredChecks.checkAll();
       return;
     }
     List<Hash> hashes = new ArrayList<>();

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -55,6 +56,8 @@ final class InboundChannels {
 
   /** Each source's newest certificate, which a takeover of that source must not fall behind. */
   private final Map<Integer, Certificate> sourceCertificates = new TreeMap<>();
+
+  private int messageCount;
 
   InboundChannels(Replica replica) {
     this.replica = replica;
@@ -107,6 +110,7 @@ final class InboundChannels {
       return;
     }
     sourceCertificates.put(source, certificate);
+    messageCount = Math.min(Limits.MAX_UPDATE_ENTRIES, messageCount + received.messages().size());
     if (earlier == null) {
       held.put(source, new Held(delivery));
     } else {
@@ -146,6 +150,11 @@ final class InboundChannels {
     return epoch != null && epoch.isLiveAt(chainHeight);
   }
 
+  /** Returns how many messages have arrived since the last update. */
+  int getMessageCount() {
+    return messageCount;
+  }
+
   /** Returns whether an update at chainHeight could include a held delivery. */
   boolean hasDeliveries(long chainHeight) {
     for (Held entry : held.values()) {
@@ -158,6 +167,7 @@ final class InboundChannels {
 
   void addDeliveries(UpdateBuilder builder, long chainHeight) {
     Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+    messageCount = 0;
     Iterator<Held> iterator = held.values().iterator();
     while (iterator.hasNext()) {
       Entry.Delivery delivery = iterator.next().delivery;

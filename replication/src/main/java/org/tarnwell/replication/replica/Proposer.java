@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
@@ -27,7 +28,10 @@ import org.tarnwell.replication.storage.HistoryIndex;
 
 /** The operator's role: turns waiting work into signed updates. */
 final class Proposer {
-  private static final int MAX_UPDATES_IN_FLIGHT = 4;
+  private static final int MAX_UPDATES_IN_FLIGHT = 12;
+
+  /** Members verify only every so many certificates; that keeps their voting window open. */
+  private static final int CERTIFICATE_STRIDE = 12;
 
   /** An idle ledger saves an empty update after this many ticks. */
   private static final int IDLE_TICKS = 3;
@@ -48,8 +52,12 @@ final class Proposer {
   private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
   private final Deque<SignedRequest> requests = new ArrayDeque<>();
   private final Deque<ReadNonce> nonces = new ArrayDeque<>();
+  private final Pacer pacer;
   private long chainHeight;
-  private boolean scheduled;
+  private long scheduledAtMicros = Long.MAX_VALUE;
+  private long passedOnHeight;
+  private long lockRequestedHeight;
+  private boolean isLocking = true;
   private boolean isHeartbeatDue = true;
   private boolean areAcknowledgementsDue;
   private int idleTickCount;
@@ -60,6 +68,7 @@ final class Proposer {
     this.session = session;
     this.replica = session.replica;
     this.context = session.context;
+    pacer = new Pacer(context);
     chainHeight = context.chain().getHeight();
   }
 
@@ -121,6 +130,12 @@ final class Proposer {
 
   void onTick() {
     forwardedCounts.clear();
+    pacer.onTick();
+    QuorumProof.Certificate certificate = takeCertificate(1);
+    if (certificate != null) {
+      context.broadcast(
+          replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
+    }
     isHeartbeatDue |= ++idleTickCount >= IDLE_TICKS;
     areAcknowledgementsDue = true;
     if (replica.getRecord().pendingEpoch() <= session.epoch) {
@@ -134,11 +149,26 @@ final class Proposer {
     wake();
   }
 
-  /** Proposes after the events that are already queued, so that they share one update. */
+  /** Schedules the next update, at the earliest after the events that are already queued. */
   void wake() {
-    if (!scheduled && canPropose() && hasWork()) {
-      scheduled = true;
-      context.host().schedule(0, this::propose);
+    long now = context.getTimeMicros();
+    long delayMicros = pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount());
+    // A growing queue shortens the delay; the timer is replaced only when that halves it.
+    boolean isEarlier =
+        scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
+    if (isEarlier && canPropose() && hasWork()) {
+      long dueMicros = now + delayMicros;
+      scheduledAtMicros = dueMicros;
+      context
+          .host()
+          .schedule(
+              delayMicros,
+              () -> {
+                if (scheduledAtMicros == dueMicros) {
+                  scheduledAtMicros = Long.MAX_VALUE;
+                  propose();
+                }
+              });
     }
   }
 
@@ -183,7 +213,7 @@ final class Proposer {
   }
 
   private void propose() {
-    scheduled = false;
+
     Ledger ledger = replica.head.findLedger();
     if (ledger == null || !canPropose() || !hasWork()) {
       return;
@@ -213,13 +243,58 @@ final class Proposer {
     Signature signature = session.attest(Attestation.Kind.PROPOSE, execution.id()).signature();
     replica.append(execution, signature);
     Update update = new Update(execution.header(), signature, execution.body());
-    context
-        .host()
-        .sync(
-            () ->
-                context.broadcast(
-                    replica.listParticipants(), new PeerMessage.Propose(replica.id, update, null)));
+    pacer.onProposed(execution.id().height());
+    context.host().sync(() -> send(update));
     wake();
+  }
+
+  private void send(Update update) {
+    long height = update.header().height();
+    isLocking = !pacer.mayTryUnanimity() || (isLocking && !areAllMembersCosigning());
+    if (isLocking) {
+      requestLock(height);
+    } else {
+      context
+          .host()
+          .schedule(
+              pacer.getUnanimityTimeoutMicros(),
+              () -> {
+                if (height > Math.max(session.getCertifiedHeight(), lockRequestedHeight)
+                    && !session.isClosed()) {
+                  pacer.onUnanimityTimeout();
+                  isLocking = true;
+                  requestLock(replica.head.getHeight());
+                }
+              });
+    }
+    context.broadcast(
+        replica.listParticipants(),
+        new PeerMessage.Propose(replica.id, update, takeCertificate(CERTIFICATE_STRIDE)));
+  }
+
+  private void requestLock(long height) {
+    lockRequestedHeight = Math.max(lockRequestedHeight, height);
+    context.broadcast(
+        session.members, new PeerMessage.RequestLock(replica.id, session.epoch, height));
+  }
+
+  /** Returns whether the locked path shows that no member is dead or lagging. */
+  private boolean areAllMembersCosigning() {
+    long expectedHeight = Math.max(1, session.getCertifiedHeight() - 1);
+    return session.members.stream()
+        .allMatch(member -> session.roster.getVotedHeight(member) >= expectedHeight);
+  }
+
+  /**
+   * Returns the newest certificate if it is at least stride updates past the last one passed on.
+   */
+  private QuorumProof.@Nullable Certificate takeCertificate(int stride) {
+    QuorumProof.Certificate certificate = replica.head.findCertificate();
+    if (certificate == null || certificate.header().height() < passedOnHeight + stride) {
+      return null;
+    }
+    passedOnHeight = certificate.header().height();
+    return certificate;
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */
@@ -232,9 +307,10 @@ final class Proposer {
   }
 
   void onCertified(QuorumProof.Certificate certificate) {
-    context.broadcast(
-        replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
+    pacer.onCertified(certificate.header().height());
     if (certificate.header().handoverEpoch() != 0) {
+      context.broadcast(
+          replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
       close();
     }
   }

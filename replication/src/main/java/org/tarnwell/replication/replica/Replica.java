@@ -32,6 +32,7 @@ public final class Replica {
   final int id;
   final LedgerHead head;
   final UpdateIngest ingest;
+  final DeferredChecks deferredChecks;
   final Synchronizer synchronizer;
   final Snapshotter snapshotter;
   final OutboundChannels outbound;
@@ -53,6 +54,7 @@ public final class Replica {
     this.id = id;
     head = new LedgerHead(context, id);
     ingest = new UpdateIngest(this);
+    deferredChecks = new DeferredChecks(this);
     synchronizer = new Synchronizer(this);
     snapshotter = new Snapshotter(this);
     outbound = new OutboundChannels(this);
@@ -81,6 +83,10 @@ public final class Replica {
       }
     }
     discardVoidUpdates();
+    UpdateId start = open.getFirst().start();
+    if (start != null && head.contains(start)) {
+      deferredChecks.discardThrough(start.height());
+    }
     for (EpochRecord epoch : open) {
       if (isParticipant(epoch, context.self())) {
         sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(this, epoch));
@@ -148,6 +154,7 @@ public final class Replica {
           snapshotter.countUpdate(execution);
           outbound.onExecuted(execution);
         });
+    deferredChecks.reset();
     outbound.onCertified();
     provenHeight = Math.max(provenHeight, head.getCertifiedHeight());
   }
@@ -200,6 +207,7 @@ public final class Replica {
     } else if (header.height() > head.getCertifiedHeight()
         && header.equals(head.findHeader(header.height()))) {
       List<Execution> saved = head.certify(certificate);
+      deferredChecks.discardThrough(header.height());
       certificatesAhead.headMap(header.height(), true).clear();
       outbound.onCertified();
       pendingCalls.onCertified(saved);

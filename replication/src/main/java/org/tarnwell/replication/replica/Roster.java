@@ -160,10 +160,11 @@ final class Roster {
       long explainedHeight = session.hasAttested() ? replica.head.getHeight() : initialHeight;
       boolean isExplained =
           update.height() <= explainedHeight && (own == null || own.equals(update));
-      // After a takeover's base is decided, a log legitimately loses its void updates.
+      // A frozen log legitimately loses invalid updates, and those beyond a takeover's base.
       if (!isExplained
           && update.ledger() == replica.id
           && update.epoch() == session.epoch
+          && session.getState().freeze() == null
           && replica.findFinalUpdate(session.getRecord()) == null
           && context.verify(signed)) {
         session.enterAmnesia("a peer holds its signature at height=" + update.height());

@@ -32,6 +32,7 @@ final class SignatureCollector {
   private final EpochSession session;
   private final Replica replica;
   private final NodeContext context;
+  private final NavigableMap<Long, Map<Integer, Received>> prevotes = new TreeMap<>();
   private final NavigableMap<Long, Map<Integer, Received>> votes = new TreeMap<>();
   private final NavigableMap<Long, Map<Integer, Received>> cosignatures = new TreeMap<>();
 
@@ -49,8 +50,7 @@ final class SignatureCollector {
       return;
     }
     Map<Integer, Received> bySigner =
-        (signed.attestation().kind() == Kind.VOTE ? votes : cosignatures)
-            .computeIfAbsent(height, _ -> new TreeMap<>());
+        getTable(signed.attestation().kind()).computeIfAbsent(height, _ -> new TreeMap<>());
     Received earlier = bySigner.get(signed.signer());
     if (earlier == null) {
       bySigner.put(signed.signer(), new Received(signed, signed.signer() == context.self()));
@@ -58,6 +58,32 @@ final class SignatureCollector {
     } else if (!earlier.signed.attestation().equals(signed.attestation())) {
       session.fraud.onEvidence(new Transaction.Equivocation(earlier.signed, signed));
     }
+  }
+
+  private NavigableMap<Long, Map<Integer, Received>> getTable(Kind kind) {
+    return switch (kind) {
+      case PREVOTE -> prevotes;
+      case VOTE -> votes;
+      case COSIGN, PROPOSE -> cosignatures;
+    };
+  }
+
+  /**
+   * Returns whether every member sent a prevote or vote for id. The connections authenticate them.
+   */
+  private boolean isUnanimous(UpdateId id) {
+    for (int member : session.members) {
+      if (!hasAttested(prevotes, member, id) && !hasAttested(votes, member, id)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasAttested(
+      Map<Long, Map<Integer, Received>> table, int member, UpdateId id) {
+    Received received = table.getOrDefault(id.height(), Map.of()).get(member);
+    return received != null && received.signed.attestation().update().equals(id);
   }
 
   /** Forms a certificate or a lock for the log's update at height if enough signatures match. */
@@ -69,12 +95,11 @@ final class SignatureCollector {
     Header header = Objects.requireNonNull(replica.head.findHeader(height));
     List<NodeSignature> signatures = collect(cosignatures, id, session.thresholds.majority());
     if (signatures != null) {
-      QuorumProof.Certificate certificate = new QuorumProof.Certificate(header, signatures);
-      replica.addCertificate(certificate);
-      if (session.proposer != null) {
-        session.proposer.onCertified(certificate);
+      replica.addCertificate(new QuorumProof.Certificate(header, signatures));
+    } else if (session.voter != null && height > session.getProofHeight()) {
+      if (isUnanimous(id)) {
+        session.voter.onUnanimous(height);
       }
-    } else if (session.isMember() && height > session.getProofHeight()) {
       signatures = collect(votes, id, session.thresholds.voteThreshold());
       if (signatures != null) {
         session.onProof(new QuorumProof.Lock(header, signatures));
@@ -125,6 +150,7 @@ final class SignatureCollector {
   }
 
   void discardThrough(long height) {
+    prevotes.headMap(height, true).clear();
     votes.headMap(height, true).clear();
     cosignatures.headMap(height, true).clear();
   }

@@ -150,6 +150,7 @@ final class SnapshotDownload {
     replica.head.install(accepted, List.copyOf(chunks), restored);
     replica.snapshotter.reset();
     replica.outbound.reset();
+    replica.deferredChecks.reset();
     if (accepted.proof() != null) {
       replica.addCertificate(accepted.proof().certificate());
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
@@ -40,6 +41,7 @@ final class UpdateIngest {
     final Update update;
     final SignedAttestation proposal;
     Stage stage;
+    List<SignatureCheck> deferredChecks = List.of();
 
     Candidate(Update update, SignedAttestation proposal, Stage stage) {
       this.update = update;
@@ -132,15 +134,13 @@ final class UpdateIngest {
         || candidate.update.header().chainHeight() > context.chain().getHeight()) {
       return;
     }
-    List<SignatureCheck> checks = new ArrayList<>();
-    for (Entry entry : candidate.update.body().entries()) {
-      List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, context.chain());
-      if (entryChecks == null) {
-        candidate.stage = Stage.BAD_SIGNATURE;
-        return;
-      }
-      checks.addAll(entryChecks);
+    List<SignatureCheck> checks = listChecks(candidate.update);
+    if (checks == null) {
+      candidate.stage = Stage.BAD_SIGNATURE;
+      return;
     }
+    candidate.deferredChecks =
+        replica.deferredChecks.takeDeferrable(candidate.update.header(), checks);
     if (checks.isEmpty()) {
       candidate.stage = Stage.VERIFIED;
       return;
@@ -155,6 +155,19 @@ final class UpdateIngest {
                   passed.cardinality() == checks.size() ? Stage.VERIFIED : Stage.BAD_SIGNATURE;
               drain();
             });
+  }
+
+  /** Returns the checks of all entries, or null if an entry is invalid whatever its signatures. */
+  @Nullable List<SignatureCheck> listChecks(Update update) {
+    List<SignatureCheck> checks = new ArrayList<>();
+    for (Entry entry : update.body().entries()) {
+      List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, context.chain());
+      if (entryChecks == null) {
+        return null;
+      }
+      checks.addAll(entryChecks);
+    }
+    return checks;
   }
 
   /** Executes every candidate that is ready and extends the head. */
@@ -200,7 +213,8 @@ final class UpdateIngest {
     }
     byParent.remove(header.parent());
     if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
-      reject(candidate, "an entry's signature or the handover is invalid");
+      reject(
+          candidate.update, candidate.proposal, "an entry's signature or the handover is invalid");
       return false;
     }
     Execution execution;
@@ -208,9 +222,10 @@ final class UpdateIngest {
       execution = ledger.execute(candidate.update, context.chain());
     } catch (InvalidUpdateException exception) {
       replica.reload();
-      reject(candidate, String.valueOf(exception.getMessage()));
+      reject(candidate.update, candidate.proposal, String.valueOf(exception.getMessage()));
       return false;
     }
+    replica.deferredChecks.add(candidate.update, candidate.proposal, candidate.deferredChecks);
     replica.append(execution, candidate.update.signature());
     return true;
   }
@@ -233,8 +248,8 @@ final class UpdateIngest {
         && successor.registeredAt() <= header.chainHeight();
   }
 
-  private void reject(Candidate candidate, String reason) {
-    UpdateId id = candidate.proposal.attestation().update();
+  void reject(Update update, SignedAttestation proposal, String reason) {
+    UpdateId id = proposal.attestation().update();
     context.host().log("invalid_update", replica.id, "height=" + id.height() + " reason=" + reason);
     if (invalidHashes.size() >= WINDOW) {
       invalidHashes.clear();
@@ -242,7 +257,7 @@ final class UpdateIngest {
     invalidHashes.add(id.hash());
     EpochSession session = replica.findSession(id.epoch());
     if (session != null) {
-      session.fraud.onInvalidUpdate(candidate.update, candidate.proposal);
+      session.fraud.onInvalidUpdate(update, proposal);
     }
   }
 

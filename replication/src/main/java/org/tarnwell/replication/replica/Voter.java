@@ -1,56 +1,109 @@
 package org.tarnwell.replication.replica;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Attestation.Kind;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** A member's votes and co-signatures. Each is signed only after what it depends on is durable. */
+/**
+ * A member's prevotes, votes and co-signatures. Each is signed only after what it depends on is
+ * durable. An update gets a prevote, for the unanimous path, unless the locked path is requested.
+ */
 final class Voter {
+  /** The operator passes certificates on once a tick, so an older unsaved update is stuck. */
+  private static final int STUCK_TICKS = 3;
+
   private final EpochSession session;
   private final Replica replica;
   private final NodeContext context;
-  private long voteRequestedHeight;
-  private long cosignRequestedHeight;
-  private @Nullable SignedAttestation newestVote;
-  private @Nullable SignedAttestation newestCosignature;
-  private long votedHeightAtLastTick;
+
+  /** The members that receive prevotes at once, and co-sign on the unanimous path. */
+  private final List<Integer> cosigners = new ArrayList<>();
+
+  private final List<Integer> otherMembers = new ArrayList<>();
+  private final Map<Kind, SignedAttestation> newest = new EnumMap<>(Kind.class);
+  private final Deque<Long> headHeightsAtTicks = new ArrayDeque<>();
+  private long lockRequestedHeight;
+  private long prevoteSyncHeight;
+  private long voteSyncHeight;
+  private long cosignSyncHeight;
+  private long sharedPrevoteHeight;
 
   Voter(EpochSession session) {
     this.session = session;
     this.replica = session.replica;
     this.context = session.context;
+    CommitTuning tuning = context.settings().tuning();
+    int memberCount = session.members.size();
+    int cosignerCount = tuning.designatedCosigners() ? session.thresholds.majority() : memberCount;
+    for (int index = 0; index < memberCount; index++) {
+      // The offset spreads the co-signers' extra packets evenly over the operators.
+      int member = session.members.get((replica.id + index) % memberCount);
+      (index < cosignerCount ? cosigners : otherMembers).add(member);
+    }
+    lockRequestedHeight = tuning.unanimousPath() ? 0 : Long.MAX_VALUE;
   }
 
-  /** Votes for the updates up to the head, and co-signs those up to the lock. */
+  /** Returns whether the update at height takes the locked path. */
+  boolean needsVote(long height) {
+    return height <= lockRequestedHeight;
+  }
+
+  void requestLock(long throughHeight) {
+    lockRequestedHeight = Math.max(lockRequestedHeight, throughHeight);
+    vote();
+  }
+
+  /** Prevotes or votes for the updates up to the head, and co-signs those up to the lock. */
   void vote() {
     if (!session.canAttest() || replica.head.getId().epoch() != session.epoch) {
       return;
     }
+    long certifiedHeight = session.getCertifiedHeight();
     long lockedHeight = getLockedHeight();
     // A proof of another fork opens no window.
-    long proofHeight = lockedHeight < 0 ? session.getCertifiedHeight() : session.getProofHeight();
-    long voteHeight =
+    long proofHeight = lockedHeight < 0 ? certifiedHeight : session.getProofHeight();
+    long lastHeight =
         Math.min(replica.head.getHeight(), proofHeight + Limits.MAX_UNCERTIFIED_UPDATES);
-    boolean isCosignDue =
-        lockedHeight > Math.max(cosignRequestedHeight, session.getCertifiedHeight());
-    if (voteHeight <= voteRequestedHeight && !isCosignDue) {
+    long checkedHeight = replica.deferredChecks.getCheckedHeight();
+    if (checkedHeight < Math.min(lastHeight, lockRequestedHeight)) {
+      replica.deferredChecks.checkAll();
+    }
+    long voteHeight = Math.min(Math.min(lastHeight, lockRequestedHeight), checkedHeight);
+    long prevoteHeight = needsVote(lastHeight) ? 0 : lastHeight;
+    if (prevoteHeight <= prevoteSyncHeight
+        && voteHeight <= voteSyncHeight
+        && lockedHeight <= Math.max(cosignSyncHeight, certifiedHeight)) {
       return;
     }
-    voteRequestedHeight = Math.max(voteRequestedHeight, voteHeight);
-    cosignRequestedHeight = Math.max(cosignRequestedHeight, lockedHeight);
+    prevoteSyncHeight = Math.max(prevoteSyncHeight, prevoteHeight);
+    voteSyncHeight = Math.max(voteSyncHeight, voteHeight);
+    cosignSyncHeight = Math.max(cosignSyncHeight, lockedHeight);
     context
         .host()
         .sync(
             () -> {
               attestThrough(Kind.VOTE, voteHeight);
+              attestThrough(Kind.PREVOTE, prevoteHeight);
               attestThrough(Kind.COSIGN, lockedHeight);
             });
+  }
+
+  /** Co-signs an update for which every member, this one included, has prevoted or voted. */
+  void onUnanimous(long height) {
+    if (cosigners.contains(context.self()) && context.settings().tuning().unanimousPath()) {
+      attestThrough(Kind.COSIGN, height);
+    }
   }
 
   /** Returns the height of the proof if the log contains it, 0 if unknown, -1 if it conflicts. */
@@ -64,45 +117,63 @@ final class Voter {
   }
 
   private void attestThrough(Kind kind, long lastHeight) {
-    long first = getHeight(kind == Kind.VOTE ? newestVote : newestCosignature) + 1;
-    // A vote for a certified head is still sent, so that a slow member is not taken for dead.
+    // A certified head still gets a vote, so that a slow member is not taken for dead.
     long floor = session.getCertifiedHeight() + 1;
-    first = Math.max(first, kind == Kind.VOTE ? Math.min(floor, lastHeight) : floor);
+    long first =
+        Math.max(getHeight(kind) + 1, kind == Kind.COSIGN ? floor : Math.min(floor, lastHeight));
     first = Math.max(first, lastHeight - Limits.MAX_UNCERTIFIED_UPDATES);
+    if (kind == Kind.PREVOTE) {
+      first = Math.max(first, getHeight(Kind.VOTE) + 1);
+    }
     for (long height = first; height <= lastHeight && session.canAttest(); height++) {
       UpdateId id = replica.head.findId(height);
-      if (id == null || id.epoch() != session.epoch) {
+      if (id == null || id.epoch() != session.epoch || height <= getHeight(kind)) {
         continue;
       }
       SignedAttestation signed = session.attest(kind, id);
-      PeerMessage message = new PeerMessage.Attest(replica.id, signed);
-      if (kind == Kind.VOTE) {
-        newestVote = signed;
-        context.broadcast(session.members, message);
-      } else {
-        newestCosignature = signed;
-        context.send(session.operator, message);
-      }
+      newest.put(kind, signed);
+      List<Integer> recipients =
+          switch (kind) {
+            case PREVOTE -> cosigners;
+            case VOTE -> session.members;
+            case COSIGN, PROPOSE -> List.of(session.operator);
+          };
+      context.broadcast(recipients, new PeerMessage.Attest(replica.id, signed));
       session.collector.add(signed);
     }
   }
 
-  private static long getHeight(@Nullable SignedAttestation signed) {
+  private long getHeight(Kind kind) {
+    SignedAttestation signed = newest.get(kind);
     return signed == null ? 0 : signed.attestation().update().height();
   }
 
-  /** Repeats the newest signatures to everyone if an update has stayed unsaved for a tick. */
+  /** Shows the members that get no prevotes that this one takes part. */
+  void sharePrevote() {
+    SignedAttestation prevote = newest.get(Kind.PREVOTE);
+    if (prevote != null && getHeight(Kind.PREVOTE) > sharedPrevoteHeight) {
+      sharedPrevoteHeight = getHeight(Kind.PREVOTE);
+      context.broadcast(otherMembers, new PeerMessage.Attest(replica.id, prevote));
+    }
+  }
+
+  /** Takes the locked path, and repeats its signatures to everyone, for a stuck update. */
   void repair() {
-    boolean isStuck = votedHeightAtLastTick > session.getCertifiedHeight();
-    votedHeightAtLastTick = getHeight(newestVote);
-    if (!isStuck || session.isClosed()) {
+    UpdateId head = replica.head.getId();
+    headHeightsAtTicks.addLast(head.epoch() == session.epoch ? head.height() : 0);
+    if (headHeightsAtTicks.size() < STUCK_TICKS
+        || headHeightsAtTicks.removeFirst() <= session.getCertifiedHeight()
+        || session.isClosed()) {
       return;
     }
+    requestLock(head.height());
+
     if (session.findProof() instanceof QuorumProof.Lock lock) {
       context.broadcast(session.members, new PeerMessage.Certified(replica.id, lock));
     }
-    for (SignedAttestation signed : Arrays.asList(newestVote, newestCosignature)) {
-      if (signed != null && getHeight(signed) > session.getCertifiedHeight()) {
+    for (Kind kind : List.of(Kind.VOTE, Kind.COSIGN)) {
+      SignedAttestation signed = newest.get(kind);
+      if (signed != null && getHeight(kind) > session.getCertifiedHeight()) {
         context.broadcast(session.participants, new PeerMessage.Attest(replica.id, signed));
       }
     }

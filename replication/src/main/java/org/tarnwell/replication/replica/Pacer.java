@@ -1,0 +1,103 @@
+package org.tarnwell.replication.replica;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tarnwell.replication.host.CommitTuning;
+
+/**
+ * Decides when the operator proposes and on which commit path. An update's fixed cost in packets
+ * and syncs exceeds that of dozens of entries, so updates are spaced further apart as the commit
+ * latency shows that the quorum's machines are queueing.
+ */
+final class Pacer {
+  /** A queue of this many entries halves the interval, since it amortizes the fixed cost. */
+  private static final int HALVING_QUEUE_LENGTH = 64;
+
+  private static final int MAX_INTERVALS_PER_BLOCK = 32;
+  private static final long MIN_TIMEOUT_MICROS = 30_000;
+
+  private final NodeContext context;
+  private final CommitTuning tuning;
+  private final NavigableMap<Long, Long> proposedAtMicros = new TreeMap<>();
+  private long lastProposedAtMicros;
+  private long latencyMicros;
+  private long deviationMicros;
+  private long minLatencyMicros = Long.MAX_VALUE;
+  private long previousMinLatencyMicros = Long.MAX_VALUE;
+  private int tickCount;
+  private long lockedUntilMicros;
+  private long holdMicros;
+
+  Pacer(NodeContext context) {
+    this.context = context;
+    this.tuning = context.settings().tuning();
+    lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
+    lockedUntilMicros = lastProposedAtMicros;
+  }
+
+  /** Returns how much longer the next update should wait for more entries. */
+  long getDelayMicros(int queueLength) {
+    long unloadedMicros =
+        Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
+    long intervalMicros =
+        Math.max(
+            Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100),
+            (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100);
+    intervalMicros = Math.min(intervalMicros, context.getBlockMicros() / MAX_INTERVALS_PER_BLOCK);
+    intervalMicros = intervalMicros * HALVING_QUEUE_LENGTH / (HALVING_QUEUE_LENGTH + queueLength);
+    return Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
+  }
+
+  void onProposed(long height) {
+    lastProposedAtMicros = context.getTimeMicros();
+    proposedAtMicros.put(height, lastProposedAtMicros);
+  }
+
+  void onCertified(long height) {
+    Long startMicros = proposedAtMicros.get(height);
+    proposedAtMicros.headMap(height, true).clear();
+    if (startMicros == null) {
+      return;
+    }
+    long sampleMicros = context.getTimeMicros() - startMicros;
+    minLatencyMicros = Math.min(minLatencyMicros, sampleMicros);
+    if (latencyMicros == 0) {
+      latencyMicros = sampleMicros;
+    }
+    // One pause is no sign of lasting load, so a sample counts as at most twice the average.
+    sampleMicros = Math.min(sampleMicros, 2 * latencyMicros + 1000);
+    deviationMicros += (Math.abs(sampleMicros - latencyMicros) - deviationMicros) / 4;
+    latencyMicros += (sampleMicros - latencyMicros) / 8;
+  }
+
+  /** Forgets old minima, so that a longer network path is not taken for load for ever. */
+  void onTick() {
+    if (++tickCount % (30 * NodeContext.TICKS_PER_BLOCK) == 0) {
+      previousMinLatencyMicros = minLatencyMicros;
+      minLatencyMicros = Long.MAX_VALUE;
+    }
+  }
+
+  /** Returns how long an update may wait for unanimity before it takes the locked path. */
+  long getUnanimityTimeoutMicros() {
+    return Math.min(
+        context.getTickMicros(),
+        latencyMicros
+            + Math.max(MIN_TIMEOUT_MICROS, Math.max(latencyMicros / 2, 4 * deviationMicros)));
+  }
+
+  /** Keeps to the locked path for a while, and for longer each time that unanimity fails again. */
+  void onUnanimityTimeout() {
+    long now = context.getTimeMicros();
+    if (now >= lockedUntilMicros) {
+      boolean isRepeated = now - lockedUntilMicros < context.getTickMicros() + holdMicros;
+      holdMicros = isRepeated ? Math.min(4 * holdMicros, context.getBlockMicros()) : 0;
+      holdMicros = Math.max(holdMicros, context.getTickMicros() / 16);
+      lockedUntilMicros = now + holdMicros;
+    }
+  }
+
+  boolean mayTryUnanimity() {
+    return tuning.unanimousPath() && context.getTimeMicros() >= lockedUntilMicros;
+  }
+}
