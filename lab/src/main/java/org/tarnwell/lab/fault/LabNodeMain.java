@@ -1,14 +1,20 @@
 package org.tarnwell.lab.fault;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.server.NodeServer;
 
 /** The main class of a lab network's nodes: the production server around a {@link FaultyNode}. */
 public final class LabNodeMain {
   private static final int CRASH_AFTER_WIN_EXIT_CODE = 75;
+
+  /** A {@link CommitTuning} in JSON, for measuring each of its settings by itself. */
+  private static final String TUNING_PROPERTY = "tarnwell.lab.tuning";
 
   private LabNodeMain() {}
 
@@ -18,11 +24,16 @@ public final class LabNodeMain {
     FaultState initialState =
         new FaultChannel(Objects.requireNonNull(configFile.getParent()))
             .startListening(newState::set);
+    String tuningJson = System.getProperty(TUNING_PROPERTY);
+    CommitTuning tuning =
+        tuningJson == null
+            ? CommitTuning.DEFAULTS
+            : Json.read(CommitTuning.class, tuningJson.getBytes(StandardCharsets.UTF_8));
     NodeServer.run(
         configFile,
         (settings, store, host) ->
             new FaultyNode(
-                settings,
+                settings.withTuning(tuning),
                 store,
                 new FaultyHost(host, initialState),
                 newState,
