@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -134,7 +135,7 @@ class NodeServerTest {
   void failedEventLeavesNoPartialWrites() throws Exception {
     LoopThread thread = fixture.startNode();
     StubNode failing = fixture.node;
-    java.util.concurrent.CountDownLatch failed = new java.util.concurrent.CountDownLatch(1);
+    CountDownLatch failed = new CountDownLatch(1);
     thread.runOnLoop(
         () ->
             failing.host.schedule(

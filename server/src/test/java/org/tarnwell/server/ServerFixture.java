@@ -1,6 +1,7 @@
 package org.tarnwell.server;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -165,7 +166,7 @@ final class ServerFixture implements AutoCloseable {
     try {
       return sendRaw(port, "GET /metrics HTTP/1.0\r\n\r\n");
     } catch (IOException exception) {
-      throw new java.io.UncheckedIOException(exception);
+      throw new UncheckedIOException(exception);
     }
   }
 

@@ -47,7 +47,7 @@ final class StaticFiles {
     try (InputStream input =
         mediaType == null ? null : StaticFiles.class.getResourceAsStream("/web" + path)) {
       if (mediaType == null || input == null) {
-        Router.refuseUnknownPath(exchange);
+        throw Router.createNotFound(exchange);
       } else {
         exchange.setHeader(
             "content-security-policy",

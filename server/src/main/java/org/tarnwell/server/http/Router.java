@@ -14,7 +14,10 @@ public final class Router {
       String method, String template, List<String> segments, Consumer<Exchange> handler) {}
 
   private final List<Route> routes = new ArrayList<>();
-  private Consumer<Exchange> fallback = Router::refuseUnknownPath;
+  private Consumer<Exchange> fallback =
+      exchange -> {
+        throw createNotFound(exchange);
+      };
 
   public void addRoute(String method, String template, Consumer<Exchange> handler) {
     routes.add(new Route(method, template, splitPath(template), handler));
@@ -30,8 +33,8 @@ public final class Router {
     return routes.stream().map(route -> route.method() + " " + route.template()).toList();
   }
 
-  public static void refuseUnknownPath(Exchange exchange) {
-    throw new ApiException(ProblemCode.NOT_FOUND, "no route for path=" + exchange.getPath());
+  public static ApiException createNotFound(Exchange exchange) {
+    return new ApiException(ProblemCode.NOT_FOUND, "no route for path=" + exchange.getPath());
   }
 
   void dispatch(Exchange exchange) {
@@ -56,7 +59,7 @@ public final class Router {
     if (exchange.getMethod().equals("GET")) {
       fallback.accept(exchange);
     } else {
-      refuseUnknownPath(exchange);
+      throw createNotFound(exchange);
     }
   }
 

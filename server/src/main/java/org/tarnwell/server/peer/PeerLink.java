@@ -1,5 +1,6 @@
 package org.tarnwell.server.peer;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +73,7 @@ final class PeerLink {
       handleLoss();
       return;
     }
-    java.net.InetSocketAddress address;
+    InetSocketAddress address;
     try {
       address = Sockets.parseAddress(operator.peerAddress());
     } catch (IllegalArgumentException exception) {

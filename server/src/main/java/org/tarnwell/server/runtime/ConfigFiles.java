@@ -2,6 +2,7 @@ package org.tarnwell.server.runtime;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
@@ -21,7 +22,7 @@ public final class ConfigFiles {
   public static <T> T readJson(Class<T> type, Path file) throws IOException {
     try {
       return Json.read(type, Files.readAllBytes(file));
-    } catch (java.nio.file.NoSuchFileException exception) {
+    } catch (NoSuchFileException exception) {
       throw new IOException("file=" + file + " does not exist", exception);
     } catch (MalformedException exception) {
       throw new IOException("file=" + file + " is invalid: " + exception.getMessage(), exception);

@@ -1,5 +1,7 @@
 package org.tarnwell.server.runtime;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
@@ -25,8 +27,8 @@ public final class Log {
   }
 
   public static void logError(String event, Throwable error) {
-    java.io.StringWriter trace = new java.io.StringWriter();
-    error.printStackTrace(new java.io.PrintWriter(trace));
+    StringWriter trace = new StringWriter();
+    error.printStackTrace(new PrintWriter(trace));
     writeLine("error", event, null, trace.toString());
   }
 

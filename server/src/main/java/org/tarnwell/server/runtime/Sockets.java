@@ -5,6 +5,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -96,12 +98,12 @@ public final class Sockets {
   }
 
   private static void connectChannel(Channel channel, InetSocketAddress address) {
-    channel.connect(address).addListener(io.netty.channel.ChannelFutureListener.CLOSE_ON_FAILURE);
+    channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   /** Closes the socket at once, without waiting for a TLS close alert to be sent. */
   public static void abort(Channel channel) {
-    io.netty.channel.ChannelHandlerContext first = channel.pipeline().firstContext();
+    ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first == null) {
       channel.close();
     } else {

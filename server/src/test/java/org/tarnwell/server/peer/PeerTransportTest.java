@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,7 +56,7 @@ class PeerTransportTest {
   private final class TestPeer implements PeerTransport.Listener {
     final int id;
     final List<PeerMessage> received = new CopyOnWriteArrayList<>();
-    final Set<Integer> senders = java.util.concurrent.ConcurrentHashMap.newKeySet();
+    final Set<Integer> senders = ConcurrentHashMap.newKeySet();
     final AtomicInteger resets = new AtomicInteger();
     final LoopThread thread;
     volatile PeerTransport transport;
@@ -266,7 +268,7 @@ class PeerTransportTest {
             Sockets.connect(
                 client.transport.getLoop(),
                 Sockets.parseAddress("" + server.port),
-                (Consumer<io.netty.channel.epoll.EpollSocketChannel>)
+                (Consumer<EpollSocketChannel>)
                     channel -> {
                       SslHandler tls =
                           client.transport.getTls().createHandler(channel.alloc(), true);

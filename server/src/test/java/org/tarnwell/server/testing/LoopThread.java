@@ -2,6 +2,8 @@ package org.tarnwell.server.testing;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -50,7 +52,7 @@ public final class LoopThread implements AutoCloseable {
 
   /** Runs task as an event and returns its result. */
   public <T> T callOnLoop(Callable<T> task) {
-    java.util.concurrent.FutureTask<T> future = new java.util.concurrent.FutureTask<>(task);
+    FutureTask<T> future = new FutureTask<>(task);
     loop.post(future);
     try {
       return future.get(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -60,7 +62,7 @@ public final class LoopThread implements AutoCloseable {
   }
 
   public void runOnLoop(Runnable task) {
-    callOnLoop(java.util.concurrent.Executors.callable(task));
+    callOnLoop(Executors.callable(task));
   }
 
   @Override

@@ -1,0 +1,51 @@
+# Storage
+
+## Problem
+
+A node syncs before each signature, so syncs are on the critical path, and 400 nodes may share one
+disk that gives about 20,000 syncs/s. A torn final record must need no repair, but the loss of a
+synced record must be detected, since a node that forgets a vote can sign a conflicting one.
+
+Microbenchmarks before the design, for 500 bytes:
+
+| Method | p50 µs | CPU µs |
+| --- | --- | --- |
+| RocksDB synced batch | 346–383 | 120–154 |
+| The same with a recycled log file | 210–224 | 73–79 |
+| A pre-written file of our own | 193–213 | 70–93 |
+
+A log of our own gains little over a recycled one, and history needs an index anyway. The options
+below were compared by reasoning; only the chosen ones were built.
+
+## Who writes
+
+The first plan wrote one batch per loop turn on the core thread, with only the sync on another
+thread. That costs a `write` call per turn, and a RocksDB write stall would block every socket.
+Instead writes collect in a sorted map, and the writer thread applies and syncs the whole map in one
+call. One batch is in flight while the next collects, so batches grow with load and no timer delays
+a sync. Reads consult both maps first. Batches are cut only between events, which makes each event
+atomic. Writes that nobody syncs leave after 1 s or 1 MiB; past 32 MiB the core thread waits.
+
+## Torn write or corruption
+
+| Recovery mode | Flaw |
+| --- | --- |
+| `AbsoluteConsistency` | A torn tail prevents the start. |
+| `TolerateCorruptedTailRecords` | A truncated or deleted log passes as a torn tail, and the mode does not suit recycled logs. |
+| `PointInTimeRecovery` | Silently drops everything after the first damaged record. |
+
+We use the last, with a check of our own. After each sync the writer stores the sequence number in a
+memory-mapped file, `SYNCED`, with no system call. If recovery ends below that number, synced data is
+gone. The file is never synced, so after power loss it can lag by the kernel's writeback delay. Damage
+within that window is left to the start-up handshake with the peers. The error names the log files
+and both sequence numbers, but no byte offset.
+
+A node moves a corrupt store aside and starts empty, which is the amnesia path that exists anyway.
+The chain has no peers to recover from, so it refuses to start.
+
+## Memory
+
+Indexes and bloom filters are partitioned and live in the block cache, so memory does not grow with
+history. Compression is off, because the values are mostly keys, hashes and signatures. Universal
+compaction was chosen for its lower write amplification; it was not compared with leveled
+compaction, and it can need twice the data size on disk.
