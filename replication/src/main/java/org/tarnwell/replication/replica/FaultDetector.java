@@ -194,7 +194,7 @@ final class FaultDetector {
     List<Integer> notVoting = new ArrayList<>();
     for (int member : session.members) {
       PeerMessage.Status status = session.roster.findRecentStatus(member);
-      if (status == null || status.amnesia()
+      if ((status == null || status.amnesia())
           ? notVotingMicros.containsKey(member)
           : areVotesOverdue && !voters.contains(member)) {
         notVoting.add(member);
