@@ -4,38 +4,40 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/**
- * One shard's view of a ledger's totals before and after a run.
- *
- * @param netInflow the amounts that the shard's transfers moved into the ledger, less those moved
- *     out
- * @param endHeight the height of the header that gave the end totals
- * @param endBalances includes the operator's wallet, so fees do not change it
- */
-public record LedgerBooks(
-    int ledger,
-    long startBalances,
-    long netInflow,
-    long endHeight,
-    long endBalances,
-    long endPendingOutbound) {
+/** One shard's view of a ledger before and after a run, and of what its own transfers changed. */
+public record LedgerBooks(int ledger, Holdings start, Holdings end, Flows flows) {
+  /**
+   * A ledger's totals at one height.
+   *
+   * @param operatorBalances the wallets of its past and present operators, which receive only fees
+   */
+  public record Holdings(
+      long height, long customerBalances, long operatorBalances, long pendingOutbound) {}
+
+  /** netInflow is the change of the customers' balances, after the fees that they paid. */
+  public record Flows(long netInflow, long paidFees) {}
 
   /**
-   * Checks that a ledger's balances changed by exactly the transfers of all shards. Value that is
-   * still pending may or may not have been credited; without any, the check is an equality.
+   * Checks that the customers' balances changed by exactly the transfers of all shards, and that
+   * the operators earned no more than the fees. The shard that drained last has the newest end
+   * totals.
    */
   public static void checkConservation(List<LedgerBooks> shardViews, Violations violations) {
     LedgerBooks newest =
-        Collections.max(shardViews, Comparator.comparingLong(LedgerBooks::endHeight));
-    long expected =
-        newest.startBalances() + shardViews.stream().mapToLong(LedgerBooks::netInflow).sum();
-    if (expected < newest.endBalances()
-        || expected > newest.endBalances() + newest.endPendingOutbound()) {
+        Collections.max(shardViews, Comparator.comparingLong(books -> books.end().height()));
+    long netInflow = shardViews.stream().mapToLong(books -> books.flows().netInflow()).sum();
+    long paidFees = shardViews.stream().mapToLong(books -> books.flows().paidFees()).sum();
+    Holdings start = newest.start();
+    Holdings end = newest.end();
+    // A fee stays in pending_outbound until the destination acknowledges the credit.
+    long earnedFees = end.operatorBalances() - start.operatorBalances();
+    if (end.customerBalances() != start.customerBalances() + netInflow
+        || earnedFees > paidFees + start.pendingOutbound()
+        || earnedFees < paidFees - end.pendingOutbound()) {
       violations.addViolation(
           "P4",
-          "ledger %d has balances=%d pending_outbound=%d, but its clients' transfers give %d"
-              .formatted(
-                  newest.ledger(), newest.endBalances(), newest.endPendingOutbound(), expected));
+          "ledger %d went from %s to %s, but the transfers give netInflow=%d and paidFees=%d"
+              .formatted(newest.ledger(), start, end, netInflow, paidFees));
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ClientRecord;
 import org.tarnwell.lab.record.ReadLog.Read;
@@ -82,11 +83,12 @@ public final class RecordChecker {
    *
    * @param audited the wallets whose whole history was replayed; the rest are on unavailable
    *     ledgers
-   * @return for each ledger, the amounts that this shard moved into it, less those moved out
+   * @return for each ledger, what this shard's transfers changed
    */
-  public long[] checkTransfers(IntPredicate audited) {
+  public List<LedgerBooks.Flows> checkTransfers(IntPredicate audited) {
     TransferLog log = record.transfers();
     long[] netInflows = new long[layout.getLedgerCount()];
+    long[] paidFees = new long[layout.getLedgerCount()];
     for (int row = 0; row < log.getRowCount(); row++) {
       Transfer transfer = log.getTransfer(row);
       boolean senderAudited = audited.test(transfer.sender());
@@ -105,13 +107,16 @@ public final class RecordChecker {
         checkAnswer(row, transfer, debited, credited, refunded);
       }
       if (debited && !refunded) {
-        netInflows[layout.getLedger(transfer.sender())] -= transfer.amount();
+        netInflows[layout.getLedger(transfer.sender())] -= transfer.amount() + record.fee();
+        paidFees[layout.getLedger(transfer.sender())] += record.fee();
       }
       if (credited) {
         netInflows[layout.getLedger(transfer.receiver())] += transfer.amount();
       }
     }
-    return netInflows;
+    return IntStream.range(0, netInflows.length)
+        .mapToObj(ledger -> new LedgerBooks.Flows(netInflows[ledger], paidFees[ledger]))
+        .toList();
   }
 
   private void checkAtomicity(

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.server.http.Exchange;
 
 /** Applies delays and isolation between wallets and the chain. Nodes apply their own. */
 public final class ChainFaultTransport implements Transport {

@@ -1,10 +1,12 @@
 package org.tarnwell.lab.load;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +20,10 @@ import org.tarnwell.lab.check.LedgerBooks;
 import org.tarnwell.lab.check.RecordChecker;
 import org.tarnwell.lab.check.Violations;
 import org.tarnwell.lab.check.WalletAudit;
+import org.tarnwell.lab.fault.FaultImpact;
 import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
+import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
@@ -31,9 +35,7 @@ import org.tarnwell.protocol.wallet.Address;
 final class FinalCheck {
   private static final int UNTOUCHED_SAMPLE_SIZE = 10_000;
 
-  /**
-   * How long a ledger that is beyond recovery, or a channel's last acknowledgement, is waited for.
-   */
+  /** How long a ledger that is beyond recovery is waited for. */
   private static final int GRACE_BLOCKS = 3;
 
   private final Workload workload;
@@ -43,8 +45,8 @@ final class FinalCheck {
   private final WalletLayout layout;
   private final RecordChecker checker;
 
-  /** The newest header of each ledger that has answered every query. */
-  private final Map<Integer, Header> headers = new ConcurrentHashMap<>();
+  /** The newest totals of each ledger that has answered every query. */
+  private final Map<Integer, LedgerTotals> totals = new ConcurrentHashMap<>();
 
   private final LongAdder walletCount = new LongAdder();
   private final LongAdder entryCount = new LongAdder();
@@ -64,17 +66,21 @@ final class FinalCheck {
   }
 
   /** Finds the ledgers that answer. It is a violation if one within the fault model does not. */
-  void probeLedgers(IntPredicate beyondRecovery) throws InterruptedException {
+  void probeLedgers(ChainState state, FaultImpact impact) throws InterruptedException {
     long graceMs = (long) GRACE_BLOCKS * workload.network().blockIntervalMs();
-    WalletSweep.queryWallets(
-        IntStream.range(0, layout.getLedgerCount()).map(layout::getFirstWallet),
-        wallet ->
-            beyondRecovery.test(layout.getLedger(wallet))
-                ? readHeader(wallet).orTimeout(graceMs, TimeUnit.MILLISECONDS)
-                : readHeader(wallet),
-        (wallet, failure) -> {
-          if (!beyondRecovery.test(layout.getLedger(wallet))) {
-            reportUnavailable(wallet, failure);
+    IntPredicate beyondRecovery = ledger -> impact.isBeyondRecovery(state.getCurrentEpoch(ledger));
+    QuerySweep.runQueries(
+        IntStream.range(0, layout.getLedgerCount()),
+        ledger -> {
+          CompletableFuture<LedgerTotals> answer = LedgerTotals.readTotals(client, state, ledger);
+          return (beyondRecovery.test(ledger)
+                  ? answer.orTimeout(graceMs, TimeUnit.MILLISECONDS)
+                  : answer)
+              .thenAccept(result -> totals.put(ledger, result));
+        },
+        (ledger, failure) -> {
+          if (!beyondRecovery.test(ledger)) {
+            reportUnavailable(ledger, failure);
           }
         });
   }
@@ -97,7 +103,7 @@ final class FinalCheck {
     // rest.
     IntPredicate paged =
         wallet -> knownSequences.applyAsInt(wallet) > Limits.MAX_HISTORY_PAGE_ENTRIES;
-    WalletSweep.queryWallets(
+    QuerySweep.runQueries(
         IntStream.concat(
                 Arrays.stream(order).filter(paged), Arrays.stream(order).filter(paged.negate()))
             .filter(wallet -> selected.get(wallet) && isAvailable(wallet)),
@@ -105,48 +111,38 @@ final class FinalCheck {
             ownOffline.test(wallet)
                 ? recoverWallet(wallet, seeds)
                 : auditPages(record.wallets().getAddress(wallet), checker.beginAudit(wallet)),
-        this::reportUnavailable);
+        (wallet, failure) -> reportUnavailable(layout.getLedger(wallet), failure));
   }
 
   /** Checks the transfers, and returns each available ledger's books. Call it after the audits. */
-  List<LedgerBooks> closeBooks(long[] startBalances) throws InterruptedException {
-    long[] netInflows = checker.checkTransfers(this::isAvailable);
-    // Conservation is exact only for a ledger with nothing pending.
-    long deadlineNs =
-        System.nanoTime() + GRACE_BLOCKS * 1_000_000L * workload.network().blockIntervalMs();
-    List<Header> unsettled = listHeaders();
-    while (true) {
-      WalletSweep.queryWallets(
-          unsettled.stream().mapToInt(header -> layout.getFirstWallet(header.ledger())),
-          this::readHeader,
-          this::reportUnavailable);
-      unsettled =
-          listHeaders().stream().filter(header -> header.totals().pendingOutbound() > 0).toList();
-      if (unsettled.isEmpty() || System.nanoTime() - deadlineNs > 0) {
-        break;
-      }
-      Thread.sleep(workload.network().blockIntervalMs() / 10);
-    }
-    return listHeaders().stream()
-        .map(
-            header ->
+  List<LedgerBooks> closeBooks(ChainState state, Map<Integer, LedgerTotals> openingTotals)
+      throws InterruptedException {
+    List<LedgerBooks.Flows> flows = checker.checkTransfers(this::isAvailable);
+    QuerySweep.runQueries(
+        IntStream.range(0, layout.getLedgerCount()).filter(totals::containsKey),
+        ledger ->
+            LedgerTotals.readTotals(client, state, ledger)
+                .thenAccept(result -> totals.put(ledger, result)),
+        this::reportUnavailable);
+    List<LedgerBooks> books = new ArrayList<>();
+    totals.forEach(
+        (ledger, end) ->
+            books.add(
                 new LedgerBooks(
-                    header.ledger(),
-                    startBalances[header.ledger()],
-                    netInflows[header.ledger()],
-                    header.height(),
-                    header.totals().balances(),
-                    header.totals().pendingOutbound()))
-        .toList();
+                    ledger,
+                    Objects.requireNonNull(openingTotals.get(ledger)).getHoldings(),
+                    end.getHoldings(),
+                    flows.get(ledger))));
+    return books;
   }
 
   List<Header> listHeaders() {
-    return List.copyOf(headers.values());
+    return totals.values().stream().map(LedgerTotals::header).toList();
   }
 
   List<Integer> listUnavailableLedgers() {
     return IntStream.range(0, layout.getLedgerCount())
-        .filter(ledger -> !headers.containsKey(ledger))
+        .filter(ledger -> !totals.containsKey(ledger))
         .boxed()
         .toList();
   }
@@ -161,13 +157,7 @@ final class FinalCheck {
   }
 
   private boolean isAvailable(int wallet) {
-    return headers.containsKey(layout.getLedger(wallet));
-  }
-
-  private CompletableFuture<?> readHeader(int wallet) {
-    return client
-        .getBalance(record.wallets().getAddress(wallet))
-        .thenAccept(view -> headers.put(layout.getLedger(wallet), view.header()));
+    return totals.containsKey(layout.getLedger(wallet));
   }
 
   /** Uses only what the wallet's key file holds: its secret seed and its ledger. */
@@ -193,10 +183,8 @@ final class FinalCheck {
             });
   }
 
-  private void reportUnavailable(int wallet, Throwable failure) {
-    headers.remove(layout.getLedger(wallet));
-    violations.addViolation(
-        "P3",
-        "ledger " + layout.getLedger(wallet) + " does not serve wallet " + wallet + ": " + failure);
+  private void reportUnavailable(int ledger, Throwable failure) {
+    totals.remove(ledger);
+    violations.addViolation("P3", "ledger " + ledger + " does not serve its wallets: " + failure);
   }
 }

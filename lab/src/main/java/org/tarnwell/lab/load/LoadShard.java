@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -66,7 +67,7 @@ public final class LoadShard implements AutoCloseable {
   private final TrafficModel model;
   private final SpendableBalances balances;
   private final Violations violations = new Violations();
-  private final long[] startBalances;
+  private final Map<Integer, LedgerTotals> openingTotals = new ConcurrentHashMap<>();
   private final int threadCount;
   private final ChainFaultTransport transport;
   private final NetworkClient trafficClient;
@@ -90,7 +91,7 @@ public final class LoadShard implements AutoCloseable {
             new ReadLog(computeCapacity(phase -> phase.mix().readsPerTransfer())));
     balances =
         new SpendableBalances(network.wallets(), shard.run() == 0 ? network.initialBalance() : 0);
-    startBalances = new long[network.operators()];
+
     double peakRate =
         workload.phases().stream()
             .mapToDouble(phase -> phase.rate() * (1 + phase.mix().readsPerTransfer()))
@@ -139,18 +140,15 @@ public final class LoadShard implements AutoCloseable {
     trafficClient.prefetchRoutes().join();
     checkClient.prefetchRoutes().join();
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-    WalletSweep.queryWallets(
-        IntStream.range(0, layout.getLedgerCount()).map(layout::getFirstWallet),
-        wallet ->
-            trafficClient
-                .getBalance(shared.wallets().getAddress(wallet))
-                .thenAccept(
-                    view ->
-                        startBalances[layout.getLedger(wallet)] =
-                            view.header().totals().balances()),
+    ChainState state = observer.replayState();
+    QuerySweep.runQueries(
+        IntStream.range(0, layout.getLedgerCount()),
+        ledger ->
+            LedgerTotals.readTotals(trafficClient, state, ledger)
+                .thenAccept(totals -> openingTotals.put(ledger, totals)),
         (_, failure) -> firstFailure.compareAndSet(null, failure));
     if (record.shard().run() > 0) {
-      WalletSweep.queryWallets(
+      QuerySweep.runQueries(
           Arrays.stream(
                   new Seeds(workload.seed()).createPermutation("opening", layout.getWalletCount()))
               .filter(
@@ -201,14 +199,12 @@ public final class LoadShard implements AutoCloseable {
     FaultImpact impact =
         new FaultImpact(plan.resolveFaults(clock.getTimeS()), workload.network().blockIntervalMs());
     FinalCheck check = new FinalCheck(workload, checkClient, record, violations);
-    ChainState drainedState = ChainState.replayBlocks(observer.listBlocks());
-    check.probeLedgers(ledger -> impact.isBeyondRecovery(drainedState.getCurrentEpoch(ledger)));
+    check.probeLedgers(observer.replayState(), impact);
     check.auditWallets(model, driver::getVerifiedSequence);
-    List<LedgerBooks> books = check.closeBooks(startBalances);
+    List<LedgerBooks> books = check.closeBooks(observer.replayState(), openingTotals);
     ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
 
-    BitSet affectedLedgers =
-        impact.listAffectedLedgers(ChainState.replayBlocks(observer.listBlocks()));
+    BitSet affectedLedgers = impact.listAffectedLedgers(observer.replayState());
     SampleCollector collector = new SampleCollector(record);
     List<ShardReport.PhaseSamples> phases =
         IntStream.range(0, phaseCpuS.length)

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
@@ -48,6 +49,10 @@ public final class ChainObserver implements AutoCloseable {
 
   public synchronized List<Block> listBlocks() {
     return List.copyOf(blocks);
+  }
+
+  public ChainState replayState() {
+    return ChainState.replayBlocks(listBlocks());
   }
 
   /** Fetches the chain's summary and all blocks up to its height. Returns null after timeout. */

@@ -52,7 +52,7 @@ class RecordCheckerTest {
           new ReadLog(100));
   private final List<List<Posting>> postings =
       Stream.<List<Posting>>generate(ArrayList::new).limit(4).toList();
-  private long[] netInflows;
+  private List<LedgerBooks.Flows> flows;
 
   RecordCheckerTest() {
     completeTransfer(0, 2, 100, 1, 1);
@@ -68,7 +68,8 @@ class RecordCheckerTest {
     record.transfers().recordStatus(startTransfer(Kind.OVERDRAFT, 0, 3, 9999), Status.REJECTED, 1);
     recordRead(2, 2);
     assertThat(listViolations()).isEmpty();
-    assertThat(netInflows).containsExactly(-150, 150);
+    assertThat(flows)
+        .containsExactly(new LedgerBooks.Flows(-152, 2), new LedgerBooks.Flows(150, 0));
   }
 
   @Test
@@ -126,15 +127,10 @@ class RecordCheckerTest {
   void leavesOtherShardsEntriesToTheLedgerSums() {
     postings.get(3).add(new Posting(EntryType.CREDIT, new Shard(1, 1, 2).createId(0), 7, 1, 1, 0));
     assertThat(listViolations()).isEmpty();
-    for (long endBalances : List.of(2156L, 2157L, 2158L)) {
-      Violations violations = new Violations();
-      LedgerBooks.checkConservation(
-          List.of(
-              new LedgerBooks(1, 2000, netInflows[1], 8, 2150, 0),
-              new LedgerBooks(1, 2000, 7, 9, endBalances, 0)),
-          violations);
-      assertThat(violations.listViolations()).hasSize(endBalances == 2157 ? 0 : 1);
-    }
+    assertThat(checkSums(2157, 0)).isEmpty();
+    assertThat(checkSums(2156, 0)).hasSize(1);
+    assertThat(checkSums(2158, 0)).hasSize(1);
+    assertThat(checkSums(2157, 1)).hasSize(1);
   }
 
   @Test
@@ -178,6 +174,21 @@ class RecordCheckerTest {
       completeTransfer(1, 2, 1, chainHeight, chainHeight);
     }
     assertViolation("P2", "ended at 5");
+  }
+
+  private List<Violation> checkSums(long customerBalances, long operatorBalances) {
+    LedgerBooks.Holdings start = new LedgerBooks.Holdings(1, 2000, 0, 0);
+    Violations violations = new Violations();
+    LedgerBooks.checkConservation(
+        List.of(
+            new LedgerBooks(1, start, new LedgerBooks.Holdings(8, 2150, 0, 0), flows.get(1)),
+            new LedgerBooks(
+                1,
+                start,
+                new LedgerBooks.Holdings(9, customerBalances, operatorBalances, 0),
+                new LedgerBooks.Flows(7, 0))),
+        violations);
+    return violations.listViolations();
   }
 
   private int startTransfer(Kind kind, int sender, int receiver, long amount) {
@@ -271,7 +282,7 @@ class RecordCheckerTest {
       history.forEach(audit::addEntry);
       audit.finishAudit(getState(wallet, history));
     }
-    netInflows = checker.checkTransfers(_ -> true);
+    flows = checker.checkTransfers(_ -> true);
     return violations.listViolations();
   }
 

@@ -8,30 +8,32 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Runs an asynchronous query for many wallets, with a bounded number outstanding. */
-final class WalletSweep {
+/**
+ * Runs an asynchronous query for many wallet or ledger indexes, with a bounded number outstanding.
+ */
+final class QuerySweep {
   private static final int MAX_OUTSTANDING_QUERIES = 4096;
 
-  private WalletSweep() {}
+  private QuerySweep() {}
 
   /** Returns when every query has ended. onFailure may be called from any thread. */
-  static void queryWallets(
-      IntStream wallets,
+  static void runQueries(
+      IntStream indexes,
       IntFunction<CompletableFuture<?>> query,
       BiConsumer<Integer, Throwable> onFailure)
       throws InterruptedException {
     Semaphore permits = new Semaphore(MAX_OUTSTANDING_QUERIES);
-    for (PrimitiveIterator.OfInt iterator = wallets.iterator(); iterator.hasNext(); ) {
-      int wallet = iterator.nextInt();
+    for (PrimitiveIterator.OfInt iterator = indexes.iterator(); iterator.hasNext(); ) {
+      int index = iterator.nextInt();
       permits.acquire();
       var _ =
           query
-              .apply(wallet)
+              .apply(index)
               .whenComplete(
                   (_, failure) -> {
                     if (failure != null) {
                       onFailure.accept(
-                          wallet, Objects.requireNonNullElse(failure.getCause(), failure));
+                          index, Objects.requireNonNullElse(failure.getCause(), failure));
                     }
                     permits.release();
                   });

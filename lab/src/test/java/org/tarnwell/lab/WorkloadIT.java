@@ -1,0 +1,162 @@
+package org.tarnwell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs workloads on real processes. No assertion depends on speed. */
+class WorkloadIT {
+  /** The optimizing compiler would take most of a two-core machine for the length of a test. */
+  private static final String FAST_START_FLAG = "--jvm-flag=-XX:TieredStopAtLevel=1";
+
+  @TempDir private Path directory;
+
+  @Test
+  void passesSmokeWorkload() {
+    JsonNode report =
+        runWorkload(Path.of(System.getProperty("tarnwell.root"), "workloads", "smoke.json"));
+    assertThat(report.at("/transfers/rejected").asInt()).isPositive();
+    assertThat(report.at("/offline_wallets_recovered").asInt()).isEqualTo(20);
+    assertThat(report.at("/server_cpu_us_per_transfer").asDouble()).isPositive();
+    assertThat(report.at("/max_node_rss_mib").asDouble()).isPositive();
+  }
+
+  @Test
+  void reassignsVanishedOperatorsLedger() throws IOException {
+    assertTakeover(
+        "unresponsive",
+        runWorkload(writeWorkload("{'at_s': 3, 'action': 'kill', 'target': 'operator:0'}")));
+  }
+
+  @Test
+  void deposesEquivocatorWithAccomplice() throws IOException {
+    assertTakeover(
+        "fraud",
+        runWorkload(
+            writeWorkload(
+                """
+        {'at_s': 3, 'action': 'double_vote', 'target': 'members_of:0:minority'},
+        {'at_s': 4, 'action': 'equivocate', 'target': 'operator:0'}
+        """)));
+  }
+
+  @Test
+  void deposesForgerDespiteWithheldReveal() throws IOException {
+    assertTakeover(
+        "fraud",
+        runWorkload(
+            writeWorkload(
+                """
+        {'at_s': 3, 'action': 'withhold_reveal', 'target': 'members_of:0:1'},
+        {'at_s': 3, 'action': 'crash_after_win', 'target': 'members_of:0:1'},
+        {'at_s': 4, 'action': 'forge_transfer', 'target': 'operator:0'}
+        """)));
+  }
+
+  @Test
+  void survivesNetworkAndDiskFaults() throws IOException {
+    runWorkload(
+        writeWorkload(
+            """
+        {'at_s': 1, 'action': 'spam_chain', 'rate': 20, 'duration_s': 5},
+        {'at_s': 1, 'action': 'isolate', 'target': 'operator:1', 'duration_s': 1},
+        {'at_s': 2, 'action': 'delay', 'target': 'all', 'delay_ms': 10, 'duration_s': 2},
+        {'at_s': 3, 'action': 'partition', 'target': ['operator:2', 'operator:3'], 'duration_s': 1},
+        {'at_s': 5, 'action': 'pause', 'target': 'random:1', 'duration_s': 1},
+        {'at_s': 7, 'action': 'wipe_disk', 'target': 'operator:4', 'duration_s': 1}
+        """));
+  }
+
+  @Test
+  void mergesShardsAndHostsOfSeparateCommands() throws IOException {
+    String file =
+        writeWorkload("{'at_s': 3, 'action': 'kill', 'target': 'members_of:0:1', 'duration_s': 1}")
+            .toString();
+    String shared = "--shared=" + directory.resolve("shared");
+    String data = "--dir=" + directory.resolve("data");
+    String processes = "--process=chain,0,1,2,3,4,5";
+    runCommand("prepare", file, shared, FAST_START_FLAG);
+    try {
+      runCommand("host", file, shared, data, processes);
+      // The second run shows that a used network can be loaded again.
+      for (int run = 0; run < 2; run++) {
+        Path reports = directory.resolve("reports-" + run);
+        String out = "--out=" + reports;
+        String startAt = "--start-at=" + (System.currentTimeMillis() + 20_000);
+        String runOption = "--run=" + run;
+        Stream.of(
+                List.of("host", file, shared, data, processes, startAt, out),
+                List.of("load", file, shared, "--shard=0/2", runOption, startAt, out),
+                List.of("load", file, shared, "--shard=1/2", runOption, startAt, out))
+            .map(
+                arguments ->
+                    CompletableFuture.supplyAsync(
+                        () -> runCommand(arguments.toArray(String[]::new)),
+                        Thread.ofPlatform()::start))
+            .toList()
+            .forEach(CompletableFuture::join);
+        JsonNode report = runCommand("merge", reports.toString());
+        assertThat(report.at("/transfers/offered").asInt()).isBetween(400, 600);
+        assertThat(report.at("/offline_wallets_recovered").asInt()).isEqualTo(10);
+        assertThat(report.at("/measured_process_count").asInt()).isEqualTo(7);
+      }
+    } finally {
+      runCommand("host", file, shared, data, processes, "--stop");
+    }
+  }
+
+  private Path writeWorkload(String faults) throws IOException {
+    return Files.writeString(
+        directory.resolve("workload.json"),
+        """
+        {'network': {'operators': 6, 'wallets': 600, 'quorum_sizes': {'3': 1}, 'block_interval_ms': 2000},
+         'traffic': {'reads_per_transfer': 0.5, 'duplicate_fraction': 0.05, 'overdraft_fraction': 0.05,
+           'offline_wallets': 10, 'phases': [{'duration_s': 10, 'rate': 50}]},
+         'faults': [%s]}
+        """
+            .formatted(faults)
+            .replace('\'', '"'));
+  }
+
+  private JsonNode runWorkload(Path file) {
+    JsonNode report = runCommand("run", file.toString(), FAST_START_FLAG);
+    assertThat(report.at("/transfers/completed").asInt()).isPositive();
+    assertThat(report.at("/transfers/unresolved").asInt()).isZero();
+    assertThat(report.at("/unavailable_ledgers")).isEmpty();
+    return report;
+  }
+
+  private static void assertTakeover(String verdict, JsonNode report) {
+    assertThat(report.at("/takeovers"))
+        .anySatisfy(
+            takeover -> {
+              assertThat(takeover.get("ledger").asInt()).isZero();
+              assertThat(takeover.get("verdict").asString()).isEqualTo(verdict);
+              assertThat(takeover.get("outage_blocks").asDouble()).isPositive();
+              assertThat(takeover.get("chain_transactions").asInt()).isPositive();
+            });
+  }
+
+  private static JsonNode runCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(output))
+            .execute(
+                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
+    assertThat(exitCode).as("%s printed %s", List.of(arguments), output).isZero();
+    return JsonMapper.shared().readTree(output.toString());
+  }
+}
