@@ -91,6 +91,8 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
               && world.getChain().getLedger(ledger).takeover() == null;
       liveIntervalCounts[ledger] = live ? liveIntervalCounts[ledger] + 1 : 0;
     }
+    // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
+    block.outcomes().forEach(outcome -> liveIntervalCounts[outcome.base().ledger()] = 0);
     savingLedgers.clear();
     // The first live interval, and the one with the debit, may be partial, so they do not count.
     openTransfers.forEach(
