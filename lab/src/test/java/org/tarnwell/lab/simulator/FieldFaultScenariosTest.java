@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.replication.host.CommitTuning;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
@@ -220,7 +222,7 @@ class FieldFaultScenariosTest {
   void offlineWalletRecoversAfterTheftVanishingAndRotation() {
     Scenario scenario =
         new Scenario(
-            new Topology(10, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, false), 12);
+            new Topology(10, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, false, CommitTuning.DEFAULTS), 12);
     Set<Integer> originalNodes = Set.of(0, 1, 2, 3);
     scenario.awaitOutcome(scenario.pay(9, 0, 100), 1);
     scenario.corrupt(List.of(0), Behavior.FORGE_TRANSFER, Behavior.STEAL_RESERVES);

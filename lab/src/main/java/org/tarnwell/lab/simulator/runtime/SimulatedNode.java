@@ -204,7 +204,7 @@ public final class SimulatedNode {
               signer,
               world.getVerifier(),
               world.getRandom().nextLong(),
-              restoreMarkerPresent);
+              restoreMarkerPresent, world.getTopology().tuning());
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 

@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator.runtime;
 
+import org.tarnwell.replication.host.CommitTuning;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -22,7 +24,8 @@ public record Topology(
     long linkLatencyMicros,
     long syncLatencyMicros,
     long verifyLatencyMicros,
-    boolean encodeMessages) {
+    boolean encodeMessages,
+CommitTuning tuning) {
   public static final int WALLETS_PER_LEDGER = 3;
   public static final long OPENING_BALANCE = 10_000;
   public static final long AMPLE_LIQUIDITY = 1_000_000;
@@ -30,7 +33,7 @@ public record Topology(
   /** Returns a network with three spare operators, a fast network and ample liquidity. */
   public static Topology create(int quorumSize) {
     return new Topology(
-        quorumSize + 4, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true);
+        quorumSize + 4, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS);
   }
 
   public static Topology draw(SplittableRandom random) {
@@ -44,7 +47,8 @@ public record Topology(
         200L << random.nextInt(8),
         200L << random.nextInt(8),
         50L << random.nextInt(6),
-        random.nextInt(16) == 0);
+        random.nextInt(16) == 0,
+        random.nextInt(4) != 0 ? CommitTuning.DEFAULTS : new CommitTuning(random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), 0, 0, 0));
   }
 
   public Topology withBlockCapacity(int capacity) {
@@ -52,12 +56,7 @@ public record Topology(
         operatorCount,
         quorumSize,
         otherQuorumSize,
-        capacity,
-        liquidity,
-        linkLatencyMicros,
-        syncLatencyMicros,
-        verifyLatencyMicros,
-        encodeMessages);
+        capacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning);
   }
 
   public Topology withLiquidity(long amount) {
@@ -66,11 +65,7 @@ public record Topology(
         quorumSize,
         otherQuorumSize,
         blockCapacity,
-        amount,
-        linkLatencyMicros,
-        syncLatencyMicros,
-        verifyLatencyMicros,
-        encodeMessages);
+        amount, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning);
   }
 
   List<Integer> listGenesisMembers(int ledger) {
