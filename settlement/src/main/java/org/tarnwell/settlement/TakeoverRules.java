@@ -12,7 +12,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
@@ -127,15 +126,6 @@ public final class TakeoverRules {
               .filter(member -> !retained.contains(member) && !isConvicted(chain, member))
               .toList();
       ranking.addAll(Lottery.shuffleOperators(seed, others));
-    }
-    if (ranking.size() < epoch.getThresholds().majority()) {
-      // Some reporters are convicted, and the rest may be too before they claim.
-      List<Integer> absent =
-          epoch.members().stream()
-              .map(Seat::operator)
-              .filter(member -> !ranking.contains(member) && !isConvicted(chain, member))
-              .toList();
-      ranking.addAll(Lottery.shuffleOperators(seed, absent));
     }
     if (verdict == Verdict.BLAMELESS) {
       ranking.add(

@@ -7,6 +7,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Configuration;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
@@ -138,6 +139,33 @@ final class Takeovers {
                 ? Lottery.drawRandomness(chainSigner, ledger.id, epoch.epoch(), closedAt)
                 : null);
     closeWindow(ledger, TakeoverRules.decideOutcome(state, epoch, reports, base, seed, closedAt));
+  }
+
+  /** Ranks the remaining members once every candidate is convicted; runs at a block's end. */
+  void extendExhaustedRanking(LedgerState ledger) {
+    TakeoverOutcome outcome = ledger.outcome;
+    if (outcome == null || !outcome.ranking().stream().allMatch(this::isConvicted)) {
+      return;
+    }
+    List<Integer> remaining =
+        ledger.getCurrentEpoch().members().stream()
+            .map(Seat::operator)
+            .filter(member -> !isConvicted(member))
+            .toList();
+    List<Integer> ranking = new ArrayList<>(outcome.ranking());
+    ranking.addAll(Lottery.shuffleOperators(outcome.seed(), remaining));
+    ledger.outcome =
+        new TakeoverOutcome(
+            outcome.closedAt(),
+            outcome.base(),
+            outcome.verdict(),
+            outcome.seed(),
+            List.copyOf(ranking),
+            outcome.retainedMembers());
+  }
+
+  private boolean isConvicted(int operator) {
+    return state.operators.get(operator).convicted();
   }
 
   private void closeWindow(LedgerState ledger, TakeoverOutcome outcome) {

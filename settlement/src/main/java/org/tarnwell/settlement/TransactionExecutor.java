@@ -66,6 +66,7 @@ final class TransactionExecutor {
         }
         stakes.settleHeldStakes(ledger, isDeferred);
       }
+      takeovers.extendExhaustedRanking(ledger);
     }
     return state.sealBlock(timestampMs, transactions, deferredLedgers);
   }

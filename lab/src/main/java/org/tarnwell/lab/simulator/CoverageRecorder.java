@@ -51,6 +51,8 @@ final class CoverageRecorder implements SimulationObserver {
       recordIf(
           epoch != null && epoch.state() == EpochRecord.State.FROZEN,
           HardCase.AMNESIA_DURING_TAKEOVER);
+    } else if (message instanceof PeerMessage.FetchHistory fetch) {
+      recordIf(fetch.throughHeight() > 1, HardCase.SNAPSHOT_AND_BACKFILL);
     } else if (message instanceof PeerMessage.Deliver deliver) {
       recordIf(
           deliver.delivery().messages().stream()

@@ -19,6 +19,8 @@ public enum HardCase {
   RECOVERED_REPORT,
   CLAIM_BY_LATER_RANK,
   EVERY_CANDIDATE_CRASHED,
+  /** A node fetched a snapshot past genesis, and so had to backfill history. */
+  SNAPSHOT_AND_BACKFILL,
   NETWORK_RESTART,
   MOST_DISKS_LOST,
   FULL_BLOCK,

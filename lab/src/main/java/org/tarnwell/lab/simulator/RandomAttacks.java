@@ -53,7 +53,7 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(15)) {
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> equivocate(epoch);
       case 4, 5 -> misbehave(epoch);
@@ -62,6 +62,7 @@ final class RandomAttacks {
       case 10 -> crashCandidates(epoch);
       case 11 -> prolongWindow(epoch);
       case 12 -> forge(epoch);
+      case 13 -> rollBackAcrossEpochs(epoch);
       default -> loseDiskInTakeover(epoch);
     }
     simulation.getTraffic().scheduleBurst(ledger);
@@ -128,6 +129,34 @@ final class RandomAttacks {
   private void forge(EpochRecord epoch) {
     corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION));
     corrupt(epoch.operator(), List.of(Behavior.FORGE_TRANSFER), epoch);
+  }
+
+  /** The restored disk knows neither the newest epoch nor its own signatures in it. */
+  private void rollBackAcrossEpochs(EpochRecord epoch) {
+    List<FaultInjector.DiskImage> images =
+        world.getNodes().stream().map(node -> faults.captureDisk(node.getId())).toList();
+    faults.resign(epoch.ledger());
+    simulation
+        .getTriggers()
+        .runAfterMessage(
+            (_, _, message) ->
+                message.ledger() == epoch.ledger()
+                    && message instanceof PeerMessage.Propose propose
+                    && propose.update().header().epoch() > epoch.epoch(),
+            operator -> {
+              simulation.getTraffic().scheduleBurst(epoch.ledger());
+              int node =
+                  random.nextBoolean() ? operator : world.drawElement(epoch.members()).operator();
+              world
+                  .getLoop()
+                  .scheduleAfterBlocks(
+                      random.nextDouble(1.5),
+                      () -> {
+                        faults.restoreDisk(images.get(node), false, random.nextDouble(0.2));
+                        faults.delayLinks(
+                            shuffleMembers(epoch), List.of(node), 10_000L << random.nextInt(10), 1);
+                      });
+            });
   }
 
   private void misbehave(EpochRecord epoch) {

@@ -31,6 +31,9 @@ final class RandomFaults {
   double scheduleFaults() {
     double spanBlocks = random.nextDouble(2, 8);
     simulation.getTraffic().scheduleOperations(random.nextInt(10, 40), spanBlocks + 2);
+    if (random.nextInt(5) == 0) {
+      simulation.getTraffic().scheduleLongHistory(0, spanBlocks / 3);
+    }
     if (random.nextInt(16) == 0) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + 2;

@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.replication.host.CommitTuning;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
@@ -23,6 +21,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Faults that operators, disks and clients meet in production. */
@@ -222,7 +221,18 @@ class FieldFaultScenariosTest {
   void offlineWalletRecoversAfterTheftVanishingAndRotation() {
     Scenario scenario =
         new Scenario(
-            new Topology(10, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, false, CommitTuning.DEFAULTS), 12);
+            new Topology(
+                10,
+                3,
+                3,
+                50,
+                Topology.AMPLE_LIQUIDITY,
+                500,
+                1000,
+                100,
+                false,
+                CommitTuning.DEFAULTS),
+            12);
     Set<Integer> originalNodes = Set.of(0, 1, 2, 3);
     scenario.awaitOutcome(scenario.pay(9, 0, 100), 1);
     scenario.corrupt(List.of(0), Behavior.FORGE_TRANSFER, Behavior.STEAL_RESERVES);

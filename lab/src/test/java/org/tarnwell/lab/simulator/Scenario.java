@@ -123,6 +123,7 @@ final class Scenario {
         (sender, recipient, message) ->
             message.ledger() == 0 && filter.matches(sender, recipient, message);
     world.getNetwork().getDropFilters().add(scoped);
+    world.getNodes().forEach(node -> simulation.getModel().markImpaired(node.getId()));
     return scoped;
   }
 

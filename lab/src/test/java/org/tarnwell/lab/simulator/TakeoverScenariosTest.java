@@ -207,9 +207,10 @@ class TakeoverScenariosTest {
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
     assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
 
-    scenario.awaitFreeze();
+    List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
+    scenario.simulation.runUntil("the end of epoch 1", 12, () -> scenario.getEpoch().epoch() > 1);
+    assertThat(reports).anyMatch(message -> message.reports().getFirst().report().epoch() == 1);
     scenario.finish();
-    assertThat(scenario.simulation.getReachedCases()).doesNotContain(HardCase.FREEZE_WON_RACE);
     assertThat(scenario.world.getChain().getEpoch(0, 2).state())
         .isNotEqualTo(EpochRecord.State.CANCELLED);
   }

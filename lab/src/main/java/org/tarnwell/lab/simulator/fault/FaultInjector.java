@@ -81,10 +81,12 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   public void pause(int node, double blocks) {
+    model.markImpaired(node);
     inject("pause node=" + node, blocks, world.getNode(node)::addPause);
   }
 
   public void slowDisk(int node, long delayMicros, double blocks) {
+    model.markImpaired(node);
     inject(
         "slow_disk node=" + node + " delayMicros=" + delayMicros,
         blocks,
@@ -134,6 +136,7 @@ public final class FaultInjector implements SimulationObserver {
 
   public void dropMessages(
       String description, SimulatedNetwork.MessageFilter filter, double blocks) {
+    world.getNodes().forEach(node -> model.markImpaired(node.getId()));
     List<SimulatedNetwork.MessageFilter> filters = world.getNetwork().getDropFilters();
     inject(
         "drop " + description,
@@ -309,6 +312,7 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   private void addDowntime(int node, int count) {
+    model.markImpaired(node);
     downCounts[node] += count;
     if (downCounts[node] == 0) {
       world.getNode(node).start();
@@ -329,6 +333,8 @@ public final class FaultInjector implements SimulationObserver {
       Collection<Integer> senders,
       Collection<Integer> recipients,
       Consumer<SimulatedNetwork.Link> action) {
+    senders.forEach(model::markImpaired);
+    recipients.forEach(model::markImpaired);
     senders.forEach(
         sender ->
             recipients.forEach(

@@ -41,6 +41,7 @@ public final class FaultModel implements SimulationObserver {
   private final BitSet byzantineNodes = new BitSet();
   private final BitSet terminatedNodes = new BitSet();
   private final BitSet rolledBackNodes = new BitSet();
+  private final BitSet impairedNodes = new BitSet();
   private final List<Rollback> rollbacks = new ArrayList<>();
   private final long[] diskLostUntilMicros;
 
@@ -70,6 +71,19 @@ public final class FaultModel implements SimulationObserver {
     return (int) IntStream.range(0, world.getNodes().size()).filter(this::mayLoseStake).count();
   }
 
+  /** Returns whether a fault has ever touched the process, disk or links of node. */
+  public boolean wasImpaired(int node) {
+    return impairedNodes.get(node) || mayLoseStake(node);
+  }
+
+  public void markImpaired(int node) {
+    impairedNodes.set(node);
+  }
+
+  public boolean hasLostDisk(int node) {
+    return diskLostUntilMicros[node] > 0;
+  }
+
   public boolean hasRollback(int node) {
     return rolledBackNodes.get(node);
   }
@@ -86,6 +100,10 @@ public final class FaultModel implements SimulationObserver {
 
   void recordRollback(int node, long imageMicros) {
     rolledBackNodes.set(node);
+    world
+        .getObservers()
+        .forEach(
+            observer -> observer.onLog(node, "rollback_disk", -1, "imageMicros=" + imageMicros));
     rollbacks.add(new Rollback(node, imageMicros, world.getLoop().getTimeMicros()));
   }
 

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.crypto.Hash;
@@ -32,6 +34,10 @@ public final class HonestNodeSafety implements SimulationObserver {
   /** The epochs in which a peer has shown a node a signature that its rolled-back disk lacks. */
   private final Set<SignerEpoch> detectedRollbacks = new HashSet<>();
 
+  /** The members that each node has heard in an epoch since its last rollback. */
+  private final Map<SignerEpoch, BitSet> answeringMembers = new HashMap<>();
+
+  private final Map<SignerEpoch, Long> lastSignedMicros = new HashMap<>();
   private final long[] escrowedStake;
 
   public HonestNodeSafety(World world, FaultModel model) {
@@ -65,9 +71,14 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   @Override
   public void onReceive(int sender, int recipient, PeerMessage message) {
-    if (message instanceof PeerMessage.Status status
-        && status.yourAttestation() != null
-        && model.hasRollback(recipient)) {
+    if (!(message instanceof PeerMessage.Status status) || !model.hasRollback(recipient)) {
+      return;
+    }
+    answeringMembers
+        .computeIfAbsent(
+            new SignerEpoch(recipient, status.ledger(), status.epoch()), _ -> new BitSet())
+        .set(sender);
+    if (status.yourAttestation() != null) {
       UpdateId id = status.yourAttestation().attestation().update();
       Signed signed = signatures.get(new Position(recipient, id.ledger(), id.epoch(), id.height()));
       if (signed != null && model.isRolledBack(recipient, signed.timeMicros())) {
@@ -86,7 +97,12 @@ public final class HonestNodeSafety implements SimulationObserver {
     }
     for (StakeEvent event : block.stakeEvents()) {
       switch (event.kind()) {
-        case SEIZED -> escrowedStake[event.operator()] += event.amount();
+        case SEIZED -> {
+          escrowedStake[event.operator()] += event.amount();
+          if (!model.wasImpaired(event.operator())) {
+            throw new InvariantViolation("HealthyOperatorsAreNeverDeposed", "event=%s", event);
+          }
+        }
         case RETURNED ->
             escrowedStake[event.operator()] =
                 Math.max(0, escrowedStake[event.operator()] - event.amount());
@@ -100,7 +116,43 @@ public final class HonestNodeSafety implements SimulationObserver {
     }
   }
 
+  @Override
+  public void onLog(int node, String event, int ledger, String detail) {
+    if (event.equals("rollback_disk")) {
+      answeringMembers.keySet().removeIf(key -> key.signer() == node);
+    }
+    if (event.equals("amnesia") && !model.isByzantine(node) && !model.hasLostDisk(node)) {
+      throw new InvariantViolation(
+          "IntactDisksHaveNoAmnesia", "node=%d ledger=%d %s", node, ledger, detail);
+    }
+  }
+
+  private void checkHandshake(int signer, UpdateId id) {
+    SignerEpoch key = new SignerEpoch(signer, id.ledger(), id.epoch());
+    Long previousMicros = lastSignedMicros.put(key, world.getLoop().getTimeMicros());
+    if (previousMicros == null
+        || !model.hasRollback(signer)
+        || !model.isRolledBack(signer, previousMicros)) {
+      return;
+    }
+    EpochRecord epoch = world.getChain().getEpoch(id.ledger(), id.epoch());
+    BitSet heard = answeringMembers.getOrDefault(key, new BitSet());
+    long answerCount =
+        epoch.members().stream()
+            .filter(seat -> seat.operator() == signer || heard.get(seat.operator()))
+            .count();
+    if (answerCount < epoch.getThresholds().voteThreshold()) {
+      throw new InvariantViolation(
+          "RollbackHandshake",
+          "node=%d signed update=%s after answerCount=%d",
+          signer,
+          id,
+          answerCount);
+    }
+  }
+
   private void recordSignature(int signer, UpdateId id) {
+    checkHandshake(signer, id);
     Signed first =
         signatures.putIfAbsent(
             new Position(signer, id.ledger(), id.epoch(), id.height()),

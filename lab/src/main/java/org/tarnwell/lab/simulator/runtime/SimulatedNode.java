@@ -204,7 +204,8 @@ public final class SimulatedNode {
               signer,
               world.getVerifier(),
               world.getRandom().nextLong(),
-              restoreMarkerPresent, world.getTopology().tuning());
+              restoreMarkerPresent,
+              world.getTopology().tuning());
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 

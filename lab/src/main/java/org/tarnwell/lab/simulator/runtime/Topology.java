@@ -1,10 +1,9 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.replication.host.CommitTuning;
-
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.tarnwell.replication.host.CommitTuning;
 
 /**
  * The size and timing of a simulated network. Ledger i has the operators after i, cyclically, as
@@ -25,7 +24,7 @@ public record Topology(
     long syncLatencyMicros,
     long verifyLatencyMicros,
     boolean encodeMessages,
-CommitTuning tuning) {
+    CommitTuning tuning) {
   public static final int WALLETS_PER_LEDGER = 3;
   public static final long OPENING_BALANCE = 10_000;
   public static final long AMPLE_LIQUIDITY = 1_000_000;
@@ -33,7 +32,16 @@ CommitTuning tuning) {
   /** Returns a network with three spare operators, a fast network and ample liquidity. */
   public static Topology create(int quorumSize) {
     return new Topology(
-        quorumSize + 4, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS);
+        quorumSize + 4,
+        quorumSize,
+        quorumSize,
+        50,
+        AMPLE_LIQUIDITY,
+        500,
+        1000,
+        100,
+        true,
+        CommitTuning.DEFAULTS);
   }
 
   public static Topology draw(SplittableRandom random) {
@@ -48,7 +56,10 @@ CommitTuning tuning) {
         200L << random.nextInt(8),
         50L << random.nextInt(6),
         random.nextInt(16) == 0,
-        random.nextInt(4) != 0 ? CommitTuning.DEFAULTS : new CommitTuning(random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), 0, 0, 0));
+        random.nextInt(4) != 0
+            ? CommitTuning.DEFAULTS
+            : new CommitTuning(
+                random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), 0, 0, 0));
   }
 
   public Topology withBlockCapacity(int capacity) {
@@ -56,7 +67,13 @@ CommitTuning tuning) {
         operatorCount,
         quorumSize,
         otherQuorumSize,
-        capacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning);
+        capacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning);
   }
 
   public Topology withLiquidity(long amount) {
@@ -65,7 +82,12 @@ CommitTuning tuning) {
         quorumSize,
         otherQuorumSize,
         blockCapacity,
-        amount, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning);
+        amount,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning);
   }
 
   List<Integer> listGenesisMembers(int ledger) {

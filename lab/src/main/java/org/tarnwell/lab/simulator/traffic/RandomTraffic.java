@@ -31,6 +31,17 @@ public final class RandomTraffic {
     }
   }
 
+  /** Gives ledger enough updates that its replicas replace their genesis snapshot. */
+  public void scheduleLongHistory(int ledger, double blocks) {
+    for (int count = random.nextInt(80, 160); count > 0; count--) {
+      world
+          .getLoop()
+          .scheduleAfterBlocks(
+              random.nextDouble(blocks),
+              () -> wallets.pay(drawWallet(ledger), drawWallet(ledger), 1));
+    }
+  }
+
   /** Keeps several updates of ledger in flight during the next few commit latencies. */
   public void scheduleBurst(int ledger) {
     Topology topology = world.getTopology();

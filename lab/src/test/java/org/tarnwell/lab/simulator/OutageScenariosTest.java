@@ -1,0 +1,114 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+
+/**
+ * Outages in virtual time, from a fault until ledger 0 both pays and receives. Each test starts its
+ * fault at several offsets within a block interval.
+ */
+class OutageScenariosTest {
+  private static final List<Double> OFFSET_BLOCKS = List.of(0.05, 0.3, 0.48, 0.55, 0.8);
+
+  @ParameterizedTest
+  @EnumSource(names = {"FORGE_TRANSFER", "INFLATE_BALANCE"})
+  void fraudCostsTwoBlocks(Behavior behavior) {
+    checkOutage(5, 2, scenario -> scenario.corrupt(List.of(0), behavior));
+  }
+
+  /** Reports can miss the next block, and a winner on the losing fork claims one block later. */
+  @Test
+  void equivocationCostsTwoBlocksAndTheTimeToReport() {
+    checkOutage(5, 2.25, scenario -> scenario.corrupt(List.of(0), Behavior.EQUIVOCATE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void vanishedOperatorCostsFourBlocks(int quorumSize) {
+    checkOutage(quorumSize, 4, scenario -> scenario.faults.terminate(0));
+  }
+
+  @Test
+  void withheldRevealCostsTwoMoreBlocks() {
+    checkOutage(
+        5,
+        6,
+        scenario -> {
+          scenario.corrupt(List.of(5), Behavior.WITHHOLD_REVEAL);
+          scenario.faults.terminate(0);
+        });
+  }
+
+  @Test
+  void winnerThatCrashesBeforeItsClaimCostsOneMoreBlock() {
+    checkOutage(
+        5,
+        5,
+        scenario -> {
+          scenario
+              .listMembers()
+              .forEach(member -> scenario.faults.crashOnWin(member, false, UNTIL_HEALED));
+          scenario
+              .world
+              .getNodes()
+              .forEach(
+                  node ->
+                      node.setExitListener(
+                          () -> {
+                            scenario.faults.healAll();
+                            scenario.faults.crash(node.getId(), UNTIL_HEALED);
+                          }));
+          scenario.faults.terminate(0);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "5, 5", "7, 2"})
+  void deadMemberIsRotatedOutWithoutPause(int quorumSize, int member) {
+    Scenario scenario = new Scenario(quorumSize, member);
+    scenario.faults.terminate(member);
+    for (int round = 0; round < 80; round++) {
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.125))
+          .isEqualTo(SimulatedRequest.State.COMPLETED);
+    }
+
+    assertThat(scenario.listMembers()).hasSize(quorumSize).doesNotContain(member);
+    assertThat(scenario.listOutcomes()).isEmpty();
+  }
+
+  private static void checkOutage(int quorumSize, double maxBlocks, Consumer<Scenario> fault) {
+    for (int index = 0; index < OFFSET_BLOCKS.size(); index++) {
+      Scenario scenario = new Scenario(quorumSize, index);
+      scenario.simulation.runBlocks(OFFSET_BLOCKS.get(index));
+      fault.accept(scenario);
+
+      long startMicros = scenario.world.getLoop().getTimeMicros();
+      scenario.simulation.runUntil(
+          "a new operator", maxBlocks, () -> scenario.getEpoch().operator() != 0);
+      // Operator 0 has no seat on ledgers 1 and 2.
+      int otherLedger = scenario.world.getNode(1).isRunning() ? 1 : 2;
+      List<SimulatedRequest> requests =
+          List.of(scenario.pay(0, otherLedger, 1), scenario.pay(otherLedger, 0, 1));
+      scenario.simulation.runUntil(
+          "both payments",
+          maxBlocks,
+          () ->
+              requests.stream()
+                  .allMatch(request -> request.getState() == SimulatedRequest.State.COMPLETED));
+
+      assertThat(scenario.world.getLoop().getTimeMicros() - startMicros)
+          .isLessThanOrEqualTo(EventLoop.convertBlocksToMicros(maxBlocks));
+    }
+  }
+}
