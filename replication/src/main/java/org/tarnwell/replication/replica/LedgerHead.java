@@ -1,8 +1,10 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ import org.tarnwell.replication.storage.SnapshotStore;
 final class LedgerHead {
   private static final int MAX_RECENT_UPDATES = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
+  /** Loading hashes a whole update, and concurrent lookups alternate among neighboring ones. */
+  private static final int MAX_LOADED_UPDATES = 8;
+
   private final NodeContext context;
   private final int ledgerId;
   private final LedgerLog log;
@@ -41,7 +46,9 @@ final class LedgerHead {
 
   private @Nullable Ledger ledger;
   private @Nullable Certificate certificate;
-  private @Nullable LoadedResults loaded;
+
+  /** Results read back from the log, by height, least recently used first. */
+  private final SequencedMap<Long, LoadedResults> loaded = new LinkedHashMap<>();
 
   private record LoadedResults(long height, List<Result> results, MerkleTree tree) {}
 
@@ -55,7 +62,7 @@ final class LedgerHead {
   /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
   void load(Consumer<Execution> listener) {
     recent.clear();
-    loaded = null;
+    loaded.clear();
     ledger = null;
     certificate = log.findCertificate(getCertifiedHeight());
     SnapshotManifest manifest = snapshots.findManifest();
@@ -128,7 +135,7 @@ final class LedgerHead {
     log.skipTo(manifest.header());
     snapshots.replace(manifest, chunks);
     recent.clear();
-    loaded = null;
+    loaded.clear();
     ledger = restored;
   }
 
@@ -242,14 +249,19 @@ final class LedgerHead {
     if (execution != null) {
       return new LoadedResults(height, execution.results(), execution.resultsTree());
     }
-    if (loaded == null || loaded.height() != height) {
+    LoadedResults results = loaded.get(height);
+    if (results == null) {
       ExecutedUpdate stored = log.findUpdate(height);
       if (stored == null) {
         return null;
       }
-      loaded = new LoadedResults(height, stored.results(), createResultsTree(stored.results()));
+      results = new LoadedResults(height, stored.results(), createResultsTree(stored.results()));
     }
-    return loaded;
+    loaded.putLast(height, results);
+    if (loaded.size() > MAX_LOADED_UPDATES) {
+      loaded.pollFirstEntry();
+    }
+    return results;
   }
 
   static MerkleTree createResultsTree(List<Result> results) {
