@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +25,8 @@ class MainTest {
 
   @TempDir Path directory;
 
-  private static CommandRun runMain(String... arguments) {
+  static CommandRun runMain(Object... values) {
+    String[] arguments = Arrays.stream(values).map(Object::toString).toArray(String[]::new);
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
     int exitCode = Main.execute(new PrintWriter(output), new PrintWriter(errors), arguments);
@@ -85,7 +87,7 @@ class MainTest {
         "operator resign"
       })
   void everyCommandHasHelpAndJsonAndIsDocumented(String command) throws IOException {
-    assertThat(runMain((command + " --help").split(" ")).requireSuccess().output())
+    assertThat(runMain((Object[]) (command + " --help").split(" ")).requireSuccess().output())
         .contains("tarnwell " + command, "--json");
     assertThat(Files.readString(CommandRun.ROOT.resolve("docs/cli.md"))).contains("`" + command);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.cli.CommandRun.runTarnwell;
 
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,6 +31,8 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -163,6 +166,45 @@ class WalletIT {
         .requireFailure("different content");
     assertThat(cluster.getBalance(payer)).isEqualTo("899");
     assertThat(cluster.getBalance(payee)).isEqualTo("100");
+  }
+
+  @Test
+  void interruptedPaymentIsSignedAnewOnlyAfterItExpired() throws Exception {
+    UUID liveId = UUID.randomUUID();
+    UUID expiredId = UUID.randomUUID();
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      Address recipient = Address.parse(payeeAddress);
+      storePendingRequest(wallet.preparePayment(liveId, recipient, 100, "").join());
+      storePendingRequest(
+          wallet.signRequest(expiredId, 0, new Action.Transfer(recipient, 100, 1, "")));
+    }
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 10, "--id", liveId)
+        .requireFailure("pending request");
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 100, "--id", liveId)
+        .requireSuccess();
+    assertThat(cluster.runWallet("status", payer, "--id", expiredId).getString("status"))
+        .isEqualTo("expired");
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 10, "--id", expiredId)
+        .requireSuccess();
+    assertThat(cluster.getBalance(payee)).isEqualTo("110");
+    assertThat(directory.resolve("payer.key.pending")).isDirectoryNotContaining("glob:**.json");
+  }
+
+  /** Leaves the file that a command killed before sending would leave. */
+  private void storePendingRequest(SignedRequest signed) throws IOException {
+    String name =
+        "%.16s-%s-%s.json"
+            .formatted(
+                cluster.processes.getNetwork().networkId(),
+                signed.request().wallet(),
+                signed.request().id());
+    Files.write(
+        Files.createDirectories(directory.resolve("payer.key.pending")).resolve(name),
+        Json.write(Map.of("version", 1, "request", signed)));
   }
 
   @Test
