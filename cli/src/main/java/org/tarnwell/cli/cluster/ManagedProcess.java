@@ -40,6 +40,7 @@ public final class ManagedProcess {
   private final ProcessFiles files;
   private final String url;
   private final List<String> command;
+  private boolean ownSession = true;
 
   /** Creates a handle and starts nothing. url is the base of the process's HTTP API. */
   public ManagedProcess(String name, ProcessFiles files, String url, List<String> command) {
@@ -47,6 +48,11 @@ public final class ManagedProcess {
     this.files = files;
     this.url = url;
     this.command = command;
+  }
+
+  /** Makes later starts stay in the caller's session, and so in its scheduler autogroup. */
+  public synchronized void shareSession() {
+    ownSession = false;
   }
 
   public String getName() {
@@ -99,10 +105,10 @@ public final class ManagedProcess {
 
   private void spawnProcess() throws IOException {
     // setsid replaces itself with the command, in a session that a terminal's signals do not reach.
-    List<String> detached = new ArrayList<>(List.of("setsid"));
-    detached.addAll(command);
+    List<String> arguments = new ArrayList<>(ownSession ? List.of("setsid") : List.of());
+    arguments.addAll(command);
     Process process =
-        new ProcessBuilder(detached)
+        new ProcessBuilder(arguments)
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(files.getLogFile().toFile()))

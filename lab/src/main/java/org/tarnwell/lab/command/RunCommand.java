@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.lab.fault.FaultPlan;
 import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.load.LoadShard;
@@ -68,7 +69,11 @@ public final class RunCommand implements Callable<Integer> {
     System.err.println("creating " + workload.network().wallets() + " wallets in " + directory);
     SharedFiles shared = SharedFiles.createFiles(workload, directory, null, jvmFlags);
     LocalCluster cluster = shared.cluster();
-    // The servers are detached, so they would outlive an interrupted run.
+    // Linux shares a saturated machine equally between sessions. With a session per server, the
+    // load
+    // generator would get no more CPU time than one of hundreds of nodes.
+    cluster.listProcesses().forEach(ManagedProcess::shareSession);
+    // The servers would outlive a run that is terminated.
     Thread shutdownHook = new Thread(() -> killServers(cluster));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     RunReport report;
