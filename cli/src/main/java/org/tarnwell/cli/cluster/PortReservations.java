@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
@@ -72,7 +73,8 @@ public final class PortReservations {
 
   private static boolean isFree(int port) throws IOException {
     try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(ClusterAddresses.LOOPBACK_HOST, port));
+      socket.bind(
+          new InetSocketAddress(InetAddress.ofLiteral(ClusterAddresses.LOOPBACK_HOST), port));
       return true;
     } catch (BindException inUse) {
       return false;

@@ -54,7 +54,7 @@ public record RequestReport(
     if (reason == null) {
       return status == RequestResult.Status.EXPIRED
           ? "the request expired without effect. Repeat the command to sign it anew."
-          : "the request may still apply (%s). Repeat the command with --id %s, which never pays twice."
+          : "the request may still apply (%s). Sending it again with --id %s never applies it twice."
               .formatted(detail, id);
     }
     String explanation =

@@ -64,7 +64,7 @@ final class LiquidityCommand {
         throws IOException {
       Wallet wallet = client.getWallet(ledgerOption.selectLedger(client, signer), signer);
       return printRequestResult(
-          new RequestSender(client, wallet, operator.getKeyFile(), timeout)
+          new RequestSender(client, wallet, operator.getKeyFile(), timeout, this::printDiagnostic)
               .sendAction(id, new Action.ReleaseLiquidity(amount.getAmount())));
     }
   }

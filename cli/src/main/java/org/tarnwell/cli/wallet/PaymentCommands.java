@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
+import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
@@ -43,6 +44,12 @@ final class PaymentCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      // The JVM substitutes U+FFFD for bytes that the locale cannot decode, and a memo is
+      // permanent.
+      if (memo.contains("\uFFFD")) {
+        throw new CommandException(
+            "--memo is not valid in the locale's encoding. Set LC_ALL=C.UTF-8 and pass UTF-8.");
+      }
       receipt.checkPath();
       RequestSender sender = createSender(client, wallet);
       long fee = client.getRoute(wallet.getAddress().ledger()).join().ledger().fee();

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.ConflictException;
@@ -24,12 +27,21 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  * the first may apply: the first is stored and resent until it is final or proven expired.
  */
 public final class RequestSender {
+  private static final long SLOW_REQUEST_MS = 2000;
+
   private final NetworkClient client;
   private final Wallet wallet;
   private final PendingRequests pending;
   private final long deadlineNs;
+  private final Consumer<String> progress;
 
-  public RequestSender(NetworkClient client, Wallet wallet, Path keyFile, Duration timeout) {
+  public RequestSender(
+      NetworkClient client,
+      Wallet wallet,
+      Path keyFile,
+      Duration timeout,
+      Consumer<String> progress) {
+    this.progress = progress;
     this.client = client;
     this.wallet = wallet;
     this.pending =
@@ -60,7 +72,16 @@ public final class RequestSender {
             "id=" + id + " belongs to a pending request with different content. Choose a new id.");
       }
     }
-    return forgetIfSaved(client.send(signed, getRemainingTime()).join());
+    CompletableFuture<RequestResult> result = client.send(signed, getRemainingTime());
+    // A user who interrupts the wait needs the id to learn the outcome.
+    if (result
+        .thenApply(_ -> false)
+        .completeOnTimeout(true, SLOW_REQUEST_MS, TimeUnit.MILLISECONDS)
+        .join()) {
+      progress.accept(
+          "Waiting for the network. If interrupted, repeat the command with --id " + id);
+    }
+    return forgetIfSaved(result.join());
   }
 
   /** Looks an id up without sending anything. */

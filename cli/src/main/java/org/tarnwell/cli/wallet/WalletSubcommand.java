@@ -46,6 +46,6 @@ abstract class WalletSubcommand extends BaseCommand {
   }
 
   final RequestSender createSender(NetworkClient client, Wallet wallet) {
-    return new RequestSender(client, wallet, keyFile, network.getTimeout());
+    return new RequestSender(client, wallet, keyFile, network.getTimeout(), this::printDiagnostic);
   }
 }
