@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,16 +22,23 @@ public final class SeedRunner {
   /**
    * The result of all seeds.
    *
+   * @param safetyOnlySeedCount the seeds that left the fault model, see {@link
+   *     Simulation#hasConvictedQuorum}
    * @param hardCases the number of seeds that reached each case
    */
   public record Summary(
-      int seedCount, List<Failure> failures, Map<String, Integer> hardCases, double cpuMsPerSeed) {}
+      int seedCount,
+      int safetyOnlySeedCount,
+      List<Failure> failures,
+      Map<String, Integer> hardCases,
+      double cpuMsPerSeed) {}
 
   private final List<Failure> failures = new ArrayList<>();
   private final Map<String, Integer> hardCases = new LinkedHashMap<>();
   private final int maxFailures;
   private final Consumer<Failure> failureListener;
   private int seedCount;
+  private final AtomicInteger safetyOnlySeedCount = new AtomicInteger();
   private long cpuNanos;
 
   /** No seed starts after maxFailures failures. */
@@ -70,6 +78,9 @@ public final class SeedRunner {
       Simulation simulation = Simulation.create(seed);
       reachedCases = simulation.getReachedCases();
       simulation.runRandomFaults();
+      if (simulation.hasConvictedQuorum()) {
+        safetyOnlySeedCount.incrementAndGet();
+      }
     } catch (InvariantViolation violation) {
       failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
     } catch (RuntimeException | Error exception) {
@@ -98,6 +109,11 @@ public final class SeedRunner {
   }
 
   private synchronized Summary createSummary() {
-    return new Summary(seedCount, List.copyOf(failures), hardCases, cpuNanos / 1e6 / seedCount);
+    return new Summary(
+        seedCount,
+        safetyOnlySeedCount.get(),
+        List.copyOf(failures),
+        hardCases,
+        cpuNanos / 1e6 / seedCount);
   }
 }

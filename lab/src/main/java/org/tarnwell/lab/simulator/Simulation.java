@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
@@ -21,6 +22,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
@@ -165,7 +167,27 @@ public final class Simulation {
     }
   }
 
+  /**
+   * Returns whether a draw has seated only nodes that were then convicted elsewhere. Such a quorum
+   * has no honest majority and no claimant, so the run's liveness cannot be checked.
+   */
+  public boolean hasConvictedQuorum() {
+    ChainReader chain = world.getChain().getReader();
+    return IntStream.range(0, world.getLedgerCount())
+        .anyMatch(
+            ledger ->
+                world.getChain().getLedger(ledger).takeover() != null
+                    && world.getChain().getCurrentEpoch(ledger).members().stream()
+                        .allMatch(
+                            seat ->
+                                Objects.requireNonNull(chain.findOperator(seat.operator()))
+                                    .convicted()));
+  }
+
   private @Nullable String findPendingWork() {
+    if (hasConvictedQuorum()) {
+      return null;
+    }
     for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
       LedgerRecord record = world.getChain().getLedger(ledger);
       if (record.takeover() != null) {

@@ -446,6 +446,21 @@ class TakeoverScenariosTest {
         .noneMatch(vote -> vote.attestation().attestation().update().equals(rewound.computeId()));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void successorIsNotBlamedForCensorshipOfItsPredecessor(long seed) {
+    Scenario scenario = new Scenario(3, seed);
+    scenario.corrupt(List.of(0));
+    scenario.dropMessages(
+        (_, recipient, message) -> recipient == 0 && message instanceof PeerMessage.Forward);
+    scenario.faults.blockLinks(
+        List.of(scenario.world.getNetwork().getWalletEndpoint()), List.of(0), UNTIL_HEALED);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(3);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
   @Test
   void overloadedOperatorKeepsItsLedger() {
     Scenario scenario = new Scenario(5, 1);

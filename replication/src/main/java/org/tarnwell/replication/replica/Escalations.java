@@ -24,7 +24,7 @@ final class Escalations {
   private final Replica replica;
   private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
-  private int operator = -1;
+  private int timedEpoch;
   private int admittedInTickCount;
 
   Escalations(Replica replica) {
@@ -63,21 +63,25 @@ final class Escalations {
 
   /** Forwards everything again, since a message may be lost and the operator may have changed. */
   void forwardAll(int currentOperator) {
-    if (currentOperator != operator) {
-      operator = currentOperator;
-      requests.replaceAll((_, _) -> 0L);
-      nonces.replaceAll((_, _) -> 0L);
-    }
+
     if (!requests.isEmpty() || !nonces.isEmpty()) {
       replica.context.send(
-          operator,
+          currentOperator,
           new PeerMessage.Forward(
               replica.id, List.copyOf(requests.keySet()), List.copyOf(nonces.keySet())));
     }
   }
 
-  /** Adds to the waiting times, channel messages included, and returns the longest. */
-  long advanceTimers(long watchedMicros) {
+  /**
+   * Adds to the waiting times, channel messages included, and returns the longest. They restart in
+   * each epoch, whose operator has not been sent what its predecessor ignored.
+   */
+  long advanceTimers(int epoch, long watchedMicros) {
+    if (epoch > timedEpoch) {
+      timedEpoch = epoch;
+      requests.replaceAll((_, _) -> 0L);
+      nonces.replaceAll((_, _) -> 0L);
+    }
     Ledger ledger = replica.head.findLedger();
     // The state forgets an id at its first request's expiry, but the operator's index does not.
     HistoryIndex index = replica.head.getLog().getIndex();

@@ -125,7 +125,7 @@ final class FaultDetector {
     }
     boolean isHandoverPending = replica.getRecord().pendingEpoch() > session.epoch;
     handoverMicros = isHandoverPending ? handoverMicros + watchedMicros : 0;
-    long escalatedMicros = replica.escalations.advanceTimers(watchedMicros);
+    long escalatedMicros = replica.escalations.advanceTimers(session.epoch, watchedMicros);
 
     long chainHeight = context.chain().getHeight();
     if (silentMicros >= Limits.SILENCE_BLOCKS * blockMicros

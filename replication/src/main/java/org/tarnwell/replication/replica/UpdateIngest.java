@@ -77,6 +77,12 @@ final class UpdateIngest {
         new SignedAttestation(
             new Attestation(Attestation.Kind.PROPOSE, id), epoch.operator(), update.signature());
     EpochSession session = replica.findSession(epoch.epoch());
+    // Before the duplicate check: the update may have been held since before the base was decided.
+    if (header.height() == replica.head.getHeight() + 1
+        && !header.parent().equals(replica.head.getId().hash())
+        && context.verify(proposal)) {
+      replica.synchronizer.onUnlinked(id);
+    }
     long headHeight = replica.head.getHeight();
     if (header.height() <= headHeight) {
       if (session != null) {
@@ -114,7 +120,6 @@ final class UpdateIngest {
     byParent.put(header.parent(), candidate);
     beginChecks(candidate);
     if (!header.parent().equals(replica.head.getId().hash()) && !holdsCandidate(header.parent())) {
-      replica.synchronizer.onUnlinked(id);
       replica.synchronizer.fetchNow(peer, header.height());
     }
     drain();

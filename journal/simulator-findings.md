@@ -1,0 +1,49 @@
+# Simulator findings
+
+## Design
+
+The node had never run when the simulator was ready, so the simulator had to be its first test and its fuzzer.
+
+- **Checkers see the wire, not the nodes.** An update is saved once a majority of valid co-signatures has been sent. That is
+  stricter than waiting for a certificate, and independent of the node's internals: the unanimous path needed no change.
+  A first version missed certificates that appeared only inside a delivery, and reported a credit without a debit.
+- **Forks are crafted, not run as a twin node.** A twin on a copy of the store would trip the rollback handshake and
+  reload a whole ledger. A copy of the ledger state and the ordinary update builder give a valid fork with its own
+  spends.
+- **Byzantine seats are granted lazily.** A global limit on Byzantine nodes would allow only one in a network with any
+  quorum of 3, and never an operator with two accomplices.
+- **Faults end late.** The timing assumption is enforced one block into a report window, and only if it is at risk.
+  Ending faults sooner hides the mutants that close the window early.
+
+## Holes in the product
+
+| seen as | cause | fix |
+| --- | --- | --- |
+| `BoundedWork`, 17 of 1,500 seeds | A destination replica that lagged got a delivery with a gap and pulled at once. The source had dropped the acknowledged messages, so it sent the same gap. The loop ran at network speed. | One immediate pull per source and tick. |
+| `Liveness`, 1 of 1,500 | A member of 3 withheld its votes and lost its seat. With no spare staked operator the same takeover seated it again as a last resort, or the next rotation did. The ledger went through 19 epochs and credited nothing. | A member that a takeover unseats is not drawn for 30 blocks. Unstaked operators come before it, and the most recently unseated comes last. The first fix lacked that order, and the seed failed again. |
+| `Liveness`, about 1 of 1,000 | Every ranked candidate was convicted for acts on other ledgers, so nobody could claim. This needs a dishonest majority, but the ledger stayed frozen with an honest member alive. | The chain appends the remaining members once every candidate is convicted. Doing it when the window closes was tried first; convictions also land afterwards. |
+| `HealthyOperatorsAreNeverDeposed`, 1 of 600 | Escalation timers restarted only at the next heartbeat after a change of operator. The honest successor of a censor was accused 0.3 s into its epoch, and deposed. | The timers restart with each epoch, before they are read. |
+| `Liveness`, 1 of 16,000 | A member on the losing fork, shorter than the base, had buffered the other fork's next update before the base was decided. It dropped each repeat as a duplicate, so it never rolled back, and a majority never held the base. | The link check precedes the duplicate check. |
+
+The false deposition passed every other invariant for 20,000 seeds, because the operator redeemed its stake. It was found
+within a minute of adding a check that no fault-free operator is ever deposed.
+
+Profiling the simulator also showed that each readiness check read and hashed the epoch's first header from storage.
+Skipping that once the head is in the epoch was the one change between runs of 265 and 169 ms of CPU per seed, on a shared machine.
+
+## Weak attacks
+
+Several attacks first failed for the wrong reason: the honest node inside the wrapper undid them.
+
+- It took its own fork for a rolled-back disk and stopped proposing.
+- It relayed updates, accusations and honest reports across the partition that hid the head.
+- It withheld its votes, but passed on locks that contained them.
+
+The mutant that closes on a bare majority of agreeing reports survived 800 seeds, because other ledgers added the
+certificates that they held. Half of the hidden-head attacks now cut every honest node off from the chain. The mutant that
+ignores voted heads is harmless on the locked path alone, and was caught once the unanimous path existed.
+
+## Known miss
+
+Equivocation in the last twentieth of a block interval can cost slightly more than 2 blocks (2.02 plus the payment in one
+run). The reports miss the next block, and a winner on the losing fork may not discard it before the chain has decided the base.
