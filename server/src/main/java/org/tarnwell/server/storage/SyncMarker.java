@@ -17,7 +17,7 @@ import java.nio.file.StandardOpenOption;
  */
 final class SyncMarker {
   static final String FILE_NAME = "SYNCED";
-  private static final long FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 1;
   private static final int SEQUENCE_OFFSET = Long.BYTES;
   private static final int SIZE_BYTES = 2 * Long.BYTES;
 
@@ -41,12 +41,18 @@ final class SyncMarker {
         FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       content = channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
     }
-    if (content.getLong(0) != FORMAT_VERSION) {
+    // The complement tells a damaged version, which means amnesia, from another release's store.
+    int version = content.getInt(0);
+    if (content.getInt(Integer.BYTES) != ~version) {
+      throw new CorruptStoreException(
+          directory, "file=" + FILE_NAME + " has a damaged version", null);
+    }
+    if (version != FORMAT_VERSION) {
       throw new IOException(
           "file="
               + file
               + " has format version="
-              + content.getLong(0)
+              + version
               + "; this release reads version "
               + FORMAT_VERSION);
     }
@@ -54,7 +60,9 @@ final class SyncMarker {
 
   static void createFile(Path file) throws IOException {
     Path temporary = file.resolveSibling(FILE_NAME + ".tmp");
-    Files.write(temporary, ByteBuffer.allocate(SIZE_BYTES).putLong(FORMAT_VERSION).array());
+    Files.write(
+        temporary,
+        ByteBuffer.allocate(SIZE_BYTES).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION).array());
     DurableFiles.syncPath(temporary);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncParent(file);

@@ -163,10 +163,21 @@ class RocksStoreTest {
   }
 
   @Test
+  void detectsDamagedFormatVersion() throws Exception {
+    writeSyncedRows(1, 10);
+    Path marker = directory.resolve(SyncMarker.FILE_NAME);
+    byte[] content = Files.readAllBytes(marker);
+    content[3] ^= 2;
+    Files.write(marker, content);
+    assertThatThrownBy(() -> openStore(directory)).hasCauseInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
   void refusesUnknownFormatVersion() throws Exception {
     writeSyncedRows(1, 10);
     Files.write(
-        directory.resolve(SyncMarker.FILE_NAME), ByteBuffer.allocate(16).putLong(2).array());
+        directory.resolve(SyncMarker.FILE_NAME),
+        ByteBuffer.allocate(16).putInt(2).putInt(~2).array());
     assertThatThrownBy(() -> openStore(directory))
         .hasCauseInstanceOf(IOException.class)
         .hasMessageContaining("version=2");
