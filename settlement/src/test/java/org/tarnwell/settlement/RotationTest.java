@@ -1,5 +1,8 @@
 package org.tarnwell.settlement;
 
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.chain.EndorsedConfiguration;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.settlement.TestNetwork.STAKE;
 
@@ -25,6 +28,20 @@ class RotationTest {
     network.commitTransactions(
         new Transaction.Rotation(network.createConfiguration(0, operator, null)));
     assertThat(network.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.REGISTERED);
+  }
+
+  @Test
+  void needsTheOperatorsSignatureOnlyForANewOperator() {
+    network.commitTransactions(createUnsignedRotation(0));
+    assertThat(network.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.REGISTERED);
+    network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(handover)));
+    assertThat(network.chain.submit(createUnsignedRotation(9))).isNotNull()
+        .extracting(Answer.Problem::detail).asString().contains("lacks the signature");
+  }
+
+  private Transaction createUnsignedRotation(int operator) {
+    EndorsedConfiguration signed = network.createConfiguration(0, operator, null);
+    return new Transaction.Rotation(new EndorsedConfiguration(signed.configuration(), signed.endorsements(), null));
   }
 
   @Test

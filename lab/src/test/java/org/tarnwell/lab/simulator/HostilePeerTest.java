@@ -1,0 +1,173 @@
+package org.tarnwell.lab.simulator;
+
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.SnapshotManifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Misbehavior that leaves no evidence. Ledger 0 has operator 0 and members 1 to 5. */
+final class HostilePeerTest {
+  private static final double WHOLE_TEST_BLOCKS = 1000;
+
+  private Simulation simulation = createSimulation(1);
+
+  private static Simulation createSimulation(long seed) {
+    Simulation created = new Simulation(Topology.create(5), new SplittableRandom(seed));
+    created.start();
+    created.runBlocks(1.5);
+    return created;
+  }
+
+  @Test
+  void membersRotateASeatThatTheOperatorWouldKeep() {
+    dropMessages((sender, recipient, message) -> sender == 5 || (recipient == 0 && message instanceof PeerMessage.Endorse));
+    simulation.runUntil("member 5 to lose its seat", 8, () -> getEpoch().findSeat(5) == null);
+    assertThat(getEpoch().operator()).isZero();
+    assertThat(simulation.getOutcomes()).isEmpty();
+  }
+
+  @Test
+  void anOperatorWithoutHeartbeatsLosesItsEpochWithoutBlame() {
+    dropMessages((sender, _, message) -> sender == 0 && message instanceof PeerMessage.Status status && status.epoch() == 1);
+    simulation.runUntil("a new epoch", 8, () -> getEpoch().epoch() > 1);
+    assertThat(simulation.getOutcomes()).extracting(TakeoverOutcome::verdict).containsExactly(Verdict.BLAMELESS);
+  }
+
+  @Test
+  void membersThatSendUnsignedVotesLoseTheirSeats() {
+    dropMessages((sender, _, message) -> sender >= 4 && message instanceof PeerMessage.Certified);
+dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message instanceof PeerMessage.Attest attest)) {
+            return false;
+          }
+          Signature invalid = Signature.wrap(new byte[Signature.LENGTH]);
+          sendMessage(sender, recipient, new PeerMessage.Attest(0, new SignedAttestation(attest.attestation().attestation(), sender, invalid)));
+          return true;
+        });
+    simulation.runUntil("a takeover", 6, () -> !simulation.getOutcomes().isEmpty());
+    assertThat(simulation.getOutcomes().getFirst().retainedMembers()).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void membersCannotStallANewEpochByIgnoringTheOperator() {
+    dropMessages((sender, _, message) -> (sender == 4 || sender == 5) && message instanceof PeerMessage.Status status && status.epoch() == 2);
+    dropMessages((sender, _, _) -> sender == 3);
+    simulation.runUntil("a rotation", 8, () -> getEpoch().epoch() == 2);
+    SimulatedWallets wallets = simulation.getWallets();
+    SimulatedRequest payment = wallets.pay(wallets.getAddress(0, 0), wallets.getAddress(0, 1), 1);
+    simulation.runUntil("a payment", 1, payment::isFinal);
+  }
+
+  @Test
+  void aSnapshotWithoutChunksIsRefused() {
+    int[] tamperedCount = {0};
+    dropMessages(
+        (sender, recipient, message) -> {
+          if (!(message instanceof PeerMessage.SnapshotChunk chunk) || tamperedCount[0]++ > 0) {
+            return false;
+          }
+          SnapshotManifest manifest = new SnapshotManifest(chunk.manifest().header(), chunk.manifest().proof(), 0);
+          sendMessage(sender, recipient, new PeerMessage.SnapshotChunk(0, manifest, 0, chunk.data()));
+          return true;
+        });
+    assertThat(simulation.getFaults().wipeDisk(1, 0.1)).isTrue();
+    simulation.runBlocks(0.8);
+    assertThat(tamperedCount[0]).isPositive();
+    simulation.getFaults().crash(1, 0.1);
+    simulation.runBlocks(1);
+    simulation.finish();
+  }
+
+  @Test
+  void aFloodOfFetchRequestsIsCutOff() {
+    int[] responseCount = {0};
+    dropMessages((sender, recipient, message) -> sender == 1 && recipient == 8 && message instanceof PeerMessage.Updates && ++responseCount[0] > 0);
+    for (int index = 0; index < 5000; index++) {
+      sendMessage(8, 1, new PeerMessage.FetchUpdates(0, 1));
+    }
+    simulation.runBlocks(0.2);
+    assertThat(responseCount[0]).isBetween(1, 1024);
+  }
+
+  @Test
+  void aMemberForwardsNoMoreThanTheOperatorAccepts() {
+    int[] forwardedCount = {0};
+    dropMessages(
+        (_, _, message) -> {
+          forwardedCount[0] += message instanceof PeerMessage.Forward forward ? forward.nonces().size() : 0;
+          return false;
+        });
+    PublicKey wallet = simulation.getWallets().getAddress(0, 0).key();
+    for (int index = 0; index < 1000; index++) {
+      sendCall(1, true, new Call.Read(wallet, new UUID(0, index), 0, 0));
+      simulation.runBlocks(0.0001);
+    }
+    assertThat(forwardedCount[0]).isBetween(64, 256);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aReusedIdDoesNotMakeMembersAccuse(long seed) {
+    simulation = createSimulation(seed);
+    int[] accusationCount = {0};
+    dropMessages((_, _, message) -> message instanceof PeerMessage.Accuse && ++accusationCount[0] < 0);
+    simulation.runBlocks(0.49);
+    simulation.getFaults().dropMessages("forwards", (_, _, message) -> message instanceof PeerMessage.Forward, 0.1);
+    long chainHeight = simulation.getWorld().getChain().getHeight();
+    for (int member = 1; member <= 5; member++) {
+      sendCall(member, true, createOverdraft(chainHeight + 30));
+    }
+    simulation.runBlocks(0.002);
+    sendCall(0, false, createOverdraft(chainHeight));
+    simulation.runBlocks(3);
+    assertThat(accusationCount[0]).isZero();
+  }
+
+  /** Returns a request that is saved as a rejection, always with the same id. */
+  private Call createOverdraft(long expiry) {
+    SimulatedWallets wallets = simulation.getWallets();
+    Action action = new Action.Transfer(wallets.getAddress(0, 1), 2 * Topology.OPENING_BALANCE, 10, "");
+    Request request = new Request(wallets.getAddress(0, 0), new UUID(1, 1), expiry, action);
+    return new Call.Submit(new SignedRequest(request, simulation.getWorld().createWalletSigner(0, 0).sign(request)));
+  }
+
+  private EpochRecord getEpoch() {
+    return simulation.getWorld().getChain().getCurrentEpoch(0);
+  }
+
+  /** Shows filter every message of ledger 0, and drops those that it matches. */
+  private void dropMessages(SimulatedNetwork.MessageFilter filter) {
+    simulation.getFaults().dropMessages(
+        "scripted", (sender, recipient, message) -> message.ledger() == 0 && filter.matches(sender, recipient, message), WHOLE_TEST_BLOCKS);
+  }
+
+  private void sendMessage(int sender, int recipient, PeerMessage message) {
+    World world = simulation.getWorld();
+    world.getLoop().schedule(0, () -> world.getNode(recipient).post(node -> node.onPeerMessage(sender, message)));
+  }
+
+  private void sendCall(int recipient, boolean escalate, Call call) {
+    simulation.getWorld().getNode(recipient).post(node -> node.onCall(new LedgerCall(0, escalate, call), _ -> {}));
+  }
+}
