@@ -62,8 +62,12 @@ final class Backfill {
     if (height == 0 || replica.isClosed()) {
       return;
     }
-    List<Integer> holders = replica.synchronizer.listHolders();
-    peer = holders.get(Math.floorMod(attemptCount, holders.size()));
+    if (peer < 0) {
+      // After a quick series of epochs, only the members of that time may hold an old update.
+      Header child = replica.head.findHeader(Math.min(height + 1, replica.head.getHeight()));
+      List<Integer> holders = replica.synchronizer.listHolders(child == null ? 1 : child.epoch());
+      peer = holders.get(Math.floorMod(attemptCount, holders.size()));
+    }
     requestedAtMicros = context.getTimeMicros();
     context.send(peer, new PeerMessage.FetchHistory(replica.id, height));
   }

@@ -90,9 +90,14 @@ final class Synchronizer {
 
   /** Returns the peers that may hold the ledger's data, newest epochs first. */
   List<Integer> listHolders() {
+    return listHolders(replica.getRecord().currentEpoch());
+  }
+
+  /** Returns the peers that may hold the data up to oldestEpoch, newest epochs first. */
+  List<Integer> listHolders(int oldestEpoch) {
     Set<Integer> holders = new LinkedHashSet<>(replica.listParticipants());
     int current = replica.getRecord().currentEpoch();
-    for (int number = current - 1; number >= Math.max(1, current - EPOCH_LOOKBACK); number--) {
+    for (int number = current - 1; number >= Math.max(1, oldestEpoch - EPOCH_LOOKBACK); number--) {
       EpochRecord epoch = context.chain().findEpoch(replica.id, number);
       if (epoch != null) {
         holders.addAll(ChainView.listParticipants(epoch));

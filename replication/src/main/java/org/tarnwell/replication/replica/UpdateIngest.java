@@ -1,5 +1,8 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.UpdateBody;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,6 +32,11 @@ final class UpdateIngest {
   /** How far the head may pass the highest proof, and how far a candidate may pass the head. */
   static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
+  /** Candidates beyond this many, which a healthy pipeline never holds, count towards a byte limit. */
+  private static final int UNMETERED_CANDIDATES = 6;
+
+  private static final long MAX_METERED_BYTES = 32 << 20;
+
   private enum Stage {
     WAITING_FOR_CHAIN,
     VERIFYING,
@@ -55,6 +63,7 @@ final class UpdateIngest {
   private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
   private final Set<Hash> invalidHashes = new HashSet<>();
   private boolean draining;
+  private long meteredBytes;
 
   UpdateIngest(Replica replica) {
     this.replica = replica;
@@ -112,7 +121,8 @@ final class UpdateIngest {
         session.fraud.onConflict(rival.proposal, proposal);
       }
     }
-    if (byParent.size() >= 2 * WINDOW) {
+    meteredBytes = byParent.size() < UNMETERED_CANDIDATES ? 0 : meteredBytes + Encoding.encode(UpdateBody.class, update.body()).length;
+    if (byParent.size() >= 2 * WINDOW || meteredBytes > MAX_METERED_BYTES) {
       byParent.clear();
     }
     Candidate candidate =
