@@ -1,0 +1,51 @@
+# Review of replication and settlement
+
+A model that wrote neither module read both against the design, just after the first version of `replication` had passed
+598 of 600 simulator seeds. It looked for lost or conflicting saved updates, signatures sent before their data is durable,
+honest nodes blamed, deadlocks, and inputs that crash a node.
+
+It found no way, within the fault model, to lose a saved update, form two conflicting certificates, or send a signature
+before its sync. That is a reading, not a proof. Nearly all findings were misbehavior that leaves no evidence, which the
+simulator's Byzantine behaviors did not include.
+
+## Fixed
+
+"Reproduced" means that a case in `HostilePeerTest` fails on the code before the fix. The others were found and fixed by
+reading, and have no test of their own.
+
+| finding | fix | reproduced |
+| --- | --- | --- |
+| A wallet could have an honest operator accused of censorship. It escalated a request, and had another with the same id saved just before that one expired. The state forgot the id, the operator's index did not, and members timed a request that the operator rightly omitted. | Members consult their index on every tick. | yes, 4 of 4 seeds |
+| The same with free read nonces: members limited open escalations but not their rate, and forwarded 640 in a tick against the operator's quota of 256. | Members admit 64 per tick. | the overrun |
+| The same from a source ledger without an honest majority, which gives the destination's operator and members different forks of a channel. | A held delivery is checked again on every tick. | no |
+| A snapshot manifest with a chunk count of 0 was accepted and stored. Every later start of the node failed. | Refused. | yes |
+| A snapshot source could make a newcomer buffer 2 GiB, or hold it for thousands of ticks. | 64 MiB and 16 ticks, doubled only when every peer has failed. | no |
+| An operator could make its members hold 128 updates of 32 MiB. | A byte limit. | no |
+| Votes with invalid signatures counted as taking part, so two members could stall a ledger and keep their seats. | Votes are verified when the report is made. Verifying on every tick was rejected as a steady cost for a rare case. | yes |
+| A restarted member named live members for votes that it had merely missed. With a Byzantine minority that unseated honest members. | Only votes on unsaved updates that the reporter voted for count. | no |
+| Two members could stall every new epoch by not answering the operator's handshake, which no other member can see. | No handshake in an epoch registered after the process read the chain's tip. This departs from the design, and is as safe: no earlier process can have signed there. | yes |
+| An operator that sent no heartbeats stopped all censorship timers and rotations, and kept its ledger. | A blameless stall after 3 blocks. Blame was rejected, because a broken link looks the same. | yes |
+| An operator could block a rotation by not submitting it. | Members submit it ([symmetric-quorum-draw.md](symmetric-quorum-draw.md)). | yes |
+| It could also resign to a member that never accepted. | Successors take turns of 3 blocks. | no |
+| Requests for data had no rate limit. | A byte budget per peer and tick. | yes |
+| Any operator could occupy a replica's only fetch slot with unsigned claims, and a deposed one could keep pushing its fork to a replica that was fetching the base. | Claims count only from holders, each tick asks the next peer regardless, and unrequested updates of a decided epoch are ignored. | no |
+| A backfill source could be slow or omit certificates, and only the last five epochs were asked. | Bounded turns, over all epochs back to the missing update. | no |
+| A member could shield itself from prosecution for 100 blocks with a conflict of a kind that the chain refuses. | Evidence must match the signer's role. | no |
+| A destination offered its certificate to a report window once, although the mempool may drop it. | Every block. | no |
+
+## Fuzzing
+
+`NodeFuzzTest` draws 12,000 peer messages and as many calls per seed. They are arbitrary or mutated from live traffic, and
+signed again with the hostile node's key, while the simulator runs a takeover, a disk loss and a resignation. 80 seeds on
+the fixed code found no exception, no unanswered call and no broken invariant. It checks no memory bound.
+
+## Left open
+
+| finding | why it stays |
+| --- | --- |
+| Leavers never delete a ledger's data. | Deleting is safe only once enough honest members have backfilled, and a member's word is no proof of that. Keeping costs only disk. |
+| An operator that is still backfilling does not know ids older than the state's replay window, and would apply a new signature of one. | Refusing requests until the backfill ends would turn a disk loss into an outage as long as the history. A Byzantine operator can do the same at any time, so clients already check the verified history before they sign an id again. |
+| Censorship timers do not check whether updates had room. | Escalations and deliveries go first in every update, so only more than a block's backlog of deliveries alone could blame an honest operator. |
+| Members that can block a lock can vote just late enough to avoid a stall. | It cannot be told from a slow link. |
+| The successor of a resigning operator can displace that operator's proposals in members' buffers. | The result is a blameless freeze. |
+| Pushed messages have no rate limit. | They are the commit path, and a limit needs figures for its peak. |
