@@ -1,16 +1,15 @@
 package org.tarnwell.settlement;
 
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.chain.EndorsedConfiguration;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.settlement.TestNetwork.STAKE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EndorsedConfiguration;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
@@ -35,13 +34,17 @@ class RotationTest {
     network.commitTransactions(createUnsignedRotation(0));
     assertThat(network.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.REGISTERED);
     network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(handover)));
-    assertThat(network.chain.submit(createUnsignedRotation(9))).isNotNull()
-        .extracting(Answer.Problem::detail).asString().contains("lacks the signature");
+    assertThat(network.chain.submit(createUnsignedRotation(9)))
+        .isNotNull()
+        .extracting(Answer.Problem::detail)
+        .asString()
+        .contains("lacks the signature");
   }
 
   private Transaction createUnsignedRotation(int operator) {
     EndorsedConfiguration signed = network.createConfiguration(0, operator, null);
-    return new Transaction.Rotation(new EndorsedConfiguration(signed.configuration(), signed.endorsements(), null));
+    return new Transaction.Rotation(
+        new EndorsedConfiguration(signed.configuration(), signed.endorsements(), null));
   }
 
   @Test

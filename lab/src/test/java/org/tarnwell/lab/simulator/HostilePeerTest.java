@@ -1,8 +1,12 @@
 package org.tarnwell.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -22,11 +26,6 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 /** Misbehavior that leaves no evidence. Ledger 0 has operator 0 and members 1 to 5. */
 final class HostilePeerTest {
   private static final double WHOLE_TEST_BLOCKS = 1000;
@@ -42,7 +41,9 @@ final class HostilePeerTest {
 
   @Test
   void membersRotateASeatThatTheOperatorWouldKeep() {
-    dropMessages((sender, recipient, message) -> sender == 5 || (recipient == 0 && message instanceof PeerMessage.Endorse));
+    dropMessages(
+        (sender, recipient, message) ->
+            sender == 5 || (recipient == 0 && message instanceof PeerMessage.Endorse));
     simulation.runUntil("member 5 to lose its seat", 8, () -> getEpoch().findSeat(5) == null);
     assertThat(getEpoch().operator()).isZero();
     assertThat(simulation.getOutcomes()).isEmpty();
@@ -50,28 +51,43 @@ final class HostilePeerTest {
 
   @Test
   void anOperatorWithoutHeartbeatsLosesItsEpochWithoutBlame() {
-    dropMessages((sender, _, message) -> sender == 0 && message instanceof PeerMessage.Status status && status.epoch() == 1);
+    dropMessages(
+        (sender, _, message) ->
+            sender == 0 && message instanceof PeerMessage.Status status && status.epoch() == 1);
     simulation.runUntil("a new epoch", 8, () -> getEpoch().epoch() > 1);
-    assertThat(simulation.getOutcomes()).extracting(TakeoverOutcome::verdict).containsExactly(Verdict.BLAMELESS);
+    assertThat(simulation.getOutcomes())
+        .extracting(TakeoverOutcome::verdict)
+        .containsExactly(Verdict.BLAMELESS);
   }
 
   @Test
   void membersThatSendUnsignedVotesLoseTheirSeats() {
     dropMessages((sender, _, message) -> sender >= 4 && message instanceof PeerMessage.Certified);
-dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message instanceof PeerMessage.Attest attest)) {
+    dropMessages(
+        (sender, recipient, message) -> {
+          if (sender < 4 || !(message instanceof PeerMessage.Attest attest)) {
             return false;
           }
           Signature invalid = Signature.wrap(new byte[Signature.LENGTH]);
-          sendMessage(sender, recipient, new PeerMessage.Attest(0, new SignedAttestation(attest.attestation().attestation(), sender, invalid)));
+          sendMessage(
+              sender,
+              recipient,
+              new PeerMessage.Attest(
+                  0, new SignedAttestation(attest.attestation().attestation(), sender, invalid)));
           return true;
         });
     simulation.runUntil("a takeover", 6, () -> !simulation.getOutcomes().isEmpty());
-    assertThat(simulation.getOutcomes().getFirst().retainedMembers()).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(simulation.getOutcomes().getFirst().retainedMembers())
+        .containsExactlyInAnyOrder(1, 2, 3);
   }
 
   @Test
   void membersCannotStallANewEpochByIgnoringTheOperator() {
-    dropMessages((sender, _, message) -> (sender == 4 || sender == 5) && message instanceof PeerMessage.Status status && status.epoch() == 2);
+    dropMessages(
+        (sender, _, message) ->
+            (sender == 4 || sender == 5)
+                && message instanceof PeerMessage.Status status
+                && status.epoch() == 2);
     dropMessages((sender, _, _) -> sender == 3);
     simulation.runUntil("a rotation", 8, () -> getEpoch().epoch() == 2);
     SimulatedWallets wallets = simulation.getWallets();
@@ -87,8 +103,10 @@ dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message inst
           if (!(message instanceof PeerMessage.SnapshotChunk chunk) || tamperedCount[0]++ > 0) {
             return false;
           }
-          SnapshotManifest manifest = new SnapshotManifest(chunk.manifest().header(), chunk.manifest().proof(), 0);
-          sendMessage(sender, recipient, new PeerMessage.SnapshotChunk(0, manifest, 0, chunk.data()));
+          SnapshotManifest manifest =
+              new SnapshotManifest(chunk.manifest().header(), chunk.manifest().proof(), 0);
+          sendMessage(
+              sender, recipient, new PeerMessage.SnapshotChunk(0, manifest, 0, chunk.data()));
           return true;
         });
     assertThat(simulation.getFaults().wipeDisk(1, 0.1)).isTrue();
@@ -102,7 +120,12 @@ dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message inst
   @Test
   void aFloodOfFetchRequestsIsCutOff() {
     int[] responseCount = {0};
-    dropMessages((sender, recipient, message) -> sender == 1 && recipient == 8 && message instanceof PeerMessage.Updates && ++responseCount[0] > 0);
+    dropMessages(
+        (sender, recipient, message) ->
+            sender == 1
+                && recipient == 8
+                && message instanceof PeerMessage.Updates
+                && ++responseCount[0] > 0);
     for (int index = 0; index < 5000; index++) {
       sendMessage(8, 1, new PeerMessage.FetchUpdates(0, 1));
     }
@@ -115,7 +138,8 @@ dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message inst
     int[] forwardedCount = {0};
     dropMessages(
         (_, _, message) -> {
-          forwardedCount[0] += message instanceof PeerMessage.Forward forward ? forward.nonces().size() : 0;
+          forwardedCount[0] +=
+              message instanceof PeerMessage.Forward forward ? forward.nonces().size() : 0;
           return false;
         });
     PublicKey wallet = simulation.getWallets().getAddress(0, 0).key();
@@ -131,9 +155,12 @@ dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message inst
   void aReusedIdDoesNotMakeMembersAccuse(long seed) {
     simulation = createSimulation(seed);
     int[] accusationCount = {0};
-    dropMessages((_, _, message) -> message instanceof PeerMessage.Accuse && ++accusationCount[0] < 0);
+    dropMessages(
+        (_, _, message) -> message instanceof PeerMessage.Accuse && ++accusationCount[0] < 0);
     simulation.runBlocks(0.49);
-    simulation.getFaults().dropMessages("forwards", (_, _, message) -> message instanceof PeerMessage.Forward, 0.1);
+    simulation
+        .getFaults()
+        .dropMessages("forwards", (_, _, message) -> message instanceof PeerMessage.Forward, 0.1);
     long chainHeight = simulation.getWorld().getChain().getHeight();
     for (int member = 1; member <= 5; member++) {
       sendCall(member, true, createOverdraft(chainHeight + 30));
@@ -147,9 +174,11 @@ dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message inst
   /** Returns a request that is saved as a rejection, always with the same id. */
   private Call createOverdraft(long expiry) {
     SimulatedWallets wallets = simulation.getWallets();
-    Action action = new Action.Transfer(wallets.getAddress(0, 1), 2 * Topology.OPENING_BALANCE, 10, "");
+    Action action =
+        new Action.Transfer(wallets.getAddress(0, 1), 2 * Topology.OPENING_BALANCE, 10, "");
     Request request = new Request(wallets.getAddress(0, 0), new UUID(1, 1), expiry, action);
-    return new Call.Submit(new SignedRequest(request, simulation.getWorld().createWalletSigner(0, 0).sign(request)));
+    return new Call.Submit(
+        new SignedRequest(request, simulation.getWorld().createWalletSigner(0, 0).sign(request)));
   }
 
   private EpochRecord getEpoch() {
@@ -158,16 +187,27 @@ dropMessages( (sender, recipient, message) -> { if (sender < 4 || !(message inst
 
   /** Shows filter every message of ledger 0, and drops those that it matches. */
   private void dropMessages(SimulatedNetwork.MessageFilter filter) {
-    simulation.getFaults().dropMessages(
-        "scripted", (sender, recipient, message) -> message.ledger() == 0 && filter.matches(sender, recipient, message), WHOLE_TEST_BLOCKS);
+    simulation
+        .getFaults()
+        .dropMessages(
+            "scripted",
+            (sender, recipient, message) ->
+                message.ledger() == 0 && filter.matches(sender, recipient, message),
+            WHOLE_TEST_BLOCKS);
   }
 
   private void sendMessage(int sender, int recipient, PeerMessage message) {
     World world = simulation.getWorld();
-    world.getLoop().schedule(0, () -> world.getNode(recipient).post(node -> node.onPeerMessage(sender, message)));
+    world
+        .getLoop()
+        .schedule(
+            0, () -> world.getNode(recipient).post(node -> node.onPeerMessage(sender, message)));
   }
 
   private void sendCall(int recipient, boolean escalate, Call call) {
-    simulation.getWorld().getNode(recipient).post(node -> node.onCall(new LedgerCall(0, escalate, call), _ -> {}));
+    simulation
+        .getWorld()
+        .getNode(recipient)
+        .post(node -> node.onCall(new LedgerCall(0, escalate, call), _ -> {}));
   }
 }

@@ -1,10 +1,15 @@
 package org.tarnwell.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
@@ -27,13 +32,6 @@ import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-
 
 /**
  * One operator sends arbitrary and mutated peer messages, and a client arbitrary calls, while the
@@ -65,17 +63,26 @@ final class NodeFuzzTest {
     // Signed attestations soon convict the node, after which its messages are a stranger's.
     boolean signsAttestations = seed % 2 == 0;
     RecordMutator mutator =
-        new RecordMutator(random, record -> signsAttestations ? signAttestation(signer, signRecord(signer, record)) : signRecord(signer, record));
+        new RecordMutator(
+            random,
+            record ->
+                signsAttestations
+                    ? signAttestation(signer, signRecord(signer, record))
+                    : signRecord(signer, record));
     simulation.getModel().markByzantine(HOSTILE_NODE);
-    world.getObservers().add(
-        new SimulationObserver() {
-          @Override
-          public void onSend(int sender, int recipient, PeerMessage message) {
-            if (!(message instanceof PeerMessage.Status || message instanceof PeerMessage.Attest) || random.nextInt(8) == 0) {
-              mutator.addSample(message);
-            }
-          }
-        });
+    world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onSend(int sender, int recipient, PeerMessage message) {
+                if (!(message instanceof PeerMessage.Status
+                        || message instanceof PeerMessage.Attest)
+                    || random.nextInt(8) == 0) {
+                  mutator.addSample(message);
+                }
+              }
+            });
     simulation.start();
     simulation.getTraffic().scheduleOperations(40, FUZZ_BLOCKS);
     EventLoop loop = world.getLoop();
@@ -84,11 +91,14 @@ final class NodeFuzzTest {
     loop.scheduleAfterBlocks(random.nextDouble(1, 6), () -> faults.wipeDisk(6, 0.1));
     loop.scheduleAfterBlocks(random.nextDouble(1, 8), () -> faults.resign(1));
     for (int index = 0; index < INPUT_COUNT; index++) {
-      loop.scheduleAfterBlocks(random.nextDouble(FUZZ_BLOCKS), () -> sendInput(world, mutator, random));
+      loop.scheduleAfterBlocks(
+          random.nextDouble(FUZZ_BLOCKS), () -> sendInput(world, mutator, random));
     }
     simulation.runBlocks(FUZZ_BLOCKS + 2);
 
-    assertThat(sentTypes).contains(PeerMessage.class.getPermittedSubclasses()).contains(Call.class.getPermittedSubclasses());
+    assertThat(sentTypes)
+        .contains(PeerMessage.class.getPermittedSubclasses())
+        .contains(Call.class.getPermittedSubclasses());
     assertThat(replyCounts).isNotEmpty().allMatch(count -> count[0] == 1, "one reply per call");
     simulation.finish();
   }
@@ -122,13 +132,21 @@ final class NodeFuzzTest {
   /** Makes a record the signer's own, so that it passes the signature check. */
   private static Object signRecord(Signer signer, Object record) {
     return switch (record) {
-      case Accusation.Signed signed -> new Accusation.Signed(signed.accusation(), signer.sign(signed.accusation()));
+      case Accusation.Signed signed ->
+          new Accusation.Signed(signed.accusation(), signer.sign(signed.accusation()));
       case SignedReport signed -> new SignedReport(signed.report(), signer.sign(signed.report()));
-      case SignedAcceptance signed -> new SignedAcceptance(signed.acceptance(), signer.sign(signed.acceptance()));
+      case SignedAcceptance signed ->
+          new SignedAcceptance(signed.acceptance(), signer.sign(signed.acceptance()));
       case PeerMessage.Endorse endorse ->
-          new PeerMessage.Endorse(endorse.ledger(), endorse.configuration(), signer.sign(endorse.configuration()));
+          new PeerMessage.Endorse(
+              endorse.ledger(), endorse.configuration(), signer.sign(endorse.configuration()));
       case SignedRequest(Request request, Signature _) -> {
-        Request own = new Request(new Address(request.wallet().ledger(), signer.getPublicKey()), request.id(), request.expiry(), request.action());
+        Request own =
+            new Request(
+                new Address(request.wallet().ledger(), signer.getPublicKey()),
+                request.id(),
+                request.expiry(),
+                request.action());
         yield new SignedRequest(own, signer.sign(own));
       }
       default -> record;
@@ -138,9 +156,11 @@ final class NodeFuzzTest {
   private static Object signAttestation(Signer signer, Object record) {
     return switch (record) {
       case SignedAttestation signed ->
-          new SignedAttestation(signed.attestation(), HOSTILE_NODE, signer.sign(signed.attestation()));
+          new SignedAttestation(
+              signed.attestation(), HOSTILE_NODE, signer.sign(signed.attestation()));
       case Update update -> {
-        Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, update.header().computeId());
+        Attestation proposal =
+            new Attestation(Attestation.Kind.PROPOSE, update.header().computeId());
         yield new Update(update.header(), signer.sign(proposal), update.body());
       }
       default -> record;

@@ -7,20 +7,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
-
 import org.tarnwell.protocol.encoding.Shape;
-import java.util.function.UnaryOperator;
 
 /** Creates and mutates encodable values, biased towards values that a network has really used. */
 final class RecordMutator {
   private static final long[] EDGE_VALUES = {
-    0, 1, -1, Integer.MAX_VALUE, Integer.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE - 1, Long.MIN_VALUE
+    0,
+    1,
+    -1,
+    Integer.MAX_VALUE,
+    Integer.MIN_VALUE,
+    Long.MAX_VALUE,
+    Long.MAX_VALUE - 1,
+    Long.MIN_VALUE
   };
   private static final int SAMPLES_PER_SHAPE = 32;
   private static final int MAX_OPTIONAL_DEPTH = 4;
@@ -96,7 +102,9 @@ final class RecordMutator {
       case Shape.RecordShape record ->
           signRecord.apply(
               record.createInstance(
-                  record.getFields().stream().map(field -> createField(field, depth + 1)).toArray()));
+                  record.getFields().stream()
+                      .map(field -> createField(field, depth + 1))
+                      .toArray()));
       case Shape.MapShape _ -> throw new AssertionError(shape);
     };
   }
@@ -110,17 +118,22 @@ final class RecordMutator {
   private Object mutateValue(Shape shape, Object value, int depth) {
     return switch (shape) {
       case Shape.UnionShape _ -> mutateValue(Shape.getShape(value.getClass()), value, depth);
-      case Shape.RecordShape record when !record.getFields().isEmpty() -> mutateRecord(record, value, depth);
-      case Shape.ListShape list when !((List<?>) value).isEmpty() -> mutateList(list, (List<?>) value, depth);
-      case Shape.Scalar _ when value instanceof Long number && random.nextBoolean() -> number + random.nextInt(-2, 3);
-      case Shape.Scalar _ when value instanceof Integer number && random.nextBoolean() -> number + random.nextInt(-2, 3);
+      case Shape.RecordShape record when !record.getFields().isEmpty() ->
+          mutateRecord(record, value, depth);
+      case Shape.ListShape list when !((List<?>) value).isEmpty() ->
+          mutateList(list, (List<?>) value, depth);
+      case Shape.Scalar _ when value instanceof Long number && random.nextBoolean() ->
+          number + random.nextInt(-2, 3);
+      case Shape.Scalar _ when value instanceof Integer number && random.nextBoolean() ->
+          number + random.nextInt(-2, 3);
       case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
       default -> createValue(shape, depth);
     };
   }
 
   private Object mutateRecord(Shape.RecordShape record, Object value, int depth) {
-    @Nullable Object[] values = record.getFields().stream().map(field -> readField(field, value)).toArray();
+    @Nullable Object[] values =
+        record.getFields().stream().map(field -> readField(field, value)).toArray();
     int index = random.nextInt(values.length);
     Shape.Field field = record.getFields().get(index);
     Object component = values[index];
@@ -145,7 +158,8 @@ final class RecordMutator {
   }
 
   private Object createScalar(Shape.Scalar scalar) {
-    long integer = random.nextBoolean() ? EDGE_VALUES[random.nextInt(EDGE_VALUES.length)] : random.nextInt(12);
+    long integer =
+        random.nextBoolean() ? EDGE_VALUES[random.nextInt(EDGE_VALUES.length)] : random.nextInt(12);
     return switch (scalar) {
       case BOOLEAN -> random.nextBoolean();
       case INT -> (int) integer;

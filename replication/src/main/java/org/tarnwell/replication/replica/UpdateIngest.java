@@ -1,8 +1,5 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.update.UpdateBody;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,11 +17,13 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** Verifies updates from peers, several at a time, and executes them in order. */
@@ -32,7 +31,9 @@ final class UpdateIngest {
   /** How far the head may pass the highest proof, and how far a candidate may pass the head. */
   static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  /** Candidates beyond this many, which a healthy pipeline never holds, count towards a byte limit. */
+  /**
+   * Candidates beyond this many, which a healthy pipeline never holds, count towards a byte limit.
+   */
   private static final int UNMETERED_CANDIDATES = 6;
 
   private static final long MAX_METERED_BYTES = 32 << 20;
@@ -121,7 +122,10 @@ final class UpdateIngest {
         session.fraud.onConflict(rival.proposal, proposal);
       }
     }
-    meteredBytes = byParent.size() < UNMETERED_CANDIDATES ? 0 : meteredBytes + Encoding.encode(UpdateBody.class, update.body()).length;
+    meteredBytes =
+        byParent.size() < UNMETERED_CANDIDATES
+            ? 0
+            : meteredBytes + Encoding.encode(UpdateBody.class, update.body()).length;
     if (byParent.size() >= 2 * WINDOW || meteredBytes > MAX_METERED_BYTES) {
       byParent.clear();
     }
