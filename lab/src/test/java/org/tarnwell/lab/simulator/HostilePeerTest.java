@@ -1,5 +1,12 @@
 package org.tarnwell.lab.simulator;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.update.Attestation;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -68,6 +75,9 @@ final class HostilePeerTest {
           if (sender < 4 || !(message instanceof PeerMessage.Attest attest)) {
             return false;
           }
+          if (attest.attestation().attestation().kind() == Attestation.Kind.PREVOTE) {
+            return true;
+          }
           Signature invalid = Signature.wrap(new byte[Signature.LENGTH]);
           sendMessage(
               sender,
@@ -93,6 +103,27 @@ final class HostilePeerTest {
     SimulatedWallets wallets = simulation.getWallets();
     SimulatedRequest payment = wallets.pay(wallets.getAddress(0, 0), wallets.getAddress(0, 1), 1);
     simulation.runUntil("a payment", 1, payment::isFinal);
+  }
+
+  @Test
+  void aRollbackIsDetectedAfterTheEpochHasFrozen() {
+    World world = simulation.getWorld();
+    SimulatedDisk oldDisk = world.getNode(1).getDisk().createCopy();
+    simulation.runBlocks(1);
+    List.of(0, 1, 2).forEach(node -> world.getNode(node).crash());
+    world.getNode(1).replaceDisk(oldDisk, false);
+    simulation.runUntil("a freeze", 6, () -> getEpoch().state() == EpochRecord.State.FROZEN);
+    List<Report> reports = new ArrayList<>();
+    dropMessages(
+        (_, _, message) -> {
+          if (message instanceof PeerMessage.Reports sent) {
+            sent.reports().stream().map(SignedReport::report).filter(report -> report.member() == 1).forEach(reports::add);
+          }
+          return false;
+        });
+    world.getNode(1).start();
+    simulation.runUntil("the report of member 1", 1, () -> !reports.isEmpty());
+    assertThat(reports.getFirst().recovered()).isTrue();
   }
 
   @Test

@@ -42,7 +42,7 @@ final class EpochSession {
   private EpochState state;
   private long certifiedHeight;
   private boolean announced;
-  private boolean hasAttested;
+  private long attestedHeight;
   private boolean closed;
   private int tickCount;
 
@@ -157,14 +157,13 @@ final class EpochSession {
   }
 
   SignedAttestation attest(Attestation.Kind kind, UpdateId update) {
-    hasAttested = true;
+    attestedHeight = Math.max(attestedHeight, update.height());
     Attestation attestation = new Attestation(kind, update);
     return new SignedAttestation(attestation, context.self(), context.sign(attestation));
   }
 
-  /** Returns whether this process has signed an attestation in this epoch. */
-  boolean hasAttested() {
-    return hasAttested;
+  /** Returns the highest height that this process has attested in this epoch, or 0. */
+ long getAttestedHeight() { return attestedHeight;
   }
 
   void enterAmnesia(String reason) {

@@ -157,14 +157,15 @@ final class Roster {
       UpdateId update = signed.attestation().update();
       UpdateId own = replica.head.findId(update.height());
       // Updates fetched since the start explain nothing until this process has signed them itself.
-      long explainedHeight = session.hasAttested() ? replica.head.getHeight() : initialHeight;
+      long explainedHeight = Math.max(initialHeight, session.getAttestedHeight());
+      // A frozen log may have dropped an invalid update that this node prevoted for.
       boolean isExplained =
-          update.height() <= explainedHeight && (own == null || own.equals(update));
-      // A frozen log legitimately loses invalid updates, and those beyond a takeover's base.
+          update.height() <= explainedHeight && (own == null || own.equals(update) || session.isFrozen());
+      // After a takeover's base is decided, a log legitimately loses its void updates.
       if (!isExplained
           && update.ledger() == replica.id
           && update.epoch() == session.epoch
-          && session.getState().freeze() == null
+          
           && replica.findFinalUpdate(session.getRecord()) == null
           && context.verify(signed)) {
         session.enterAmnesia("a peer holds its signature at height=" + update.height());
