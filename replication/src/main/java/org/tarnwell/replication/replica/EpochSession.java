@@ -287,6 +287,11 @@ final class EpochSession {
       roster.onAttestation(signed);
       replica.synchronizer.recordClaim(peer, update.height());
       collector.add(signed);
+      // A member that is stuck will soon name those that have not voted, so they vote at once.
+      if (signed.attestation().kind() == Attestation.Kind.VOTE && voter != null && !voter.needsVote(update.height())
+          && update.height() > getCertifiedHeight() && update.height() <= replica.head.getHeight() + UpdateIngest.WINDOW) {
+        voter.requestLock(update.height());
+      }
     }
     fraud.inspect(peer, signed);
   }

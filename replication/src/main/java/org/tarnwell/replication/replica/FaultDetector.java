@@ -36,7 +36,7 @@ final class FaultDetector {
   private static final int SYNCING_MEMBER_BLOCKS = 12;
 
   /** A member is not voting if it lacks a vote for this node's head of this many ticks ago. */
-  private static final int VOTE_SLACK_TICKS = 5;
+  private static final int VOTE_SLACK_TICKS = 7;
 
   private final EpochSession session;
   private final Replica replica;

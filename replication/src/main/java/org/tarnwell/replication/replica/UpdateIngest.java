@@ -32,7 +32,7 @@ final class UpdateIngest {
   static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
   /**
-   * Candidates beyond this many, which a healthy pipeline never holds, count towards a byte limit.
+   * Candidates beyond this many count towards a byte limit.
    */
   private static final int UNMETERED_CANDIDATES = 6;
 
@@ -50,6 +50,7 @@ final class UpdateIngest {
     final Update update;
     final SignedAttestation proposal;
     Stage stage;
+    long meteredBytes;
     List<SignatureCheck> deferredChecks = List.of();
 
     Candidate(Update update, SignedAttestation proposal, Stage stage) {
@@ -64,7 +65,6 @@ final class UpdateIngest {
   private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
   private final Set<Hash> invalidHashes = new HashSet<>();
   private boolean draining;
-  private long meteredBytes;
 
   UpdateIngest(Replica replica) {
     this.replica = replica;
@@ -122,15 +122,14 @@ final class UpdateIngest {
         session.fraud.onConflict(rival.proposal, proposal);
       }
     }
-    meteredBytes =
-        byParent.size() < UNMETERED_CANDIDATES
-            ? 0
-            : meteredBytes + Encoding.encode(UpdateBody.class, update.body()).length;
-    if (byParent.size() >= 2 * WINDOW || meteredBytes > MAX_METERED_BYTES) {
+    if (byParent.size() >= 2 * WINDOW || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum() > MAX_METERED_BYTES) {
       byParent.clear();
     }
     Candidate candidate =
         new Candidate(update, proposal, saved ? Stage.VERIFIED : Stage.WAITING_FOR_CHAIN);
+    if (byParent.size() >= UNMETERED_CANDIDATES) {
+      candidate.meteredBytes = Encoding.encode(UpdateBody.class, update.body()).length;
+    }
     byParent.put(header.parent(), candidate);
     beginChecks(candidate);
     if (!header.parent().equals(replica.head.getId().hash()) && !holdsCandidate(header.parent())) {
