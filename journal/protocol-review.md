@@ -33,11 +33,22 @@ reading, and have no test of their own.
 | A member could shield itself from prosecution for 100 blocks with a conflict of a kind that the chain refuses. | Evidence must match the signer's role. | no |
 | A destination offered its certificate to a report window once, although the mempool may drop it. | Every block. | no |
 
+## The unanimous path
+
+The unanimous path and shared signature checks were added during the review, and read separately. The argument for them
+holds: each signature is checked by a majority before unanimity, a vote or report waits for all checks, and the chain
+refuses a prevote as evidence of an invalid update. The review found two regressions.
+
+| finding | fix | reproduced |
+| --- | --- | --- |
+| A frozen member skipped the rollback check, because a frozen log may drop an invalid update. A member that restarted from an old disk into a frozen epoch froze first, and its stale report counted as intact. | A signature is explained only up to the height that the disk held at start or that this process has signed. | yes |
+| Members voted only after 3 ticks of their own, so one that got an update early could name the others as not voting after 5. | A vote takes its recipients onto the locked path, and the slack is 7 ticks. | no |
+
 ## Fuzzing
 
 `NodeFuzzTest` draws 12,000 peer messages and as many calls per seed. They are arbitrary or mutated from live traffic, and
 signed again with the hostile node's key, while the simulator runs a takeover, a disk loss and a resignation. 80 seeds on
-the fixed code found no exception, no unanswered call and no broken invariant. It checks no memory bound.
+the code before the unanimous path, and 40 after it, found no exception, no unanswered call and no broken invariant. It checks no memory bound.
 
 ## Left open
 
