@@ -1,19 +1,15 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
-import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.chain.SignedReport;
-import org.tarnwell.protocol.update.Attestation;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -22,10 +18,13 @@ import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
@@ -117,7 +116,10 @@ final class HostilePeerTest {
     dropMessages(
         (_, _, message) -> {
           if (message instanceof PeerMessage.Reports sent) {
-            sent.reports().stream().map(SignedReport::report).filter(report -> report.member() == 1).forEach(reports::add);
+            sent.reports().stream()
+                .map(SignedReport::report)
+                .filter(report -> report.member() == 1)
+                .forEach(reports::add);
           }
           return false;
         });

@@ -163,7 +163,8 @@ final class EpochSession {
   }
 
   /** Returns the highest height that this process has attested in this epoch, or 0. */
- long getAttestedHeight() { return attestedHeight;
+  long getAttestedHeight() {
+    return attestedHeight;
   }
 
   void enterAmnesia(String reason) {
@@ -288,8 +289,11 @@ final class EpochSession {
       replica.synchronizer.recordClaim(peer, update.height());
       collector.add(signed);
       // A member that is stuck will soon name those that have not voted, so they vote at once.
-      if (signed.attestation().kind() == Attestation.Kind.VOTE && voter != null && !voter.needsVote(update.height())
-          && update.height() > getCertifiedHeight() && update.height() <= replica.head.getHeight() + UpdateIngest.WINDOW) {
+      if (signed.attestation().kind() == Attestation.Kind.VOTE
+          && voter != null
+          && !voter.needsVote(update.height())
+          && update.height() > getCertifiedHeight()
+          && update.height() <= replica.head.getHeight() + UpdateIngest.WINDOW) {
         voter.requestLock(update.height());
       }
     }

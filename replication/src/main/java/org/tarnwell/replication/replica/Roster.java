@@ -160,12 +160,12 @@ final class Roster {
       long explainedHeight = Math.max(initialHeight, session.getAttestedHeight());
       // A frozen log may have dropped an invalid update that this node prevoted for.
       boolean isExplained =
-          update.height() <= explainedHeight && (own == null || own.equals(update) || session.isFrozen());
+          update.height() <= explainedHeight
+              && (own == null || own.equals(update) || session.isFrozen());
       // After a takeover's base is decided, a log legitimately loses its void updates.
       if (!isExplained
           && update.ledger() == replica.id
           && update.epoch() == session.epoch
-          
           && replica.findFinalUpdate(session.getRecord()) == null
           && context.verify(signed)) {
         session.enterAmnesia("a peer holds its signature at height=" + update.height());

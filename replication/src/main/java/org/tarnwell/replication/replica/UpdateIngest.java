@@ -31,9 +31,7 @@ final class UpdateIngest {
   /** How far the head may pass the highest proof, and how far a candidate may pass the head. */
   static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  /**
-   * Candidates beyond this many count towards a byte limit.
-   */
+  /** Candidates beyond this many count towards a byte limit. */
   private static final int UNMETERED_CANDIDATES = 6;
 
   private static final long MAX_METERED_BYTES = 32 << 20;
@@ -122,7 +120,9 @@ final class UpdateIngest {
         session.fraud.onConflict(rival.proposal, proposal);
       }
     }
-    if (byParent.size() >= 2 * WINDOW || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum() > MAX_METERED_BYTES) {
+    if (byParent.size() >= 2 * WINDOW
+        || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum()
+            > MAX_METERED_BYTES) {
       byParent.clear();
     }
     Candidate candidate =
