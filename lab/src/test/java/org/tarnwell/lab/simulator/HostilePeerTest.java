@@ -24,7 +24,6 @@ import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
-import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
@@ -74,7 +73,8 @@ final class HostilePeerTest {
           if (sender < 4 || !(message instanceof PeerMessage.Attest attest)) {
             return false;
           }
-          if (attest.attestation().attestation().kind() == Attestation.Kind.PREVOTE) {
+          // Member 5 sends nothing, since unsigned votes from both would still be unanimous.
+          if (sender == 5) {
             return true;
           }
           Signature invalid = Signature.wrap(new byte[Signature.LENGTH]);
