@@ -9,7 +9,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -106,12 +106,6 @@ final class HostilePeerTest {
 
   @Test
   void aRollbackIsDetectedAfterTheEpochHasFrozen() {
-    World world = simulation.getWorld();
-    SimulatedDisk oldDisk = world.getNode(1).getDisk().createCopy();
-    simulation.runBlocks(1);
-    List.of(0, 1, 2).forEach(node -> world.getNode(node).crash());
-    world.getNode(1).replaceDisk(oldDisk, false);
-    simulation.runUntil("a freeze", 6, () -> getEpoch().state() == EpochRecord.State.FROZEN);
     List<Report> reports = new ArrayList<>();
     dropMessages(
         (_, _, message) -> {
@@ -123,7 +117,13 @@ final class HostilePeerTest {
           }
           return false;
         });
-    world.getNode(1).start();
+    FaultInjector faults = simulation.getFaults();
+    FaultInjector.DiskImage oldDisk = faults.captureDisk(1);
+    simulation.runBlocks(1);
+    faults.crash(0, 6);
+    faults.crash(2, 6);
+    assertThat(faults.restoreDisk(oldDisk, false, 3)).isTrue();
+    simulation.runUntil("a freeze", 3, () -> getEpoch().state() == EpochRecord.State.FROZEN);
     simulation.runUntil("the report of member 1", 1, () -> !reports.isEmpty());
     assertThat(reports.getFirst().recovered()).isTrue();
   }
