@@ -1,5 +1,6 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.ChainReader;
@@ -49,8 +50,18 @@ public final class Ledger {
 
   /** Returns chunks of at most 1 MiB, which are identical on all replicas with this head. */
   public List<Bytes> createSnapshot() {
+    SnapshotWriter writer = beginSnapshot();
+    List<Bytes> chunks = new ArrayList<>();
+    while (writer.hasNextChunk()) {
+      chunks.add(writer.createNextChunk());
+    }
+    return chunks;
+  }
+
+  /** As {@link #createSnapshot}, a chunk at a time. Until the last chunk, updates cost more. */
+  public SnapshotWriter beginSnapshot() {
     requireStateAtHead();
-    return SnapshotWriter.writeSnapshot(state);
+    return new SnapshotWriter(state);
   }
 
   public UpdateId getHeadId() {

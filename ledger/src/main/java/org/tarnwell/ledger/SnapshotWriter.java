@@ -1,15 +1,21 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.update.ChannelMessage;
 
-/** Serializes a ledger's state. */
-final class SnapshotWriter {
+/**
+ * Serializes a ledger's state as of its creation, one chunk per call, while the ledger goes on
+ * executing updates (journal/snapshots.md).
+ */
+public final class SnapshotWriter {
   // Upper bounds of encoded sizes.
   private static final int ROW_BYTES = 96;
   private static final int CHANNEL_ITEM_BYTES = 320;
@@ -17,58 +23,66 @@ final class SnapshotWriter {
 
   private static final int FINGERPRINTS_PER_ITEM = 1024;
 
-  private final List<Bytes> chunks = new ArrayList<>();
-  private final List<SnapshotChunk.Item> items = new ArrayList<>();
-  private int itemBytes;
+  private final Deque<Iterator<? extends SnapshotChunk.Item>> sources = new ArrayDeque<>();
+  private SnapshotChunk.@Nullable Item nextItem;
 
-  private SnapshotWriter() {}
-
-  static List<Bytes> writeSnapshot(LedgerState state) {
-    SnapshotWriter writer = new SnapshotWriter();
-    writer.addItem(new SnapshotChunk.DrawLimit(state.books.getDrawLimit()), ROW_BYTES);
-    for (Books.Debt debt : state.books.listDebts()) {
-      writer.addItem(new SnapshotChunk.Debt(debt.provider(), debt.amount()), ROW_BYTES);
+  SnapshotWriter(LedgerState state) {
+    nextItem = new SnapshotChunk.DrawLimit(state.books.getDrawLimit());
+    addSource(
+        state.books.listDebts().stream()
+            .map(debt -> new SnapshotChunk.Debt(debt.provider(), debt.amount())));
+    sources.add(state.wallets.openCursor());
+    for (Channel channel : state.channels.getChannels()) {
+      addSource(Stream.of(new SnapshotChunk.ChannelStart(channel.getState())));
+      addSource(channel.listOutbound(0, Long.MAX_VALUE).stream().map(SnapshotChunk.Message::new));
     }
-    WalletTable wallets = state.wallets;
-    for (int index = 0; index < wallets.getWalletCount(); index++) {
-      writer.addItem(
-          new SnapshotChunk.Wallet(wallets.getState(index), wallets.isEnrolled(index)), ROW_BYTES);
-    }
-    state.channels.getChannels().forEach(writer::addChannel);
-    state.replayWindow.getBuckets().forEach(writer::addBucket);
-    writer.flushChunk();
-    return writer.chunks;
+    state.replayWindow.getBuckets().forEach(this::addBucket);
   }
 
-  private void addChannel(Channel channel) {
-    addItem(new SnapshotChunk.ChannelStart(channel.getState()), CHANNEL_ITEM_BYTES);
-    for (ChannelMessage message : channel.listOutbound(0, Long.MAX_VALUE)) {
-      addItem(new SnapshotChunk.Message(message), CHANNEL_ITEM_BYTES);
-    }
+  public boolean hasNextChunk() {
+    return nextItem != null;
   }
 
+  /** Returns the next chunk, of at most 1 MiB. */
+  public Bytes createNextChunk() {
+    List<SnapshotChunk.Item> items = new ArrayList<>();
+    int byteCount = ROW_BYTES;
+    while (nextItem != null && byteCount + estimateBytes(nextItem) <= SnapshotChunk.MAX_BYTES) {
+      byteCount += estimateBytes(nextItem);
+      items.add(nextItem);
+      while (!sources.isEmpty() && !sources.getFirst().hasNext()) {
+        sources.removeFirst();
+      }
+      nextItem = sources.isEmpty() ? null : sources.getFirst().next();
+    }
+    return Bytes.wrap(
+        Encoding.encode(SnapshotChunk.class, new SnapshotChunk(SnapshotChunk.VERSION, items)));
+  }
+
+  private void addSource(Stream<? extends SnapshotChunk.Item> items) {
+    sources.add(items.iterator());
+  }
+
+  /** A bucket only grows, so its row count identifies its content at this moment. */
   private void addBucket(ReplayWindow.Bucket bucket) {
-    for (int start = 0; start < bucket.getRowCount(); start += FINGERPRINTS_PER_ITEM) {
-      int end = Math.min(bucket.getRowCount(), start + FINGERPRINTS_PER_ITEM);
-      List<UUID> values = IntStream.range(start, end).mapToObj(bucket::getFingerprint).toList();
-      addItem(
-          new SnapshotChunk.Fingerprints(bucket.expiry, values),
-          ROW_BYTES + values.size() * FINGERPRINT_BYTES);
-    }
+    int rowCount = bucket.getRowCount();
+    addSource(
+        IntStream.iterate(0, start -> start < rowCount, start -> start + FINGERPRINTS_PER_ITEM)
+            .mapToObj(
+                start ->
+                    new SnapshotChunk.Fingerprints(
+                        bucket.expiry,
+                        IntStream.range(start, Math.min(rowCount, start + FINGERPRINTS_PER_ITEM))
+                            .mapToObj(bucket::getFingerprint)
+                            .toList())));
   }
 
-  private void addItem(SnapshotChunk.Item item, int maxBytes) {
-    if (ROW_BYTES + itemBytes + maxBytes > SnapshotChunk.MAX_BYTES) {
-      flushChunk();
-    }
-    items.add(item);
-    itemBytes += maxBytes;
-  }
-
-  private void flushChunk() {
-    SnapshotChunk chunk = new SnapshotChunk(SnapshotChunk.VERSION, items);
-    chunks.add(Bytes.wrap(Encoding.encode(SnapshotChunk.class, chunk)));
-    items.clear();
-    itemBytes = 0;
+  private static int estimateBytes(SnapshotChunk.Item item) {
+    return switch (item) {
+      case SnapshotChunk.Wallet _, SnapshotChunk.DrawLimit _, SnapshotChunk.Debt _ -> ROW_BYTES;
+      case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;
+      case SnapshotChunk.Fingerprints fingerprints ->
+          ROW_BYTES + fingerprints.values().size() * FINGERPRINT_BYTES;
+    };
   }
 }

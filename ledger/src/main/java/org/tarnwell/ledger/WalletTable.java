@@ -1,7 +1,11 @@
 package org.tarnwell.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -29,6 +33,49 @@ final class WalletTable {
   private final IncrementalTree enrollmentTree =
       new IncrementalTree(
           word -> Hashing.hash(new EnrollmentWord(enrollmentWords.getLong(word, 0))));
+
+  private final List<Cursor> cursors = new ArrayList<>(0);
+
+  /** Iterates over the wallets as of its creation, by keeping the old value of changed rows. */
+  private final class Cursor implements Iterator<SnapshotChunk.Wallet> {
+    private final int endIndex = getWalletCount();
+    private final Map<Integer, SnapshotChunk.Wallet> oldRows = new HashMap<>();
+    private int nextIndex;
+
+    @Override
+    public boolean hasNext() {
+      return nextIndex < endIndex;
+    }
+
+    @Override
+    public SnapshotChunk.Wallet next() {
+      int index = nextIndex++;
+      if (!hasNext()) {
+        cursors.remove(this);
+      }
+      SnapshotChunk.Wallet old = oldRows.remove(index);
+      return old == null ? readRow(index) : old;
+    }
+
+    void preserveRow(int index) {
+      if (index >= nextIndex && index < endIndex) {
+        oldRows.computeIfAbsent(index, this::readRow);
+      }
+    }
+
+    private SnapshotChunk.Wallet readRow(int index) {
+      return new SnapshotChunk.Wallet(getState(index), isEnrolled(index));
+    }
+  }
+
+  /** Returns the current wallets, unaffected by later changes. */
+  Iterator<SnapshotChunk.Wallet> openCursor() {
+    Cursor cursor = new Cursor();
+    if (cursor.hasNext()) {
+      cursors.add(cursor);
+    }
+    return cursor;
+  }
 
   int getWalletCount() {
     return rows.getRowCount();
@@ -61,6 +108,7 @@ final class WalletTable {
   }
 
   void updateWallet(int index, long balance, long sequence, Hash head) {
+    preserveRow(index);
     rows.setLong(index, BALANCE_OFFSET, balance);
     rows.setLong(index, SEQUENCE_OFFSET, sequence);
     rows.setBytes(index, HEAD_OFFSET, head.getArray());
@@ -84,6 +132,7 @@ final class WalletTable {
   }
 
   void markEnrolled(int index) {
+    preserveRow(index);
     int word = index / Long.SIZE;
     enrollmentWords.setLong(word, 0, enrollmentWords.getLong(word, 0) | 1L << (index % Long.SIZE));
     enrollmentTree.markDirty(word);
@@ -99,6 +148,12 @@ final class WalletTable {
 
   List<Hash> listSiblings(int index) {
     return tree.listSiblings(index);
+  }
+
+  private void preserveRow(int index) {
+    for (Cursor cursor : cursors) {
+      cursor.preserveRow(index);
+    }
   }
 
   private PublicKey getKey(int index) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -38,7 +39,8 @@ public final class Archive {
           Ledger ledger = Ledger.createEmpty(id);
           LedgerLog log = new LedgerLog(store, id);
           for (Update update : genesis) {
-            log.append(new ExecutedUpdate(update, ledger.execute(update, chain).results()));
+            Execution execution = ledger.execute(update, chain);
+            log.append(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
           }
           List<Bytes> chunks = ledger.createSnapshot();
           new SnapshotStore(store, id)
@@ -67,9 +69,7 @@ public final class Archive {
     if (from < 1 || from > through) {
       return List.of();
     }
-    return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES).stream()
-        .map(ExecutedUpdate::update)
-        .toList();
+    return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES);
   }
 
   @Nullable PeerMessage findHistory(PeerMessage.FetchHistory fetch) {
@@ -79,7 +79,12 @@ public final class Archive {
       return null;
     }
     List<ExecutedUpdate> updates =
-        log.listUpdates(through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES);
+        log
+            .listUpdates(
+                through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES / 2)
+            .stream()
+            .map(log::loadResults)
+            .toList();
     if (updates.isEmpty()) {
       return null;
     }

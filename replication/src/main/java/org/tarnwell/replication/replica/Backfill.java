@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
@@ -13,6 +14,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.ResultStore;
 
 /** Fetches, newest first, the history that a snapshot skipped. */
 final class Backfill {
@@ -79,10 +81,12 @@ final class Backfill {
     LedgerLog log = replica.head.getLog();
     Set<Header> stored = new HashSet<>();
     for (ExecutedUpdate executed : history.updates()) {
-      if (log.getState().backfillHeight() == 0 || !isExpected(executed, log.getState())) {
+      MerkleTree tree = ResultStore.createTree(executed.results());
+      if (log.getState().backfillHeight() == 0
+          || !isExpected(executed.update(), tree, log.getState())) {
         break;
       }
-      log.backfill(executed);
+      log.backfill(executed, tree);
       stored.add(executed.update().header());
     }
     boolean progressed = !stored.isEmpty();
@@ -109,14 +113,11 @@ final class Backfill {
     }
   }
 
-  private boolean isExpected(ExecutedUpdate executed, LedgerLog.State state) {
-    Update update = executed.update();
+  private boolean isExpected(Update update, MerkleTree resultsTree, LedgerLog.State state) {
     UpdateId id = update.header().computeId();
     if (!id.hash().equals(state.backfillHash())
         || !Hashing.hash(update.body()).equals(update.header().bodyHash())
-        || !LedgerHead.createResultsTree(executed.results())
-            .getRoot()
-            .equals(update.header().resultsRoot())) {
+        || !resultsTree.getRoot().equals(update.header().resultsRoot())) {
       return false;
     }
     EpochRecord epoch = context.chain().findEpoch(replica.id, id.epoch());

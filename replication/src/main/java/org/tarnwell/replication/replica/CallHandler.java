@@ -18,8 +18,8 @@ import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
-import org.tarnwell.replication.storage.HistoryIndex.Location;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+import org.tarnwell.replication.storage.Location;
 
 /** Admits the wallet API's calls, and answers those that need no new update. */
 final class CallHandler {
@@ -75,7 +75,9 @@ final class CallHandler {
       case Call.GetOutcome get ->
           findOutcome(index.findRequest(new RequestKey(get.wallet(), get.id())));
       case Call.GetCredit get ->
-          ledger == null || get.channelSequence() > ledger.getInboundSequence(get.source())
+          ledger == null
+                  || get.channelSequence() < 1
+                  || get.channelSequence() > ledger.getInboundSequence(get.source())
               ? null
               : findOutcome(index.findCredit(new CreditKey(get.source(), get.channelSequence())));
       default -> null;
@@ -205,8 +207,9 @@ final class CallHandler {
 
   private void getCredit(Ledger ledger, Call.GetCredit get, Consumer<Answer> reply) {
     CreditKey key = new CreditKey(get.source(), get.channelSequence());
-    if (key.sequence() <= ledger.getInboundSequence(key.source())
-        && replica.head.getLog().getIndex().findCredit(key) == null) {
+    if (key.sequence() < 1
+        || (key.sequence() <= ledger.getInboundSequence(key.source())
+            && replica.head.getLog().getIndex().findCredit(key) == null)) {
       reply.accept(createNotFound("channel message " + key.sequence() + " is no credit"));
       return;
     }

@@ -6,7 +6,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
@@ -70,18 +69,15 @@ final class DeferredChecks {
     byHeight.clear();
     long height = replica.head.getHeight();
     for (long finalHeight = replica.head.getFinalHeight(); height > finalHeight; height--) {
-      ExecutedUpdate stored = replica.head.getLog().findUpdate(height);
+      Update stored = replica.head.getLog().findUpdate(height);
       SignedAttestation proposal = replica.head.findProposal(height);
       if (stored == null
           || proposal == null
           || proposal.signer() == replica.context.self()
-          || stored.update().header().epoch() != replica.head.getId().epoch()) {
+          || stored.header().epoch() != replica.head.getId().epoch()) {
         return;
       }
-      add(
-          stored.update(),
-          proposal,
-          Objects.requireNonNull(replica.ingest.listChecks(stored.update())));
+      add(stored, proposal, Objects.requireNonNull(replica.ingest.listChecks(stored)));
     }
   }
 

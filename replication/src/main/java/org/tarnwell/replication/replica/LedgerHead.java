@@ -1,10 +1,9 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.SequencedMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +26,15 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Location;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /** A ledger's log, the state at its head, and the proofs that they yield. */
 final class LedgerHead {
   private static final int MAX_RECENT_UPDATES = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  /** Loading hashes a whole update, and concurrent lookups alternate among neighboring ones. */
-  private static final int MAX_LOADED_UPDATES = 8;
+  private static final int MAX_SAVED_UPDATES = 8;
+  private static final int MAX_SAVED_RESULTS = 8192;
 
   private final NodeContext context;
   private final int ledgerId;
@@ -44,13 +44,14 @@ final class LedgerHead {
   /** The uncertified executions and the newest certified one. */
   private final NavigableMap<Long, Execution> recent = new TreeMap<>();
 
+  /** The operator's newest saved results, for the calls for credits that arrive just after them. */
+  private final NavigableMap<Long, SavedResults> saved = new TreeMap<>();
+
   private @Nullable Ledger ledger;
   private @Nullable Certificate certificate;
+  private int savedResultCount;
 
-  /** Results read back from the log, by height, least recently used first. */
-  private final SequencedMap<Long, LoadedResults> loaded = new LinkedHashMap<>();
-
-  private record LoadedResults(long height, List<Result> results, MerkleTree tree) {}
+  private record SavedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
 
   LedgerHead(NodeContext context, int ledgerId) {
     this.context = context;
@@ -61,8 +62,7 @@ final class LedgerHead {
 
   /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
   void load(Consumer<Execution> listener) {
-    recent.clear();
-    loaded.clear();
+    clearCaches();
     ledger = null;
     certificate = log.findCertificate(getCertifiedHeight());
     SnapshotManifest manifest = snapshots.findManifest();
@@ -76,11 +76,11 @@ final class LedgerHead {
     }
     ledger = restored;
     for (long height = restored.getHeadId().height() + 1; height <= getHeight(); height++) {
-      ExecutedUpdate stored = log.findUpdate(height);
+      Update stored = log.findUpdate(height);
       if (stored == null) {
         throw new IllegalStateException("ledger=" + ledgerId + " lacks stored height=" + height);
       }
-      Execution execution = restored.execute(stored.update(), context.chain());
+      Execution execution = restored.execute(stored, context.chain());
       remember(execution);
       listener.accept(execution);
     }
@@ -95,7 +95,7 @@ final class LedgerHead {
 
   void append(Execution execution, Signature signature) {
     Update update = new Update(execution.header(), signature, execution.body());
-    log.append(new ExecutedUpdate(update, execution.results()));
+    log.append(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
     remember(execution);
   }
 
@@ -110,13 +110,32 @@ final class LedgerHead {
   }
 
   /** Stores a certificate above the certified height. Returns the executions that it saves. */
-  List<Execution> certify(Certificate next) {
+  List<Execution> certify(Certificate next, boolean isOperator) {
     long height = next.header().height();
-    List<Execution> saved =
+    List<Execution> executions =
         List.copyOf(recent.subMap(getCertifiedHeight(), false, height, true).values());
     log.addCertificate(next);
     certificate = next;
-    return saved;
+    if (isOperator) {
+      executions.forEach(this::cacheResults);
+    }
+    return executions;
+  }
+
+  private void cacheResults(Execution execution) {
+    long height = execution.id().height();
+    HeaderProof header = Objects.requireNonNull(findHeaderProof(height));
+    saved.put(height, new SavedResults(execution.results(), execution.resultsTree(), header));
+    savedResultCount += execution.results().size();
+    while (saved.size() > MAX_SAVED_UPDATES || savedResultCount > MAX_SAVED_RESULTS) {
+      savedResultCount -= saved.pollFirstEntry().getValue().results().size();
+    }
+  }
+
+  private void clearCaches() {
+    recent.clear();
+    saved.clear();
+    savedResultCount = 0;
   }
 
   /** Removes the updates above height. The caller must {@link #load} afterwards. */
@@ -134,8 +153,7 @@ final class LedgerHead {
   void install(SnapshotManifest manifest, List<Bytes> chunks, Ledger restored) {
     log.skipTo(manifest.header());
     snapshots.replace(manifest, chunks);
-    recent.clear();
-    loaded.clear();
+    clearCaches();
     ledger = restored;
   }
 
@@ -236,35 +254,20 @@ final class LedgerHead {
 
   /** Returns the proof of a saved result, or null if it is not saved or not yet backfilled. */
   @Nullable ResultProof findProof(long height, int index) {
-    HeaderProof header = findHeaderProof(height);
-    LoadedResults results = header == null ? null : findResults(height);
-    if (header == null || results == null || index >= results.results().size()) {
+    SavedResults cached = saved.get(height);
+    HeaderProof header = cached == null ? findHeaderProof(height) : cached.header();
+    Execution execution = recent.get(height);
+    if (header == null) {
       return null;
     }
-    return new ResultProof(results.results().get(index), results.tree().getPath(index), header);
-  }
-
-  private @Nullable LoadedResults findResults(long height) {
-    Execution execution = recent.get(height);
-    if (execution != null) {
-      return new LoadedResults(height, execution.results(), execution.resultsTree());
+    if (cached == null && execution != null) {
+      cached = new SavedResults(execution.results(), execution.resultsTree(), header);
     }
-    LoadedResults results = loaded.get(height);
-    if (results == null) {
-      ExecutedUpdate stored = log.findUpdate(height);
-      if (stored == null) {
-        return null;
-      }
-      results = new LoadedResults(height, stored.results(), createResultsTree(stored.results()));
+    if (cached == null) {
+      return log.getResults().findProof(new Location(height, index), header);
     }
-    loaded.putLast(height, results);
-    if (loaded.size() > MAX_LOADED_UPDATES) {
-      loaded.pollFirstEntry();
-    }
-    return results;
-  }
-
-  static MerkleTree createResultsTree(List<Result> results) {
-    return new MerkleTree(results.stream().map(Result::computeHash).toList());
+    return index >= cached.results().size()
+        ? null
+        : new ResultProof(cached.results().get(index), cached.tree().getPath(index), header);
   }
 }

@@ -23,6 +23,8 @@ public final class PeerRequests {
   /** Charged for every request, which bounds those with small responses or none. */
   private static final long REQUEST_BYTES = 32 << 10;
 
+  private static final int SNAPSHOT_POLLS_PER_TICK = 20;
+
   private final NodeContext context;
   private final Archive archive;
   private final Map<Integer, Long> spentBytes = new HashMap<>();
@@ -67,10 +69,26 @@ public final class PeerRequests {
   private void sendSnapshotChunk(
       int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
     Runnable send = () -> respond(peer, () -> archive.findSnapshotChunk(fetch));
-    if (fetch.height() == 0 && replica != null && admitRequest(peer) && replica.prepareSnapshot()) {
-      context.host().schedule(context.getTickMicros() / 2, send);
+    if (fetch.height() == 0
+        && replica != null
+        && admitRequest(peer)
+        && replica.snapshotter.refresh()) {
+      runAfterSnapshot(replica, SNAPSHOT_POLLS_PER_TICK, send);
     } else {
       send.run();
+    }
+  }
+
+  /** Waits at most one tick, which is less than the requester's timeout. */
+  private void runAfterSnapshot(Replica replica, int remainingPollCount, Runnable task) {
+    if (remainingPollCount == 0 || !replica.snapshotter.hasten()) {
+      task.run();
+    } else {
+      context
+          .host()
+          .schedule(
+              context.getTickMicros() / SNAPSHOT_POLLS_PER_TICK,
+              () -> runAfterSnapshot(replica, remainingPollCount - 1, task));
     }
   }
 

@@ -23,8 +23,8 @@ import org.tarnwell.protocol.wallet.WalletState;
 import org.tarnwell.replication.replica.Waiters.Waiter;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
-import org.tarnwell.replication.storage.HistoryIndex.Location;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+import org.tarnwell.replication.storage.Location;
 
 /** Answers calls, with proofs, when the update that they wait for is saved. */
 final class PendingCalls {

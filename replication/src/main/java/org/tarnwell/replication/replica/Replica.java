@@ -206,7 +206,7 @@ public final class Replica {
       }
     } else if (header.height() > head.getCertifiedHeight()
         && header.equals(head.findHeader(header.height()))) {
-      List<Execution> saved = head.certify(certificate);
+      List<Execution> saved = head.certify(certificate, findProposer() != null);
       deferredChecks.discardThrough(header.height());
       certificatesAhead.headMap(header.height(), true).clear();
       outbound.onCertified();
@@ -316,11 +316,6 @@ public final class Replica {
     pendingCalls.expire();
     escalations.onTick();
     anchorer.onTick();
-  }
-
-  /** Returns whether a fresher snapshot is about to be stored, so that a request should wait. */
-  public boolean prepareSnapshot() {
-    return snapshotter.refresh();
   }
 
   public boolean resign() {

@@ -1,10 +1,10 @@
 package org.tarnwell.replication.replica;
 
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.SnapshotWriter;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -23,7 +23,25 @@ final class Snapshotter {
   /** Above this much replay work, a newcomer is better served by a fresh snapshot. */
   private static final int REFRESH_WORK = 20_000;
 
-  private record Pending(Header header, List<Bytes> chunks, long createdAtMicros) {}
+  /** A chunk takes a few milliseconds to encode and sync, so commits mostly fall between two. */
+  private static final long CHUNK_PAUSE_MICROS = 40_000;
+
+  private static final long URGENT_CHUNK_PAUSE_MICROS = 2_000;
+
+  /** A snapshot that is being written, or waits for its header to be saved. */
+  private static final class Pending {
+    final Header header;
+    final SnapshotWriter writer;
+    int chunkCount;
+    long byteCount;
+    boolean isUrgent;
+    long progressAtMicros;
+
+    Pending(Header header, SnapshotWriter writer) {
+      this.header = header;
+      this.writer = writer;
+    }
+  }
 
   private final Replica replica;
   private long replayWork;
@@ -61,34 +79,63 @@ final class Snapshotter {
     if (pending == null
         && (replayWork > REFRESH_WORK || replica.head.getSnapshots().findManifest() == null)) {
       create();
-      commitIfSaved();
     }
-    return pending != null
-        && replica.context.getTimeMicros() - pending.createdAtMicros()
-            < replica.context.getTickMicros();
+    return hasten();
+  }
+
+  /** Speeds up the snapshot in progress. Returns whether there is one, and it is not stuck. */
+  boolean hasten() {
+    if (pending == null) {
+      return false;
+    }
+    pending.isUrgent = true;
+    return replica.context.getTimeMicros() - pending.progressAtMicros
+        < replica.context.getTickMicros() / 2;
   }
 
   private void create() {
     Ledger ledger = replica.head.findLedger();
     Header header = ledger == null ? null : ledger.getHead();
     if (ledger != null && header != null) {
-      List<Bytes> chunks = ledger.createSnapshot();
-      pending = new Pending(header, chunks, replica.context.getTimeMicros());
-      snapshotBytes = chunks.stream().mapToLong(Bytes::getLength).sum();
+      Pending snapshot = new Pending(header, ledger.beginSnapshot());
+      pending = snapshot;
       replayWork = 0;
+      writeChunk(snapshot);
     }
   }
 
-  /** Stores the pending snapshot once its header is saved; before that it could be rolled back. */
+  private void writeChunk(Pending snapshot) {
+    if (pending != snapshot || replica.isClosed()) {
+      return;
+    }
+    Bytes chunk = snapshot.writer.createNextChunk();
+    replica.head.getSnapshots().putChunk(snapshot.chunkCount++, chunk);
+    snapshot.byteCount += chunk.getLength();
+    snapshot.progressAtMicros = replica.context.getTimeMicros();
+    if (snapshot.writer.hasNextChunk()) {
+      replica
+          .context
+          .host()
+          .schedule(
+              snapshot.isUrgent ? URGENT_CHUNK_PAUSE_MICROS : CHUNK_PAUSE_MICROS,
+              () -> writeChunk(snapshot));
+    } else {
+      snapshotBytes = snapshot.byteCount;
+      commitIfSaved();
+    }
+  }
+
+  /** Commits the pending snapshot once its header is saved; before that it could be rolled back. */
   void commitIfSaved() {
     HeaderProof proof =
-        pending == null ? null : replica.head.findHeaderProof(pending.header().height());
+        pending == null || pending.writer.hasNextChunk()
+            ? null
+            : replica.head.findHeaderProof(pending.header.height());
     if (pending != null && proof != null) {
-      List<Bytes> chunks = pending.chunks();
       replica
           .head
           .getSnapshots()
-          .replace(new SnapshotManifest(pending.header(), proof, chunks.size()), chunks);
+          .commitSnapshot(new SnapshotManifest(pending.header, proof, pending.chunkCount));
       pending = null;
     }
   }

@@ -1,22 +1,35 @@
 package org.tarnwell.replication.storage;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.replication.host.Store;
 
 /** Finds a ledger's results by wallet, request id or channel message. */
 public final class HistoryIndex {
-  /** The position of a result in the log. */
-  public record Location(long height, int index) {}
+
+  /** A restart indexes at most this many results again. An update counts as UPDATE_WORK results. */
+  private static final int MAX_OPEN_WORK = 100_000;
+
+  private static final int UPDATE_WORK = 32;
+  private static final int FINGERPRINT_BYTES = 16;
 
   /** A history entry and its position. */
   public record HistoryRow(Location location, Result.WalletEntry entry) {}
 
   /** Identifies a request. */
+  @Domain(45)
   public record RequestKey(PublicKey wallet, UUID id) {
     /** Returns the request whose outcome is result, or null if it is no outcome. */
     public static @Nullable RequestKey findForResult(Result result) {
@@ -54,89 +67,122 @@ public final class HistoryIndex {
     }
   }
 
-  private final Rows rows;
+  private final Store store;
   private final int ledger;
+  private final ResultStore resultStore;
+  private final SequenceIndex<PublicKey> histories;
+  private final SequenceIndex<Integer> credits;
+  private long work;
 
-  HistoryIndex(Rows rows, int ledger) {
-    this.rows = rows;
+  HistoryIndex(Store store, int ledger, ResultStore resultStore) {
+    this.store = store;
     this.ledger = ledger;
+    this.resultStore = resultStore;
+    histories =
+        new SequenceIndex<>(
+            store,
+            wallet ->
+                Table.HISTORY_INDEX
+                    .beginKey(ledger, PublicKey.LENGTH)
+                    .put(wallet.getArray())
+                    .array());
+    credits = new SequenceIndex<>(store, source -> Table.CHANNEL_INDEX.createKey(ledger, source));
   }
 
-  void add(long height, List<Result> results) {
+  /** Indexes the outcomes of requests, which are stored at once. */
+  void addRequests(long height, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
-      Result result = results.get(index);
-      Location location = new Location(height, index);
-      if (result instanceof Result.WalletEntry entry) {
-        byte[] key = createHistoryKey(entry.wallet(), entry.sequence());
-        rows.put(HistoryRow.class, key, new HistoryRow(location, entry));
-      }
-      byte[] key = findOutcomeKey(result);
-      if (key != null) {
-        rows.put(Location.class, key, location);
+      RequestKey request = RequestKey.findForResult(results.get(index));
+      if (request != null) {
+        store.put(
+            createRequestKey(request),
+            ByteBuffer.allocate(Long.BYTES)
+                .putLong(new Location(height, index).packBits())
+                .array());
       }
     }
   }
 
-  void remove(List<Result> results) {
-    for (Result result : results) {
+  /**
+   * Indexes the histories and credits, which are stored later: see {@link #getOldestOpenHeight}.
+   */
+  void addSequences(long height, List<Result> results) {
+    for (int index = 0; index < results.size(); index++) {
+      Result result = results.get(index);
+      Location location = new Location(height, index);
       if (result instanceof Result.WalletEntry entry) {
-        rows.delete(createHistoryKey(entry.wallet(), entry.sequence()));
+        histories.addLocation(entry.wallet(), entry.sequence(), location, work);
       }
-      byte[] key = findOutcomeKey(result);
-      if (key != null) {
-        rows.delete(key);
+      CreditKey credit = CreditKey.findForResult(result);
+      if (credit != null) {
+        credits.addLocation(credit.source(), credit.sequence(), location, work);
+      }
+    }
+    work += UPDATE_WORK + results.size();
+    histories.storeRunsBefore(work - MAX_OPEN_WORK);
+    credits.storeRunsBefore(work - MAX_OPEN_WORK);
+  }
+
+  /** Returns the height from which a restart must repeat addSequences, or Long.MAX_VALUE. */
+  long getOldestOpenHeight() {
+    return Math.min(histories.getOldestOpenHeight(), credits.getOldestOpenHeight());
+  }
+
+  void storeOpenRuns() {
+    histories.storeRunsBefore(Long.MAX_VALUE);
+    credits.storeRunsBefore(Long.MAX_VALUE);
+  }
+
+  /** Removes the results of the newest update. No run may be open. */
+  void removeResults(List<Result> results) {
+    Set<PublicKey> wallets = new HashSet<>();
+    Set<Integer> sources = new HashSet<>();
+    for (Result result : results) {
+      if (result instanceof Result.WalletEntry entry && wallets.add(entry.wallet())) {
+        histories.removeFrom(entry.wallet(), entry.sequence());
+      }
+      CreditKey credit = CreditKey.findForResult(result);
+      if (credit != null && sources.add(credit.source())) {
+        credits.removeFrom(credit.source(), credit.sequence());
+      }
+      RequestKey request = RequestKey.findForResult(result);
+      if (request != null) {
+        store.delete(createRequestKey(request));
       }
     }
   }
 
   public @Nullable Location findRequest(RequestKey request) {
-    return rows.find(Location.class, createRequestKey(request));
+    byte[] value = store.get(createRequestKey(request));
+    return value == null ? null : Location.unpackBits(ByteBuffer.wrap(value).getLong());
   }
 
   public @Nullable Location findCredit(CreditKey credit) {
-    return rows.find(Location.class, createCreditKey(credit));
+    List<Location> locations = credits.findLocations(credit.source(), credit.sequence(), 1);
+    return locations == null ? null : locations.getFirst();
   }
 
-  /** Returns the stored entries with afterSequence < sequence <= throughSequence. */
+  /**
+   * Returns the entries with afterSequence < sequence <= throughSequence; none if any is absent.
+   */
   public List<HistoryRow> listHistory(PublicKey wallet, long afterSequence, long throughSequence) {
-    return rows.scan(
-        HistoryRow.class,
-        createHistoryKey(wallet, afterSequence + 1),
-        createHistoryKey(wallet, throughSequence + 1),
-        (int) (throughSequence - afterSequence));
-  }
-
-  private byte @Nullable [] findOutcomeKey(Result result) {
-    RequestKey request = RequestKey.findForResult(result);
-    if (request != null) {
-      return createRequestKey(request);
+    List<Location> locations =
+        histories.findLocations(wallet, afterSequence + 1, (int) (throughSequence - afterSequence));
+    List<HistoryRow> rows = new ArrayList<>();
+    for (Location location : Objects.requireNonNullElse(locations, List.<Location>of())) {
+      if (!(resultStore.findResult(location) instanceof Result.WalletEntry entry)) {
+        throw new IllegalStateException(
+            "ledger=" + ledger + " has no entry of wallet=" + wallet + " at " + location);
+      }
+      rows.add(new HistoryRow(location, entry));
     }
-    CreditKey credit = CreditKey.findForResult(result);
-    return credit == null ? null : createCreditKey(credit);
-  }
-
-  private byte[] createHistoryKey(PublicKey wallet, long sequence) {
-    return Table.HISTORY_INDEX
-        .beginKey(ledger, 40)
-        .put(wallet.getArray())
-        .putLong(sequence)
-        .array();
+    return rows;
   }
 
   private byte[] createRequestKey(RequestKey request) {
     return Table.REQUEST_INDEX
-        .beginKey(ledger, 48)
-        .put(request.wallet().getArray())
-        .putLong(request.id().getMostSignificantBits())
-        .putLong(request.id().getLeastSignificantBits())
-        .array();
-  }
-
-  private byte[] createCreditKey(CreditKey credit) {
-    return Table.CHANNEL_INDEX
-        .beginKey(ledger, 12)
-        .putInt(credit.source())
-        .putLong(credit.sequence())
+        .beginKey(ledger, FINGERPRINT_BYTES)
+        .put(Hashing.hash(request).getArray(), 0, FINGERPRINT_BYTES)
         .array();
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
@@ -23,51 +24,65 @@ public final class LedgerLog {
    * snapshot and are still missing.
    *
    * @param backfillHash the header hash at backfillHeight
+   * @param indexedHeight the index rows of the updates above it may exist only in memory
    */
   public record State(
       long headHeight,
       long certifiedHeight,
       long backfillHeight,
       Hash backfillHash,
-      long backfillFloor) {}
+      long backfillFloor,
+      long indexedHeight) {}
 
   /** A header and its operator's signature. */
   public record SignedHeader(Header header, Signature signature) {}
 
-  /** An update's body and results. */
-  public record Content(UpdateBody body, List<Result> results) {}
-
   private final Store store;
   private final Rows rows;
   private final int ledger;
+  private final ResultStore results;
   private final HistoryIndex index;
+  private boolean isIndexLoaded;
   private State state;
 
   public LedgerLog(Store store, int ledger) {
     this.store = store;
     this.rows = new Rows(store);
     this.ledger = ledger;
-    this.index = new HistoryIndex(rows, ledger);
+    this.results = new ResultStore(rows, ledger);
+    this.index = new HistoryIndex(store, ledger, results);
     State stored = rows.find(State.class, Table.LOG_STATE.createKey(ledger));
-    this.state = stored == null ? new State(0, 0, 0, Hash.ZERO, 0) : stored;
+    this.state = stored == null ? new State(0, 0, 0, Hash.ZERO, 0, 0) : stored;
   }
 
   public State getState() {
     return state;
   }
 
+  /** The first call rebuilds the part of the index that was in memory. */
   public HistoryIndex getIndex() {
+    if (!isIndexLoaded) {
+      isIndexLoaded = true;
+      for (long height = state.indexedHeight() + 1; height <= state.headHeight(); height++) {
+        index.addSequences(height, results.listResults(height));
+      }
+    }
     return index;
   }
 
-  public void append(ExecutedUpdate executed) {
+  public ResultStore getResults() {
+    return results;
+  }
+
+  public void append(ExecutedUpdate executed, MerkleTree resultsTree) {
     long height = executed.update().header().height();
     if (height != state.headHeight() + 1) {
       throw new IllegalStateException(
           "ledger=%d appends height=%d at headHeight=%d"
               .formatted(ledger, height, state.headHeight()));
     }
-    putUpdate(executed);
+    putUpdate(executed, resultsTree);
+    getIndex().addSequences(height, executed.results());
     setHeights(height, state.certifiedHeight());
   }
 
@@ -82,12 +97,12 @@ public final class LedgerLog {
 
   /** Removes the updates above height. */
   public void truncate(long height) {
+    getIndex().storeOpenRuns();
     for (long removed = state.headHeight(); removed > height; removed--) {
-      ExecutedUpdate executed = findUpdate(removed);
-      if (executed != null) {
-        index.remove(executed.results());
-      }
-      for (Table table : List.of(Table.HEADER, Table.CONTENT, Table.CERTIFICATE)) {
+      List<Result> removedResults = results.listResults(removed);
+      index.removeResults(removedResults);
+      results.deleteResults(removed, removedResults.size());
+      for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
         rows.delete(table.createKey(ledger, removed));
       }
     }
@@ -112,13 +127,18 @@ public final class LedgerLog {
             state.certifiedHeight(),
             header.height(),
             Hashing.hash(header),
-            floor));
+            floor,
+            header.height()));
   }
 
   /** Stores the verified update at backfillHeight. */
-  public void backfill(ExecutedUpdate executed) {
-    putUpdate(executed);
+  public void backfill(ExecutedUpdate executed, MerkleTree resultsTree) {
+    putUpdate(executed, resultsTree);
     Header header = executed.update().header();
+    // The head's index keeps its open runs in order of height, so older results get their own.
+    HistoryIndex olderIndex = new HistoryIndex(store, ledger, results);
+    olderIndex.addSequences(header.height(), executed.results());
+    olderIndex.storeOpenRuns();
     long next = header.height() - 1 > state.backfillFloor() ? header.height() - 1 : 0;
     setState(
         new State(
@@ -126,43 +146,44 @@ public final class LedgerLog {
             state.certifiedHeight(),
             next,
             header.parent(),
-            state.backfillFloor()));
+            state.backfillFloor(),
+            state.indexedHeight()));
   }
 
   public @Nullable SignedHeader findHeader(long height) {
     return rows.find(SignedHeader.class, Table.HEADER.createKey(ledger, height));
   }
 
-  public @Nullable ExecutedUpdate findUpdate(long height) {
-    SignedHeader header = findHeader(height);
-    Content content = rows.find(Content.class, Table.CONTENT.createKey(ledger, height));
-    return header == null || content == null
-        ? null
-        : new ExecutedUpdate(
-            new Update(header.header(), header.signature(), content.body()), content.results());
+  public @Nullable Update findUpdate(long height) {
+    List<Update> updates = listUpdates(height, height, Integer.MAX_VALUE);
+    return updates.isEmpty() ? null : updates.getFirst();
+  }
+
+  /** Returns a stored update with its results. */
+  public ExecutedUpdate loadResults(Update update) {
+    return new ExecutedUpdate(update, results.listResults(update.header().height()));
   }
 
   /**
    * Returns stored updates from fromHeight towards toHeight, both inclusive, until one is missing
-   * or their size passes maxBytes.
+   * or the size of their bodies passes maxBytes.
    */
-  public List<ExecutedUpdate> listUpdates(long fromHeight, long toHeight, int maxBytes) {
-    List<ExecutedUpdate> updates = new ArrayList<>();
+  public List<Update> listUpdates(long fromHeight, long toHeight, int maxBytes) {
+    List<Update> updates = new ArrayList<>();
     int step = toHeight < fromHeight ? -1 : 1;
     long byteCount = 0;
     for (long height = fromHeight;
         height != toHeight + step && byteCount < maxBytes;
         height += step) {
       SignedHeader header = findHeader(height);
-      byte[] bytes = store.get(Table.CONTENT.createKey(ledger, height));
+      byte[] bytes = store.get(Table.BODY.createKey(ledger, height));
       if (header == null || bytes == null) {
         break;
       }
       byteCount += bytes.length;
-      Content content = Encoding.decode(Content.class, bytes);
       updates.add(
-          new ExecutedUpdate(
-              new Update(header.header(), header.signature(), content.body()), content.results()));
+          new Update(
+              header.header(), header.signature(), Encoding.decode(UpdateBody.class, bytes)));
     }
     return updates;
   }
@@ -197,18 +218,16 @@ public final class LedgerLog {
     return null;
   }
 
-  private void putUpdate(ExecutedUpdate executed) {
+  private void putUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
     Update update = executed.update();
     long height = update.header().height();
     rows.put(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, height),
         new SignedHeader(update.header(), update.signature()));
-    rows.put(
-        Content.class,
-        Table.CONTENT.createKey(ledger, height),
-        new Content(update.body(), executed.results()));
-    index.add(height, executed.results());
+    rows.put(UpdateBody.class, Table.BODY.createKey(ledger, height), update.body());
+    results.putResults(height, executed.results(), resultsTree);
+    index.addRequests(height, executed.results());
   }
 
   private void setHeights(long headHeight, long certifiedHeight) {
@@ -218,7 +237,10 @@ public final class LedgerLog {
             certifiedHeight,
             state.backfillHeight(),
             state.backfillHash(),
-            state.backfillFloor()));
+            state.backfillFloor(),
+            isIndexLoaded
+                ? Math.min(headHeight, index.getOldestOpenHeight() - 1)
+                : state.indexedHeight()));
   }
 
   private void setState(State next) {

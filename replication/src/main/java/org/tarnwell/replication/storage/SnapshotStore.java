@@ -7,24 +7,32 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.SnapshotManifest;
 
-/** One ledger's newest snapshot of a saved state. */
+/**
+ * One ledger's newest snapshot of a saved state. Its successor is written chunk by chunk to a
+ * second slot, and replaces it only in {@link #commitSnapshot}.
+ */
 public final class SnapshotStore {
+  /** The committed snapshot, and the slot (0 or 1) that holds its chunks. */
+  public record Committed(SnapshotManifest manifest, int slot) {}
+
   private final Store store;
   private final Rows rows;
   private final int ledger;
+  private @Nullable Committed committed;
 
   public SnapshotStore(Store store, int ledger) {
     this.store = store;
     this.rows = new Rows(store);
     this.ledger = ledger;
+    committed = rows.find(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger));
   }
 
   public @Nullable SnapshotManifest findManifest() {
-    return rows.find(SnapshotManifest.class, Table.SNAPSHOT_MANIFEST.createKey(ledger));
+    return committed == null ? null : committed.manifest();
   }
 
   public Bytes getChunk(int chunkIndex) {
-    byte[] chunk = store.get(Table.SNAPSHOT_CHUNK.createKey(ledger, chunkIndex));
+    byte[] chunk = store.get(createKey(1 - getFreeSlot(), chunkIndex));
     if (chunk == null) {
       throw new IllegalStateException("ledger=" + ledger + " lacks snapshot chunk=" + chunkIndex);
     }
@@ -35,23 +43,41 @@ public final class SnapshotStore {
     return IntStream.range(0, manifest.chunkCount()).mapToObj(this::getChunk).toList();
   }
 
+  /** Stores a chunk of the next snapshot. */
+  public void putChunk(int chunkIndex, Bytes chunk) {
+    store.put(createKey(getFreeSlot(), chunkIndex), chunk.getArray());
+  }
+
+  /** Makes the chunks from {@link #putChunk} the ledger's snapshot. */
+  public void commitSnapshot(SnapshotManifest manifest) {
+    Committed next = new Committed(manifest, getFreeSlot());
+    delete();
+    committed = next;
+    rows.put(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger), next);
+  }
+
   public void replace(SnapshotManifest manifest, List<Bytes> chunks) {
-    deleteFrom(chunks.size());
     for (int index = 0; index < chunks.size(); index++) {
-      store.put(Table.SNAPSHOT_CHUNK.createKey(ledger, index), chunks.get(index).getArray());
+      putChunk(index, chunks.get(index));
     }
-    rows.put(SnapshotManifest.class, Table.SNAPSHOT_MANIFEST.createKey(ledger), manifest);
+    commitSnapshot(manifest);
   }
 
   public void delete() {
-    deleteFrom(0);
-    store.delete(Table.SNAPSHOT_MANIFEST.createKey(ledger));
+    if (committed != null) {
+      for (int index = 0; index < committed.manifest().chunkCount(); index++) {
+        store.delete(createKey(committed.slot(), index));
+      }
+      store.delete(Table.SNAPSHOT_MANIFEST.createKey(ledger));
+      committed = null;
+    }
   }
 
-  private void deleteFrom(int firstChunkIndex) {
-    SnapshotManifest manifest = findManifest();
-    for (int index = firstChunkIndex; manifest != null && index < manifest.chunkCount(); index++) {
-      store.delete(Table.SNAPSHOT_CHUNK.createKey(ledger, index));
-    }
+  private int getFreeSlot() {
+    return committed == null ? 0 : 1 - committed.slot();
+  }
+
+  private byte[] createKey(int slot, int chunkIndex) {
+    return Table.SNAPSHOT_CHUNK.createKey(ledger, (long) slot << Integer.SIZE | chunkIndex);
   }
 }

@@ -12,14 +12,15 @@ public enum Table {
   VAULT_EVENTS,
   LOG_STATE,
   HEADER,
-  CONTENT,
+  BODY,
   CERTIFICATE,
   HISTORY_INDEX,
   REQUEST_INDEX,
   CHANNEL_INDEX,
   SNAPSHOT_MANIFEST,
   SNAPSHOT_CHUNK,
-  EPOCH_STATE;
+  EPOCH_STATE,
+  RESULT_BLOCK;
 
   /** Returns a buffer for a key of this table with columnBytes bytes after the id. */
   public ByteBuffer beginKey(int id, int columnBytes) {

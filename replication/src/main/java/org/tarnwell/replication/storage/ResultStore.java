@@ -1,0 +1,122 @@
+package org.tarnwell.replication.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+
+/**
+ * A ledger's results, in blocks that each prove their own content, so that reading or proving one
+ * result costs the same in an update of any size.
+ */
+public final class ResultStore {
+  private static final int BLOCK_LEVELS = 5;
+  private static final int BLOCK_RESULTS = 1 << BLOCK_LEVELS;
+
+  /**
+   * An aligned range of an update's results.
+   *
+   * @param upperSiblings the path from the root of the block's subtree to the results root
+   */
+  public record Block(List<Hash> upperSiblings, List<Result> results) {}
+
+  private final Rows rows;
+  private final int ledger;
+
+  // Consecutive reads mostly fall in one block.
+  private byte[] cachedKey = new byte[0];
+  private @Nullable Block cachedBlock;
+  private @Nullable MerkleTree cachedTree;
+
+  ResultStore(Rows rows, int ledger) {
+    this.rows = rows;
+    this.ledger = ledger;
+  }
+
+  public static MerkleTree createTree(List<Result> results) {
+    return new MerkleTree(results.stream().map(Result::computeHash).toList());
+  }
+
+  void putResults(long height, List<Result> results, MerkleTree tree) {
+    cachedBlock = null;
+    for (int start = 0; start < results.size(); start += BLOCK_RESULTS) {
+      List<Hash> siblings = tree.getPath(start).siblings();
+      rows.put(
+          Block.class,
+          createKey(height, start),
+          new Block(
+              siblings.subList(Math.min(BLOCK_LEVELS, siblings.size()), siblings.size()),
+              results.subList(start, Math.min(results.size(), start + BLOCK_RESULTS))));
+    }
+  }
+
+  void deleteResults(long height, int resultCount) {
+    cachedBlock = null;
+    for (int start = 0; start < resultCount; start += BLOCK_RESULTS) {
+      rows.delete(createKey(height, start));
+    }
+  }
+
+  /** Returns no results for an update that is not stored. */
+  List<Result> listResults(long height) {
+    List<Result> results = new ArrayList<>();
+    do {
+      Block block = findBlock(height, results.size());
+      if (block == null) {
+        break;
+      }
+      results.addAll(block.results());
+    } while (results.size() % BLOCK_RESULTS == 0);
+    return results;
+  }
+
+  public @Nullable Result findResult(Location location) {
+    Block block = findBlock(location.height(), location.index());
+    int offset = location.index() % BLOCK_RESULTS;
+    return block == null || offset >= block.results().size() ? null : block.results().get(offset);
+  }
+
+  /** Returns the proof of the result at location, given that of its update's header. */
+  public @Nullable ResultProof findProof(Location location, HeaderProof header) {
+    Result result = findResult(location);
+    Block block = cachedBlock;
+    if (result == null || block == null) {
+      return null;
+    }
+    if (cachedTree == null) {
+      cachedTree = createTree(block.results());
+    }
+    List<Hash> siblings =
+        new ArrayList<>(cachedTree.getPath(location.index() % BLOCK_RESULTS).siblings());
+    // The last block of a larger tree may be too short to reach the block's level by itself.
+    while (!block.upperSiblings().isEmpty() && siblings.size() < BLOCK_LEVELS) {
+      siblings.add(Hash.ZERO);
+    }
+    siblings.addAll(block.upperSiblings());
+    return new ResultProof(result, new MerklePath(location.index(), siblings), header);
+  }
+
+  private @Nullable Block findBlock(long height, int index) {
+    byte[] key = createKey(height, index);
+    if (cachedBlock == null || !Arrays.equals(key, cachedKey)) {
+      cachedKey = key;
+      cachedBlock = rows.find(Block.class, key);
+      cachedTree = null;
+    }
+    return cachedBlock;
+  }
+
+  private byte[] createKey(long height, int index) {
+    return Table.RESULT_BLOCK
+        .beginKey(ledger, Long.BYTES + Integer.BYTES)
+        .putLong(height)
+        .putInt(index >>> BLOCK_LEVELS)
+        .array();
+  }
+}
