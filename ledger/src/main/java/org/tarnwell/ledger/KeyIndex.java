@@ -1,5 +1,7 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -7,93 +9,128 @@ import java.util.function.ToLongFunction;
 
 /**
  * An open-addressing index from keys, which its owner stores, to non-negative references, at five
- * bytes per slot.
+ * bytes per slot. Its shards resize separately, so that no insertion rehashes the whole index.
  *
  * <p>A key is stored within PROBE_COUNT slots of its hash, or else in a balanced tree. Keys chosen
  * to collide therefore cost O(log n), and the index needs no secret seed.
  */
 final class KeyIndex<K extends Comparable<K>> {
   static final int ABSENT = -1;
-
+  private static final int SHARD_COUNT = 64;
   private static final int PROBE_COUNT = 32;
   private static final int MIN_SLOT_COUNT = 4;
 
   private final ToLongFunction<K> hashFunction;
   private final IntFunction<K> keyReader;
-  private final Map<K, Integer> overflow = new TreeMap<>();
-
-  /** Seven hash bits and a set low bit for each occupied slot; 0 for an empty one. */
-  private byte[] tags = new byte[MIN_SLOT_COUNT];
-
-  private int[] references = new int[MIN_SLOT_COUNT];
+  private final List<Shard> shards = new ArrayList<>(SHARD_COUNT);
 
   KeyIndex(ToLongFunction<K> hashFunction, IntFunction<K> keyReader) {
     this.hashFunction = hashFunction;
     this.keyReader = keyReader;
-  }
-
-  /**
-   * Resizes the index if keyCount is outside its load range. Returns true if it did: the index is
-   * then empty, and the owner reinserts its keys, which it can read sequentially.
-   */
-  boolean resizeFor(int keyCount) {
-    int slotCount = Math.max(MIN_SLOT_COUNT, 2 * Integer.highestOneBit(keyCount + keyCount / 3));
-    if (slotCount <= tags.length && slotCount > tags.length / 4) {
-      return false;
+    for (int index = 0; index < SHARD_COUNT; index++) {
+      // Shards fill at the same rate, so unequal load limits keep them from resizing together.
+      shards.add(new Shard(55 + 25 * index / SHARD_COUNT));
     }
-    tags = new byte[slotCount];
-    references = new int[slotCount];
-    overflow.clear();
-    return true;
   }
 
   int findReference(K key) {
-    int slot = findSlot(key);
-    return slot == ABSENT ? overflow.getOrDefault(key, ABSENT) : references[slot];
+    long hash = hashFunction.applyAsLong(key);
+    Shard shard = getShard(hash);
+    int slot = shard.findSlot(key, hash);
+    return slot == ABSENT ? shard.overflow.getOrDefault(key, ABSENT) : shard.references[slot];
   }
 
   /** The key must be absent. */
   void insertKey(K key, int reference) {
     long hash = hashFunction.applyAsLong(key);
-    for (int probe = 0; probe < PROBE_COUNT; probe++) {
-      int slot = getSlot(hash, probe);
-      if (tags[slot] == 0) {
-        tags[slot] = getTag(hash);
-        references[slot] = reference;
-        return;
-      }
+    Shard shard = getShard(hash);
+    if (++shard.keyCount * 100L > (long) shard.tags.length * shard.maxLoadPercent) {
+      shard.resize(2 * shard.tags.length);
     }
-    overflow.put(key, reference);
+    shard.storeKey(key, hash, reference);
   }
 
+  /** The key must be present. */
   void removeKey(K key) {
-    int slot = findSlot(key);
-    if (slot == ABSENT) {
-      overflow.remove(key);
-    } else {
-      tags[slot] = 0;
-    }
-  }
-
-  /** Scans past empty slots, so that a removal needs no tombstone. */
-  private int findSlot(K key) {
     long hash = hashFunction.applyAsLong(key);
-    byte tag = getTag(hash);
-    int probeCount = Math.min(PROBE_COUNT, tags.length);
-    for (int probe = 0; probe < probeCount; probe++) {
-      int slot = getSlot(hash, probe);
-      if (tags[slot] == tag && keyReader.apply(references[slot]).equals(key)) {
-        return slot;
-      }
+    Shard shard = getShard(hash);
+    int slot = shard.findSlot(key, hash);
+    if (slot == ABSENT) {
+      shard.overflow.remove(key);
+    } else {
+      shard.tags[slot] = 0;
     }
-    return ABSENT;
+    if (--shard.keyCount < shard.tags.length / 8) {
+      shard.resize(shard.tags.length / 2);
+    }
   }
 
-  private int getSlot(long hash, int probe) {
-    return ((int) hash + probe) & (tags.length - 1);
+  private Shard getShard(long hash) {
+    return shards.get((int) (hash >>> 48) & (SHARD_COUNT - 1));
   }
 
   private static byte getTag(long hash) {
     return (byte) (hash >>> 56 | 1);
+  }
+
+  private final class Shard {
+    final int maxLoadPercent;
+    Map<K, Integer> overflow = new TreeMap<>();
+
+    /** Seven hash bits and a set low bit for each occupied slot; 0 for an empty one. */
+    byte[] tags = new byte[MIN_SLOT_COUNT];
+
+    int[] references = new int[MIN_SLOT_COUNT];
+    int keyCount;
+
+    Shard(int maxLoadPercent) {
+      this.maxLoadPercent = maxLoadPercent;
+    }
+
+    void resize(int slotCount) {
+      byte[] oldTags = tags;
+      int[] oldReferences = references;
+      Map<K, Integer> oldOverflow = overflow;
+      tags = new byte[slotCount];
+      references = new int[slotCount];
+      overflow = new TreeMap<>();
+      for (int slot = 0; slot < oldTags.length; slot++) {
+        if (oldTags[slot] != 0) {
+          K key = keyReader.apply(oldReferences[slot]);
+          storeKey(key, hashFunction.applyAsLong(key), oldReferences[slot]);
+        }
+      }
+      oldOverflow.forEach(
+          (key, reference) -> storeKey(key, hashFunction.applyAsLong(key), reference));
+    }
+
+    void storeKey(K key, long hash, int reference) {
+      for (int probe = 0; probe < PROBE_COUNT; probe++) {
+        int slot = getSlot(hash, probe);
+        if (tags[slot] == 0) {
+          tags[slot] = getTag(hash);
+          references[slot] = reference;
+          return;
+        }
+      }
+      overflow.put(key, reference);
+    }
+
+    /** Scans past empty slots, so that a removal needs no tombstone. */
+    int findSlot(K key, long hash) {
+      byte tag = getTag(hash);
+      int probeCount = Math.min(PROBE_COUNT, tags.length);
+      for (int probe = 0; probe < probeCount; probe++) {
+        int slot = getSlot(hash, probe);
+        if (tags[slot] == tag && keyReader.apply(references[slot]).equals(key)) {
+          return slot;
+        }
+      }
+      return ABSENT;
+    }
+
+    private int getSlot(long hash, int probe) {
+      return ((int) hash + probe) & (tags.length - 1);
+    }
   }
 }

@@ -94,7 +94,7 @@ final class ReplayWindow {
 
   /** The fingerprint must be absent. */
   void addFingerprint(UUID fingerprint, long expiry) {
-    resizeIndex(fingerprintCount + 1);
+
     Bucket bucket = ring[getRingSlot(expiry)];
     if (bucket == null) {
       bucket = new Bucket(expiry);
@@ -125,7 +125,6 @@ final class ReplayWindow {
       cachedDigest = null;
     }
     expired.clear();
-    resizeIndex(fingerprintCount);
   }
 
   Hash computeDigest() {
@@ -137,16 +136,6 @@ final class ReplayWindow {
       cachedDigest = Hashing.hash(new BucketDigests(digests));
     }
     return cachedDigest;
-  }
-
-  private void resizeIndex(int keyCount) {
-    if (index.resizeFor(keyCount)) {
-      for (Bucket bucket : buckets.values()) {
-        for (int row = 0; row < bucket.getRowCount(); row++) {
-          index.insertKey(bucket.getFingerprint(row), bucket.getReference(row));
-        }
-      }
-    }
   }
 
   private UUID readFingerprint(int reference) {

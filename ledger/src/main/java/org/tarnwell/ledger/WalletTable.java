@@ -87,11 +87,7 @@ final class WalletTable {
 
   /** Appends a wallet whose key is absent, and returns its index. */
   int appendWallet(WalletState state) {
-    if (keyIndex.resizeFor(getWalletCount() + 1)) {
-      for (int index = 0; index < getWalletCount(); index++) {
-        keyIndex.insertKey(getKey(index), index);
-      }
-    }
+
     int index = rows.appendRow();
     rows.setBytes(index, KEY_OFFSET, state.key().getArray());
     keyIndex.insertKey(state.key(), index);

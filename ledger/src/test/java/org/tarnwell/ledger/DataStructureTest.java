@@ -14,8 +14,12 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 
 final class DataStructureTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -52,7 +56,7 @@ final class DataStructureTest {
               readCount[0]++;
               return reference;
             });
-    index.resizeFor(keyCount);
+
     IntStream.range(0, keyCount).forEach(key -> index.insertKey(key, key));
     IntStream.range(0, keyCount / 2).forEach(half -> index.removeKey(2 * half));
     for (int key = 0; key < keyCount; key++) {
@@ -86,5 +90,37 @@ final class DataStructureTest {
     assertThat(chunks).hasSizeGreaterThan(2).allMatch(chunk -> chunk.getArray().length <= 1 << 20);
     assertThat(Ledger.restore(ledger.operator.getHead(), chunks).createSnapshot())
         .isEqualTo(chunks);
+  }
+
+  @Test
+  void slicedSnapshotIgnoresLaterUpdates() {
+    int walletCount = 30_000;
+    TestChain chain = new TestChain();
+    TestLedger ledger = new TestLedger(0, chain, walletCount, 1000, 0);
+    TestLedger other = new TestLedger(1, chain, 1, 0, 0);
+    Runnable applyUpdate =
+        () -> {
+          List<Entry> entries = new ArrayList<>();
+          for (int count = 0; count < 200; count++) {
+            Address recipient =
+                count % 2 == 0
+                    ? other.getAddress(0)
+                    : ledger.getAddress(random.nextInt(walletCount));
+            entries.add(ledger.createTransfer(random.nextInt(walletCount), recipient, 1));
+            PublicKey customer = ledger.getAddress(random.nextInt(2 * walletCount)).key();
+            entries.add(
+                ledger.createRequest(ledger.getOperatorAddress(), new Action.Enroll(customer, 0)));
+          }
+          ledger.applyEntries(entries.toArray(Entry[]::new));
+        };
+    applyUpdate.run();
+    List<Bytes> expected = ledger.member.createSnapshot();
+    SnapshotWriter writer = ledger.operator.beginSnapshot();
+    List<Bytes> chunks = new ArrayList<>();
+    while (writer.hasNextChunk()) {
+      applyUpdate.run();
+      chunks.add(writer.createNextChunk());
+    }
+    assertThat(chunks).hasSizeGreaterThan(2).isEqualTo(expected);
   }
 }

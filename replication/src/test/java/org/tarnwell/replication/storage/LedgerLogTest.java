@@ -1,0 +1,180 @@
+package org.tarnwell.replication.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
+import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
+import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+
+/** Compares the log and its indexes with a list of updates. */
+final class LedgerLogTest {
+  private static final int WALLET_COUNT = 12_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final MemoryStore store = new MemoryStore();
+  private final List<ExecutedUpdate> updates = new ArrayList<>();
+  private final Map<PublicKey, List<HistoryRow>> histories = new HashMap<>();
+
+  /** By channel sequence minus 1; null for a message that is no credit. */
+  private final List<Location> credits = new ArrayList<>();
+
+  private LedgerLog log = new LedgerLog(store, 0);
+
+  @Test
+  void findsEveryResultAfterRestartsAndRollbacks() {
+    for (int step = 0; step < 150; step++) {
+      appendUpdate(createUpdate());
+      if (step % 47 == 46) {
+        rollBack(updates.size() - random.nextInt(4));
+      }
+      if (random.nextInt(15) == 0) {
+        log = new LedgerLog(store, 0);
+      }
+      checkSamples();
+    }
+    checkEverything();
+  }
+
+  @Test
+  void findsEveryResultAfterTwoSnapshotsAndABackfill() {
+    for (int step = 1; step <= 40; step++) {
+      ExecutedUpdate update = createUpdate();
+      if (step == 15 || step == 30) {
+        log.skipTo(update.update().header());
+      } else if (step < 10 || (step > 15 && step < 25) || step > 30) {
+        appendUpdate(update);
+        log.addCertificate(new QuorumProof.Certificate(update.update().header(), List.of()));
+      }
+    }
+    PublicKey busiest = createKey(0);
+    assertThat(log.getIndex().listHistory(busiest, 0, histories.get(busiest).size())).isEmpty();
+    while (log.getState().backfillHeight() > 0) {
+      ExecutedUpdate update = updates.get((int) log.getState().backfillHeight() - 1);
+      log.backfill(update, ResultStore.createTree(update.results()));
+    }
+    log = new LedgerLog(store, 0);
+    checkEverything();
+  }
+
+  @Test
+  void restartReadsABoundedSuffix() {
+    for (int step = 0; step < 200; step++) {
+      appendUpdate(createUpdate(1000));
+    }
+    assertThat(log.getState().indexedHeight()).isBetween(100L, 199L);
+  }
+
+  private void appendUpdate(ExecutedUpdate update) {
+    log.append(update, ResultStore.createTree(update.results()));
+  }
+
+  private void rollBack(int height) {
+    log.truncate(height);
+    histories.values().forEach(rows -> rows.removeIf(row -> row.location().height() > height));
+    while (!credits.isEmpty() && (credits.getLast() == null || credits.getLast().height() > height)) {
+      credits.removeLast();
+      assertThat(log.getIndex().findCredit(new CreditKey(1, credits.size() + 1))).isNull();
+    }
+    while (updates.size() > height) {
+      for (Result result : updates.removeLast().results()) {
+        RequestKey request = RequestKey.findForResult(result);
+        assertThat(request == null ? null : log.getIndex().findRequest(request)).isNull();
+      }
+    }
+  }
+
+  private void checkSamples() {
+    histories.forEach(
+        (wallet, rows) -> {
+          if (!rows.isEmpty() && random.nextInt(500) < rows.size()) {
+            int after = random.nextInt(rows.size());
+            int through = Math.min(rows.size(), after + random.nextInt(1, 200));
+            assertThat(log.getIndex().listHistory(wallet, after, through)).isEqualTo(rows.subList(after, through));
+          }
+        });
+    ExecutedUpdate update = updates.get(random.nextInt(updates.size()));
+    Header header = update.update().header();
+    assertThat(log.loadResults(log.findUpdate(header.height()))).isEqualTo(update);
+    MerkleTree tree = ResultStore.createTree(update.results());
+    HeaderProof proof = new HeaderProof(List.of(), new QuorumProof.Certificate(header, List.of()));
+    for (int index = 0; index < update.results().size(); index++) {
+      assertThat(log.getResults().findProof(new Location(header.height(), index), proof))
+          .isEqualTo(new ResultProof(update.results().get(index), tree.getPath(index), proof));
+    }
+  }
+
+  private void checkEverything() {
+    HistoryIndex index = log.getIndex();
+    histories.forEach(
+        (wallet, rows) -> {
+          assertThat(index.listHistory(wallet, 0, rows.size())).isEqualTo(rows);
+          for (HistoryRow row : rows) {
+            assertThat(index.findRequest(new RequestKey(wallet, row.entry().id())))
+                .isEqualTo(row.entry().type() == EntryType.DEBIT ? row.location() : null);
+          }
+        });
+    for (int position = 0; position < credits.size(); position++) {
+      assertThat(index.findCredit(new CreditKey(1, position + 1))).isEqualTo(credits.get(position));
+    }
+  }
+
+  private ExecutedUpdate createUpdate() {
+    int[] counts = {0, 1, 31, 32, 33, 64, random.nextInt(200), random.nextInt(3000)};
+    return createUpdate(counts[random.nextInt(counts.length)]);
+  }
+
+  private ExecutedUpdate createUpdate(int resultCount) {
+    long height = updates.size() + 1;
+    List<Result> results = new ArrayList<>();
+    for (int index = 0; index < resultCount; index++) {
+      PublicKey wallet = createKey(random.nextInt(random.nextInt(3) == 0 ? 3 : WALLET_COUNT));
+      List<HistoryRow> history = histories.computeIfAbsent(wallet, _ -> new ArrayList<>());
+      Location location = new Location(height, index);
+      boolean isCredit = random.nextBoolean();
+      if (isCredit) {
+        if (random.nextInt(200) == 0) {
+          credits.add(null);
+        }
+        credits.add(location);
+      }
+      Result.WalletEntry entry =
+          new Result.WalletEntry(wallet, history.size() + 1, Hash.ZERO, 0, isCredit ? EntryType.CREDIT : EntryType.DEBIT, 1, 0, 0,
+              new UUID(random.nextLong(), 0), new Address(1, wallet), credits.size(), "");
+      history.add(new HistoryRow(location, entry));
+      results.add(entry);
+    }
+    Header header =
+        new Header(0, 1, height, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, new Totals(0, 0, 0, 0, 0, 0, 0), 0);
+    Update update = new Update(header, Signature.wrap(new byte[Signature.LENGTH]), new UpdateBody(List.of(), List.of()));
+    updates.add(new ExecutedUpdate(update, results));
+    return updates.getLast();
+  }
+
+  private static PublicKey createKey(int index) {
+    return PublicKey.wrap(ByteBuffer.allocate(PublicKey.LENGTH).putInt(index).array());
+  }
+}

@@ -1,0 +1,28 @@
+package org.tarnwell.replication.storage;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.host.Store;
+
+/** A store whose writes are all durable. */
+final class MemoryStore implements Store {
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  @Override
+  public byte @Nullable [] get(byte[] key) { return rows.get(key); }
+
+  @Override
+  public void put(byte[] key, byte[] value) { rows.put(key, value); }
+
+  @Override
+  public void delete(byte[] key) { rows.remove(key); }
+
+  @Override
+  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+    return rows.subMap(fromKey, toKey).entrySet().stream().limit(limit).map(row -> new Row(Bytes.wrap(row.getKey()), Bytes.wrap(row.getValue()))).toList();
+  }
+}
