@@ -3,8 +3,8 @@ package org.tarnwell.lab.network;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -61,7 +61,12 @@ public final class WalletDirectory {
   }
 
   public void writeFile(Path file) throws IOException {
-    Files.write(file, content.array());
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (ByteBuffer remaining = content.duplicate(); remaining.hasRemaining(); ) {
+        channel.write(remaining);
+      }
+    }
   }
 
   public WalletLayout getLayout() {
