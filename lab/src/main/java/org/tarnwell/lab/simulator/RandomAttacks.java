@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator;
 
+import java.util.function.Predicate;
+import org.tarnwell.protocol.chain.Block;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -207,16 +210,19 @@ final class RandomAttacks {
     } else {
       faults.crash(world.drawElement(epoch.members()).operator(), random.nextDouble(5, 12));
     }
+    Predicate<Block> isRegistered = block -> block.ledgers().stream().anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0);
+    if (random.nextInt(5) == 0) {
+      // One fork hands the ledger over, and the other goes on in the old epoch.
+      simulation.getTriggers().runAfterBlock(isRegistered, () -> world.getLoop().scheduleAfterBlocks(random.nextDouble(1), () -> equivocate(epoch)));
+      return;
+    }
     if (random.nextInt(3) == 0) {
       corruptMinority(epoch, List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT));
     }
     if (random.nextInt(3) == 0) {
       simulation
           .getTriggers()
-          .runAfterBlock(
-              block ->
-                  block.ledgers().stream()
-                      .anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0),
+          .runAfterBlock(isRegistered,
               () -> faults.crash(epoch.operator(), random.nextDouble(3, 8)));
       return;
     }

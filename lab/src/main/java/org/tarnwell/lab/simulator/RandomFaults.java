@@ -13,6 +13,9 @@ import org.tarnwell.replication.message.PeerMessage;
 final class RandomFaults {
   private static final double FIRST_FAULT_BLOCKS = 0.3;
 
+  /** The fault-free time in which a quorum that lost most of its disks must be replaced. */
+  private static final double RECOVERY_BLOCKS = 8;
+
   private final Simulation simulation;
   private final World world;
   private final SplittableRandom random;
@@ -28,21 +31,22 @@ final class RandomFaults {
   }
 
   /** Schedules traffic and faults, and returns the number of blocks that they span. */
-  double scheduleFaults() {
+  double scheduleFaults(boolean isFirstRound) {
     double spanBlocks = random.nextDouble(2, 8);
     simulation.getTraffic().scheduleOperations(random.nextInt(10, 40), spanBlocks + 2);
     if (random.nextInt(5) == 0) {
       simulation.getTraffic().scheduleLongHistory(0, spanBlocks / 3);
     }
-    if (random.nextInt(16) == 0) {
+    if (isFirstRound && random.nextInt(16) == 0) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
-      return spanBlocks + 2;
+      return spanBlocks + RECOVERY_BLOCKS;
     }
     int attackCount = random.nextInt(5) == 0 ? random.nextInt(3) : 1;
     for (int count = 0; count < attackCount; count++) {
       scheduleOnLedger(spanBlocks / 2, attacks::startAttack);
     }
-    for (int count = random.nextInt(attackCount == 0 ? 10 : 4); count > 0; count--) {
+    int maxFaultCount = random.nextInt(10) == 0 ? 25 : attackCount == 0 ? 10 : 4;
+for (int count = random.nextInt(maxFaultCount); count > 0; count--) {
       scheduleOnLedger(spanBlocks, this::startFault);
     }
     return spanBlocks + random.nextDouble(2, 6);

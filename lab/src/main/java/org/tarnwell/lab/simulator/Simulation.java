@@ -124,7 +124,14 @@ public final class Simulation {
   /** Starts the network, applies random traffic and faults, and finishes. */
   public void runRandomFaults() {
     start();
-    runBlocks(new RandomFaults(this).scheduleFaults());
+    RandomFaults randomFaults = new RandomFaults(this);
+    runBlocks(randomFaults.scheduleFaults(true));
+    // Later rounds meet rotated quorums, deposed operators and backfilled histories.
+    for (int count = world.getRandom().nextInt(8) == 0 ? world.getRandom().nextInt(1, 4) : 0; count > 0; count--) {
+      faults.healAll();
+      runBlocks(2);
+      runBlocks(randomFaults.scheduleFaults(false));
+    }
     finish();
   }
 

@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator;
 
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
@@ -214,6 +216,22 @@ class FieldFaultScenariosTest {
 
     assertThat(entryCounts).contains(20);
     assertThat(scenario.getEpoch().operator()).isNotZero();
+  }
+
+  @Test
+  void merchantResumesFromItsCursorAtTheNextOperator() {
+    Scenario scenario = new Scenario(5, 13);
+    List<Result.WalletEntry> entries = new ArrayList<>();
+    scenario.wallets.followHistory(scenario.getWallet(0), 1, entries);
+    scenario.awaitOutcome(scenario.pay(7, 0, 1), 1);
+    scenario.simulation.runUntil("the first entry", 1, () -> entries.size() == 1);
+    IntStream.range(0, 149).forEach(_ -> scenario.pay(7, 0, 1));
+    scenario.simulation.runBlocks(0.001);
+    scenario.faults.terminate(0);
+    scenario.wallets.followHistory(scenario.getWallet(0), 150, entries);
+    scenario.finish();
+
+    assertThat(entries).isEqualTo(scenario.simulation.getInvariants().getLinearHistory().listEntries(scenario.getWallet(0)).subList(0, 150));
   }
 
   /** The system property {@code simulator.offlineBlocks} sets the absence; a month is 259,200. */
