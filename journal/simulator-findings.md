@@ -24,6 +24,7 @@ The node had never run when the simulator was ready, so the simulator had to be 
 | `Liveness`, about 1 of 1,000 | Every ranked candidate was convicted for acts on other ledgers, so nobody could claim. This needs a dishonest majority, but the ledger stayed frozen with an honest member alive. | The chain appends the remaining members once every candidate is convicted. Doing it when the window closes was tried first; convictions also land afterwards. |
 | `HealthyOperatorsAreNeverDeposed`, 1 of 600 | Escalation timers restarted only at the next heartbeat after a change of operator. The honest successor of a censor was accused 0.3 s into its epoch, and deposed. | The timers restart with each epoch, before they are read. |
 | `Liveness`, 1 of 16,000 | A member on the losing fork, shorter than the base, had buffered the other fork's next update before the base was decided. It dropped each repeat as a duplicate, so it never rolled back, and a majority never held the base. | The link check precedes the duplicate check. |
+| `Liveness`, 1 of 12,000 | A member froze with two Byzantine ones, which then withheld their reports and went on voting. The ledger served, but the frozen member endorsed nothing, so no rotation had a majority and it never voted again. | A member that has been frozen for 3 blocks with no takeover endorses rotations. |
 
 The false deposition passed every other invariant for 20,000 seeds, because the operator redeemed its stake. It was found
 within a minute of adding a check that no fault-free operator is ever deposed.

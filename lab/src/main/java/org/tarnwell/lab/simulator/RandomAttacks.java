@@ -1,17 +1,16 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.function.Predicate;
-import org.tarnwell.protocol.chain.Block;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.FalseHead;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.Attestation;
@@ -210,10 +209,20 @@ final class RandomAttacks {
     } else {
       faults.crash(world.drawElement(epoch.members()).operator(), random.nextDouble(5, 12));
     }
-    Predicate<Block> isRegistered = block -> block.ledgers().stream().anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0);
+    Predicate<Block> isRegistered =
+        block ->
+            block.ledgers().stream()
+                .anyMatch(record -> record.id() == ledger && record.pendingEpoch() != 0);
     if (random.nextInt(5) == 0) {
       // One fork hands the ledger over, and the other goes on in the old epoch.
-      simulation.getTriggers().runAfterBlock(isRegistered, () -> world.getLoop().scheduleAfterBlocks(random.nextDouble(1), () -> equivocate(epoch)));
+      simulation
+          .getTriggers()
+          .runAfterBlock(
+              isRegistered,
+              () ->
+                  world
+                      .getLoop()
+                      .scheduleAfterBlocks(random.nextDouble(1), () -> equivocate(epoch)));
       return;
     }
     if (random.nextInt(3) == 0) {
@@ -222,8 +231,8 @@ final class RandomAttacks {
     if (random.nextInt(3) == 0) {
       simulation
           .getTriggers()
-          .runAfterBlock(isRegistered,
-              () -> faults.crash(epoch.operator(), random.nextDouble(3, 8)));
+          .runAfterBlock(
+              isRegistered, () -> faults.crash(epoch.operator(), random.nextDouble(3, 8)));
       return;
     }
     simulation

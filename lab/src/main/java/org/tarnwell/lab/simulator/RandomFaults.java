@@ -46,7 +46,7 @@ final class RandomFaults {
       scheduleOnLedger(spanBlocks / 2, attacks::startAttack);
     }
     int maxFaultCount = random.nextInt(10) == 0 ? 25 : attackCount == 0 ? 10 : 4;
-for (int count = random.nextInt(maxFaultCount); count > 0; count--) {
+    for (int count = random.nextInt(maxFaultCount); count > 0; count--) {
       scheduleOnLedger(spanBlocks, this::startFault);
     }
     return spanBlocks + random.nextDouble(2, 6);

@@ -127,7 +127,9 @@ public final class Simulation {
     RandomFaults randomFaults = new RandomFaults(this);
     runBlocks(randomFaults.scheduleFaults(true));
     // Later rounds meet rotated quorums, deposed operators and backfilled histories.
-    for (int count = world.getRandom().nextInt(8) == 0 ? world.getRandom().nextInt(1, 4) : 0; count > 0; count--) {
+    for (int count = world.getRandom().nextInt(8) == 0 ? world.getRandom().nextInt(1, 4) : 0;
+        count > 0;
+        count--) {
       faults.healAll();
       runBlocks(2);
       runBlocks(randomFaults.scheduleFaults(false));

@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
@@ -9,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -231,7 +230,14 @@ class FieldFaultScenariosTest {
     scenario.wallets.followHistory(scenario.getWallet(0), 150, entries);
     scenario.finish();
 
-    assertThat(entries).isEqualTo(scenario.simulation.getInvariants().getLinearHistory().listEntries(scenario.getWallet(0)).subList(0, 150));
+    assertThat(entries)
+        .isEqualTo(
+            scenario
+                .simulation
+                .getInvariants()
+                .getLinearHistory()
+                .listEntries(scenario.getWallet(0))
+                .subList(0, 150));
   }
 
   /** The system property {@code simulator.offlineBlocks} sets the absence; a month is 259,200. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -43,6 +44,7 @@ final class FaultDetector {
   private final NodeContext context;
   private final Map<Integer, Long> notVotingMicros = new TreeMap<>();
   private final Deque<Long> recentHeadHeights = new ArrayDeque<>();
+  private long frozenMicros;
   private long silentMicros;
   private long unsavedMicros;
   private long handoverMicros;
@@ -76,6 +78,10 @@ final class FaultDetector {
 
   void onTick(long elapsedMicros, boolean isHeartbeat) {
     if (session.isFrozen()) {
+      frozenMicros += elapsedMicros;
+      if (isFrozenAlone() && session.roster.isConnected()) {
+        timeMembers(elapsedMicros);
+      }
       return;
     }
     Accusation.Kind previous = observed;
@@ -222,11 +228,21 @@ final class FaultDetector {
     return voters;
   }
 
+  /**
+   * Returns whether this member froze and no takeover followed. It can vote again only in a new
+   * epoch, and the rotation to that may need its endorsement.
+   */
+  boolean isFrozenAlone() {
+    return frozenMicros >= DEAD_MEMBER_BLOCKS * context.getBlockMicros()
+        && session.getRecord().state() == EpochRecord.State.ACTIVE
+        && session.freezer.listReports().size() < session.thresholds.majority();
+  }
+
   /** Returns whether a member has not voted for so long that its seat should be rotated. */
   boolean isDead(int member) {
     PeerMessage.Status status = session.roster.findRecentStatus(member);
     if (member == context.self()
-        ? session.getState().amnesia()
+        ? session.getState().amnesia() || session.isFrozen()
         : status != null && status.amnesia()) {
       return true;
     }

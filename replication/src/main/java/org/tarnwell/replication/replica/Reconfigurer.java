@@ -132,7 +132,7 @@ final class Reconfigurer {
         || (session.getState().amnesia() && !session.roster.hasRecovered())) {
       return List.of();
     }
-    if (session.isFrozen()) {
+    if (session.isFrozen() && !Objects.requireNonNull(session.detector).isFrozenAlone()) {
       return listTakeoverPlans();
     }
     Plan rotation = ledger.pendingEpoch() == 0 ? findRotationPlan(ledger) : null;

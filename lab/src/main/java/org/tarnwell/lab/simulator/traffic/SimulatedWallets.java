@@ -111,17 +111,24 @@ public final class SimulatedWallets {
   /** Appends to entries what the wallet receives, until there are entryCount of them. */
   public void followHistory(Address wallet, int entryCount, List<Result.WalletEntry> entries) {
     Call.Watch watch = new Call.Watch(wallet.key(), entries.size());
-    calls.startCall(wallet.ledger(), watch, (node, answer) -> {
-      if (!(answer instanceof Answer.WalletPage page) || !acceptAnswer(node, page.header(), () -> PageChecks.verifyWatch(proofs, wallet.ledger(), watch, page))) {
-        return false;
-      }
-      invariants.getLinearHistory().checkPage(wallet, entries.size(), page);
-      entries.addAll(page.entries());
-      if (entries.size() < entryCount) {
-        followHistory(wallet, entryCount, entries);
-      }
-      return true;
-    });
+    calls.startCall(
+        wallet.ledger(),
+        watch,
+        (node, answer) -> {
+          if (!(answer instanceof Answer.WalletPage page)
+              || !acceptAnswer(
+                  node,
+                  page.header(),
+                  () -> PageChecks.verifyWatch(proofs, wallet.ledger(), watch, page))) {
+            return false;
+          }
+          invariants.getLinearHistory().checkPage(wallet, entries.size(), page);
+          entries.addAll(page.entries());
+          if (entries.size() < entryCount) {
+            followHistory(wallet, entryCount, entries);
+          }
+          return true;
+        });
   }
 
   public void readBalance(Address wallet) {
