@@ -132,6 +132,9 @@ final class LedgerCallTask<T> {
     if (nowNs - nextOperatorAttemptNs >= 0 && !outstanding.contains(operator)) {
       targets.add(operator);
     }
+    if (nowNs - nextEscalationNs >= 0 && !escalated && outstanding.contains(operator)) {
+      nextEscalationNs = Math.max(nextEscalationNs, startNs + directory.getEscalationDelayNs());
+    }
     if (nowNs - nextEscalationNs >= 0) {
       escalated = true;
       markWaiting();
@@ -163,7 +166,11 @@ final class LedgerCallTask<T> {
       if (answer instanceof Answer.Problem problem) {
         onProblem(target, problem);
       } else {
-        result.complete(handler.verifyAnswer(answer));
+        T value = handler.verifyAnswer(answer);
+        if (!target.isMember && !(call instanceof Call.Watch)) {
+          directory.recordAnswerLatency(System.nanoTime() - startNs);
+        }
+        result.complete(value);
       }
     } catch (VerificationException exception) {
       if (exception instanceof UnknownEpochException unknown && mayResolveEpoch) {

@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -20,6 +21,9 @@ final class LedgerCaller {
 
   /** Watches and escalations stay in flight for long, and must not space out payments. */
   private final Map<String, NodeBatcher> longPollBatchers = new ConcurrentHashMap<>();
+
+  private final AtomicInteger directInFlightCount = new AtomicInteger();
+  private final AtomicInteger longPollInFlightCount = new AtomicInteger();
 
   LedgerCaller(
       ChainClient chain,
@@ -41,12 +45,15 @@ final class LedgerCaller {
 
   void sendAttempt(String nodeUrl, NodeBatcher.Attempt attempt) {
     boolean isLongPoll = attempt.call().escalate() || attempt.call().call() instanceof Call.Watch;
+    AtomicInteger inFlightCount = isLongPoll ? longPollInFlightCount : directInFlightCount;
     NodeBatcher batcher;
     try {
       batcher =
           (isLongPoll ? longPollBatchers : directBatchers)
               .computeIfAbsent(
-                  nodeUrl, url -> new NodeBatcher(url, transport, options, scheduler, timing));
+                  nodeUrl,
+                  url ->
+                      new NodeBatcher(url, transport, options, scheduler, timing, inFlightCount));
     } catch (IllegalArgumentException exception) {
       // Operators choose their own URLs.
       attempt

@@ -32,6 +32,9 @@ final class LedgerDirectory {
   private volatile long lastQueryEndNs;
   private volatile boolean usesSuccessor;
 
+  /** A moving average over the operator's verified answers. A lost update is harmless. */
+  private volatile long answerLatencyNs;
+
   LedgerDirectory(int ledger, ChainClient chain, Scheduler scheduler, Timing timing) {
     this.ledger = ledger;
     this.chain = chain;
@@ -55,6 +58,20 @@ final class LedgerDirectory {
   /** Returns whether the cache is so old that a call should briefly wait for the chain. */
   boolean isOutdated() {
     return System.nanoTime() - lastQueryEndNs > MAX_IDLE_BLOCKS * timing.blockNs();
+  }
+
+  void recordAnswerLatency(long latencyNs) {
+    long averageNs = answerLatencyNs;
+    long sampleNs = Math.min(latencyNs, timing.blockNs());
+    answerLatencyNs = averageNs == 0 ? sampleNs : averageNs + (sampleNs - averageNs) / 8;
+  }
+
+  /**
+   * Returns how long a call waits for the operator alone. If the operator answers all calls slowly
+   * it is overloaded, and escalating would multiply its load. The limit is one block.
+   */
+  long getEscalationDelayNs() {
+    return Math.clamp(4 * answerLatencyNs, timing.getEscalationDelayNs(), timing.blockNs());
   }
 
   String getOperatorUrl(LedgerRoute currentRoute) {
@@ -186,6 +203,7 @@ final class LedgerDirectory {
     if (oldRoute != null
         && (oldRoute.fact().ledger().currentEpoch() != fact.ledger().currentEpoch()
             || !oldRoute.operatorUrl().equals(newRoute.operatorUrl()))) {
+      answerLatencyNs = 0;
       waitingCalls.forEach(LedgerCallTask::onRouteChange);
     }
     return newRoute;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.Limits;
@@ -22,13 +23,18 @@ import org.tarnwell.protocol.encoding.MalformedException;
 /**
  * Combines calls to one node into batch requests. An idle node gets a call at once. Otherwise
  * batches are spaced in proportion to the number in flight, so that the number of connections grows
- * with the square root of the node's latency and not with the call rate.
+ * with the square root of the node's latency and not with the call rate. The spacing also grows
+ * with the batches in flight to all nodes, which bounds a client of hundreds of slow nodes to a few
+ * thousand connections.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NodeBatcher {
   private static final int MAX_IN_FLIGHT_BATCHES = 512;
   private static final int MAX_QUEUED_CALLS = 64 * Limits.MAX_BATCH_CALLS;
   private static final int MAX_ITEM_BYTES = 4 << 20;
+
+  /** Each multiple of this many batches in flight to all nodes adds one batchSpacing. */
+  private static final int SHARED_BATCHES_PER_SPACING = 16;
 
   private final String nodeUrl;
   private final URI batchUri;
@@ -37,6 +43,7 @@ final class NodeBatcher {
   private final Scheduler scheduler;
   private final Duration exchangeTimeout;
   private final long spacingNs;
+  private final AtomicInteger sharedInFlightCount;
 
   // Guarded by this.
   private final Deque<Attempt> queue = new ArrayDeque<>();
@@ -58,7 +65,9 @@ final class NodeBatcher {
       Transport transport,
       ClientOptions options,
       Scheduler scheduler,
-      Timing timing) {
+      Timing timing,
+      AtomicInteger sharedInFlightCount) {
+    this.sharedInFlightCount = sharedInFlightCount;
     this.nodeUrl = nodeUrl;
     this.batchUri = resolveUri(nodeUrl, "/v1/batch");
     this.transport = transport;
@@ -96,7 +105,8 @@ final class NodeBatcher {
       return List.of();
     }
     long nowNs = System.nanoTime();
-    long waitNs = lastSendNs + inFlightCount * spacingNs - nowNs;
+    int spacingFactor = Math.max(1, sharedInFlightCount.get() / SHARED_BATCHES_PER_SPACING);
+    long waitNs = lastSendNs + spacingNs * inFlightCount * spacingFactor - nowNs;
     if (waitNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
       if (!flushScheduled) {
         flushScheduled = true;
@@ -113,6 +123,7 @@ final class NodeBatcher {
     }
     if (!batch.isEmpty()) {
       inFlightCount++;
+      sharedInFlightCount.incrementAndGet();
       lastSendNs = nowNs;
     }
     return batch;
@@ -202,6 +213,7 @@ final class NodeBatcher {
     private void finishBatch(Answer.Problem problem) {
       synchronized (NodeBatcher.this) {
         inFlightCount--;
+        sharedInFlightCount.decrementAndGet();
       }
       for (int index = answered.nextClearBit(0);
           index < attempts.size();

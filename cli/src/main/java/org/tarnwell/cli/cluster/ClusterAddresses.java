@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Where the processes of a cluster listen. Every address is host:port. */
@@ -51,6 +52,14 @@ public record ClusterAddresses(String chain, List<NodeAddresses> nodes) {
               LOOPBACK_HOST + ":" + ports.next()));
     }
     return new ClusterAddresses(chain, nodes);
+  }
+
+  int getMaxNodesPerHost() {
+    return Collections.max(
+        nodes.stream()
+            .map(node -> node.peer().substring(0, node.peer().lastIndexOf(':')))
+            .collect(Collectors.toMap(host -> host, _ -> 1, Integer::sum))
+            .values());
   }
 
   public String getChainUrl() {

@@ -1,6 +1,7 @@
 package org.tarnwell.cli.cluster;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +17,14 @@ import org.tarnwell.server.ChainConfig;
 import org.tarnwell.server.GenesisFiles;
 import org.tarnwell.server.NodeConfig;
 
-/** Writes the keys, configuration and genesis data of a new cluster. It starts no process. */
+/**
+ * Writes the keys, configuration and genesis data of a new cluster. It leaves no process running.
+ */
 public final class ClusterBuilder {
   public static final String GENESIS_FILE = "genesis.json";
+
+  /** Fewer nodes start sooner without the training run. */
+  private static final int MIN_AOT_OPERATOR_COUNT = 48;
 
   private final ClusterSpec spec;
   private LaunchOptions launch = LaunchOptions.DEFAULT;
@@ -63,6 +69,16 @@ public final class ClusterBuilder {
     runInParallel(
         index -> writeNode(LocalCluster.getNodeFiles(directory, index), index, genesis, assigned));
     linkGenesisFiles(directory, genesis);
+    if (spec.getOperatorCount() >= MIN_AOT_OPERATOR_COUNT
+        && JvmCommand.isDense(assigned)
+        && AotCache.isSupported(launch)) {
+      try {
+        AotCache.createFile(directory, launch);
+      } catch (InterruptedException interruption) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while recording the AOT cache");
+      }
+    }
 
     List<Integer> hostedWalletCounts =
         IntStream.range(0, spec.getOperatorCount())

@@ -19,6 +19,20 @@ final class JvmCommand {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
+  static final String C1_ONLY_FLAG = "-XX:TieredStopAtLevel=1";
+
+  /**
+   * For a machine with more servers than cores. The optimizing compiler would take longer than all
+   * other work, and verifier threads would find no idle core. Huge pages halve the TLB misses that
+   * follow each switch between processes. See journal/dense-clusters.md.
+   */
+  private static final List<String> DENSE_FLAGS =
+      List.of(
+          C1_ONLY_FLAG,
+          "-XX:ActiveProcessorCount=1",
+          "-XX:CICompilerCount=1",
+          "-XX:+UseTransparentHugePages");
+
   /** The launcher sets these so that all processes map one copy of the native libraries. */
   private static final List<String> INHERITED_PROPERTIES =
       List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
@@ -44,14 +58,25 @@ final class JvmCommand {
     return List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m");
   }
 
+  /** Returns whether more nodes share one host than this machine has cores. */
+  static boolean isDense(ClusterAddresses addresses) {
+    return addresses.getMaxNodesPerHost() > Runtime.getRuntime().availableProcessors();
+  }
+
+  static List<String> createDensityFlags(ClusterAddresses addresses) {
+    return isDense(addresses) ? DENSE_FLAGS : List.of();
+  }
+
+  static String getClassPath(LaunchOptions launch) {
+    return Objects.requireNonNullElse(launch.classPath(), System.getProperty("java.class.path"));
+  }
+
   static List<String> create(
-      LaunchOptions launch, List<String> heapFlags, String mainClass, ProcessFiles files) {
-    String classPath =
-        Objects.requireNonNullElse(launch.classPath(), System.getProperty("java.class.path"));
+      LaunchOptions launch, List<String> flags, String mainClass, ProcessFiles files) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(LEAN_FLAGS);
-    command.addAll(heapFlags);
+    command.addAll(flags);
     for (String property : INHERITED_PROPERTIES) {
       String value = System.getProperty(property);
       if (value != null) {
@@ -61,7 +86,8 @@ final class JvmCommand {
     // What a killed process leaves behind is deleted with the cluster.
     command.add("-Djava.io.tmpdir=" + files.directory());
     command.addAll(launch.jvmFlags());
-    command.addAll(List.of("-cp", classPath, mainClass, files.getConfigFile().toString()));
+    command.addAll(
+        List.of("-cp", getClassPath(launch), mainClass, files.getConfigFile().toString()));
     return command;
   }
 }

@@ -44,6 +44,7 @@ public final class LocalCluster {
   private final Path directory;
   private final ClusterManifest manifest;
   private final NetworkDescriptor network;
+  private final List<String> densityFlags;
   private final ManagedProcess chain;
   private final List<ManagedProcess> nodes;
 
@@ -51,23 +52,21 @@ public final class LocalCluster {
     this.directory = directory;
     this.manifest = manifest;
     this.network = network;
+    this.densityFlags = JvmCommand.createDensityFlags(manifest.addresses());
     this.chain =
         createProcess(
             "the chain",
             getChainFiles(directory),
             manifest.addresses().getChainUrl(),
             CHAIN_MAIN_CLASS,
-            0);
+            0,
+            List.of());
+    Path aotCache = AotCache.getFile(directory);
+    List<String> aotFlags =
+        Files.exists(aotCache) ? List.of("-XX:AOTCache=" + aotCache) : List.of();
     this.nodes =
         IntStream.range(0, manifest.addresses().nodes().size())
-            .mapToObj(
-                index ->
-                    createProcess(
-                        "operator " + index,
-                        getNodeFiles(directory, index),
-                        manifest.addresses().nodes().get(index).getApiUrl(),
-                        manifest.launch().nodeMainClass(),
-                        manifest.hostedWalletCounts().get(index)))
+            .mapToObj(index -> createNodeProcess(index, aotFlags))
             .toList();
   }
 
@@ -230,17 +229,29 @@ public final class LocalCluster {
     }
   }
 
+  /** Returns another handle on a node's process, which starts it with extraFlags. */
+  ManagedProcess createNodeProcess(int index, List<String> extraFlags) {
+    return createProcess(
+        "operator " + index,
+        getNodeFiles(directory, index),
+        manifest.addresses().nodes().get(index).getApiUrl(),
+        manifest.launch().nodeMainClass(),
+        manifest.hostedWalletCounts().get(index),
+        extraFlags);
+  }
+
   private ManagedProcess createProcess(
-      String name, ProcessFiles files, String url, String mainClass, int walletCount) {
+      String name,
+      ProcessFiles files,
+      String url,
+      String mainClass,
+      int walletCount,
+      List<String> extraFlags) {
+    List<String> flags = new ArrayList<>(densityFlags);
+    flags.addAll(JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()));
+    flags.addAll(extraFlags);
     return new ManagedProcess(
-        name,
-        files,
-        url,
-        JvmCommand.create(
-            manifest.launch(),
-            JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()),
-            mainClass,
-            files));
+        name, files, url, JvmCommand.create(manifest.launch(), flags, mainClass, files));
   }
 
   /** Runs action on all processes at once. A failure is thrown after every action has ended. */

@@ -190,7 +190,7 @@ public final class ManagedProcess {
     }
   }
 
-  private boolean waitForExit(Duration timeout) throws IOException, InterruptedException {
+  boolean waitForExit(Duration timeout) throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (isRunning()) {
       if (System.nanoTime() - deadlineNs > 0) {

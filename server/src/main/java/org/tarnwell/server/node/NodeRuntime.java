@@ -52,6 +52,9 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final Router apiRouter = new Router();
   private final Router adminRouter = new Router();
 
+  /** Once set, an operator that registers later does not make this node unready. */
+  private boolean meshDialed;
+
   /** Binds every listener, but accepts nothing before the loop runs. */
   @SuppressWarnings("NullAway.Init")
   public NodeRuntime(
@@ -114,6 +117,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     if (status.chainHeight() == 0) {
       throw new ApiException(ProblemCode.UNAVAILABLE, "no block has been received from the chain");
     }
+    if (!meshDialed && transport.getPendingDialCount() > 0) {
+      throw new ApiException(
+          ProblemCode.UNAVAILABLE, "still dialing peerCount=" + transport.getPendingDialCount());
+    }
+    meshDialed = true;
     for (NodeStatus.ReplicaStatus replica : status.replicas()) {
       if (replica.role() == NodeStatus.Role.OPERATOR
           && replica.phase() != NodeStatus.Phase.SERVING) {
@@ -181,6 +189,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public void updatePeer(OperatorRecord operator) {
     transport.updatePeer(operator);
+    transport.connectPeer(operator.id());
   }
 
   @Override

@@ -65,8 +65,18 @@ final class PeerLink {
     }
   }
 
+  boolean isDialing() {
+    return dialing != null;
+  }
+
   private void dialIfNeeded() {
-    if (active != null || dialing != null || backingOff || queue.isEmpty()) {
+    if (!queue.isEmpty()) {
+      dialIfIdle();
+    }
+  }
+
+  void dialIfIdle() {
+    if (active != null || dialing != null || backingOff) {
       return;
     }
     if (operator == null) {

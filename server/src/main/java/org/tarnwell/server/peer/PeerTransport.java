@@ -42,6 +42,7 @@ public final class PeerTransport {
   private final Signer signer;
   private final Verifier verifier;
   private final Listener listener;
+  private final MeshDialer meshDialer;
   private final PeerTls tls = new PeerTls();
   private final Map<Integer, PeerLink> linksById = new HashMap<>();
   private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
@@ -62,6 +63,7 @@ public final class PeerTransport {
     this.signer = signer;
     this.verifier = verifier;
     this.listener = listener;
+    this.meshDialer = new MeshDialer(loop);
   }
 
   /** Returns the bound port. */
@@ -85,6 +87,18 @@ public final class PeerTransport {
       link.setOperator(operator);
       linksByKey.put(operator.key(), link);
     }
+  }
+
+  /** Connects to a registered operator in the background, before any message needs it. */
+  public void connectPeer(int peer) {
+    if (peer != ownId) {
+      meshDialer.addPeer(getLink(peer));
+    }
+  }
+
+  /** Returns the number of {@link #connectPeer} calls that have neither succeeded nor failed. */
+  public int getPendingDialCount() {
+    return meshDialer.getPendingCount();
   }
 
   /** Consecutive sends of one message instance share its encoding. */
