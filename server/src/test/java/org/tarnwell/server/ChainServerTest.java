@@ -7,6 +7,8 @@ import static org.tarnwell.server.testing.Polling.waitUntil;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import org.tarnwell.server.chain.Overview;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.api.BlockPage;
@@ -71,6 +73,10 @@ class ChainServerTest {
                       fetchFact(fixture, "/v1/accounts/" + fixture.accountSigner.getPublicKey()))
                   .balance())
           .isEqualTo(700);
+      // The restarts must leave no gap in the explorer's history.
+      Overview overview = Json.read(Overview.class, fixture.sendGet(fixture.chainPort, "/v1/overview").body());
+      assertThat(overview.history().blocks()).extracting(Overview.BlockUsage::height)
+          .containsExactlyElementsOf(LongStream.rangeClosed(overview.summary().chainHeight() - 89, overview.summary().chainHeight()).boxed().toList());
     }
   }
 

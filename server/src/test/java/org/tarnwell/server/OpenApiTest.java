@@ -23,6 +23,7 @@ import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.http.Health;
 import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.runtime.ConfigFiles;
@@ -65,7 +66,7 @@ class OpenApiTest {
             BlockPage.class,
             ProblemDocument.class,
             Health.class,
-            NodeStatus.class)
+            NodeStatus.class, Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));
     ObjectNode expected = (ObjectNode) OpenApiDocument.ROOT.deepCopy();
     expected.withObject("/components").set("schemas", MAPPER.valueToTree(schemas));

@@ -5,10 +5,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -23,13 +31,19 @@ public final class BlockLog {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final byte[] GENESIS_KEY = {'g'};
   private static final byte[] SNAPSHOT_KEY = {'s'};
+  private static final byte[] OVERVIEW_KEY = {'o'};
 
   private final RocksStore store;
   private final Chain chain;
+  private final Genesis genesis;
+  private final PublicKey chainKey;
+  private final OverviewIndex overviewIndex = new OverviewIndex();
 
   /** Restores the chain from store, or creates it with block 1. */
   public BlockLog(RocksStore store, Genesis genesis, Signer signer) throws IOException {
     this.store = store;
+    this.genesis = genesis;
+    this.chainKey = signer.getPublicKey();
     Verifier verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
     byte[] identity =
         Hashing.combine(genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()))
@@ -49,9 +63,12 @@ public final class BlockLog {
               + signer.getPublicKey());
     }
     chain = Chain.restore(snapshot, signer, verifier);
+    overviewIndex.restoreSnapshot(store.get(OVERVIEW_KEY));
     byte[] block;
     while ((block = store.get(createBlockKey(getHeight() + 1))) != null) {
-      chain.replayBlock(Encoding.decode(SignedBlock.class, block));
+      SignedBlock signed = Encoding.decode(SignedBlock.class, block);
+      chain.replayBlock(signed);
+      overviewIndex.addBlock(signed.block(), chain.getReader());
     }
     // A crash can leave a block that is readable but not durable.
     store.syncBlocking();
@@ -73,8 +90,10 @@ public final class BlockLog {
     SignedBlock signed = chain.createBlock(System.currentTimeMillis());
     long height = signed.block().height();
     store.put(createBlockKey(height), Encoding.encode(SignedBlock.class, signed));
+    overviewIndex.addBlock(signed.block(), chain.getReader());
     if (height % SNAPSHOT_INTERVAL_BLOCKS == 1) {
       store.put(SNAPSHOT_KEY, chain.createSnapshot());
+      store.put(OVERVIEW_KEY, Encoding.encode(Overview.History.class, overviewIndex.getHistory()));
     }
     store.syncBlocking();
     return signed;
@@ -95,6 +114,40 @@ public final class BlockLog {
       blocks.add(Encoding.decode(SignedBlock.class, block));
     }
     return new BlockPage(getHeight(), blocks);
+  }
+
+  Overview createOverview() {
+    ChainFact.Summary summary = chain.getSummary();
+    ChainReader reader = chain.getReader();
+    List<Overview.Operator> operators = new ArrayList<>();
+    for (int id = 0; id < summary.operatorCount(); id++) {
+      OperatorRecord operator = Objects.requireNonNull(reader.findOperator(id));
+      operators.add(new Overview.Operator(id, operator.apiUrl(), operator.convicted()));
+    }
+    List<Overview.Ledger> ledgers = new ArrayList<>();
+    for (int id = 0; id < summary.ledgerCount(); id++) {
+      LedgerRecord ledger = Objects.requireNonNull(reader.findLedger(id));
+      EpochRecord epoch = Objects.requireNonNull(reader.findEpoch(id, ledger.currentEpoch()));
+      ledgers.add(
+          new Overview.Ledger(
+              id,
+              epoch.epoch(),
+              epoch.state(),
+              ledger.pendingEpoch() != 0,
+              epoch.operator(),
+              epoch.members().stream().map(Seat::operator).toList(),
+              ledger.fee(),
+              ledger.stake(),
+              ledger.vault().balance()));
+    }
+    return new Overview(
+        genesis.networkId(),
+        chainKey,
+        genesis.blockIntervalMs(),
+        summary,
+        operators,
+        ledgers,
+        overviewIndex.getHistory());
   }
 
   private static byte[] createBlockKey(long height) {

@@ -53,6 +53,10 @@ public final class ChainApi {
     Chain chain = log.getChain();
     router.addRoute("GET", "/v1/blocks", this::handleBlocks);
     router.addRoute("POST", "/v1/transactions", this::handleTransaction);
+    router.addRoute(
+        "GET",
+        "/v1/overview",
+        exchange -> respondCached(exchange, "overview", Overview.class, log::createOverview));
     addFactRoute(router, "/v1/chain", _ -> chain.getSummary());
     addFactRoute(
         router, "/v1/ledgers/{ledger}", exchange -> chain.findRoute(parseLedger(exchange)));

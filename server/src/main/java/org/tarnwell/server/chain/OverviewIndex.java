@@ -1,0 +1,203 @@
+package org.tarnwell.server.chain;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.server.chain.Overview.BlockUsage;
+import org.tarnwell.server.chain.Overview.Event;
+import org.tarnwell.server.chain.Overview.History;
+import org.tarnwell.server.chain.Overview.Timeline;
+
+/** Folds blocks into the bounded history that the explorer shows. */
+final class OverviewIndex {
+  static final int MAX_BLOCKS = 90;
+  static final int MAX_TAKEOVERS = 100;
+  private static final int VERSION = 1;
+
+  private final List<BlockUsage> blocks = new ArrayList<>();
+  private final List<Timeline> takeovers = new ArrayList<>();
+
+  /** Fraud evidence precedes the takeovers that it causes, possibly on other ledgers. */
+  private final List<Event> evidence = new ArrayList<>();
+
+  /** The index is only for display, so one of another version is dropped. */
+  void restoreSnapshot(byte @Nullable [] snapshot) {
+    if (snapshot != null && ByteBuffer.wrap(snapshot).getInt() == VERSION) {
+      History history = Encoding.decode(History.class, snapshot);
+      blocks.addAll(history.blocks());
+      takeovers.addAll(history.takeovers());
+      evidence.addAll(history.evidence());
+    }
+  }
+
+  History getHistory() {
+    return new History(VERSION, List.copyOf(blocks), List.copyOf(takeovers), List.copyOf(evidence));
+  }
+
+  /** Call it once chain has applied block, and no later one. */
+  void addBlock(Block block, ChainReader chain) {
+    addTransactions(block, chain);
+    for (TakeoverOutcome outcome : block.outcomes()) {
+      appendEvent(
+          timeline -> timeline.ledger() == outcome.base().ledger(),
+          createEvent(block, Event.Kind.LOTTERY, outcome.ranking(), outcome.verdict(), 0));
+    }
+    for (LedgerRecord ledger : block.ledgers()) {
+      EpochRecord current =
+          Objects.requireNonNull(chain.findEpoch(ledger.id(), ledger.currentEpoch()));
+      appendEvent(
+          timeline ->
+              timeline.ledger() == ledger.id()
+                  && timeline.epoch() < current.epoch()
+                  && timeline.events().stream()
+                      .noneMatch(event -> event.kind() == Event.Kind.WINNER),
+          createEvent(block, Event.Kind.WINNER, List.of(current.operator()), null, 0));
+      // The successor of a handover can be frozen without any report.
+      if (current.state() == EpochRecord.State.FROZEN) {
+        openTimeline(current);
+      }
+    }
+    addStakeEvents(block);
+    dropOldest(blocks, MAX_BLOCKS);
+    dropOldest(takeovers, MAX_TAKEOVERS);
+    dropOldest(evidence, MAX_TAKEOVERS);
+  }
+
+  private void addTransactions(Block block, ChainReader chain) {
+    int rotationCount = 0;
+    int anchorCount = 0;
+    int otherCount = 0;
+    for (Transaction transaction : block.transactions()) {
+      switch (transaction) {
+        case Transaction.Equivocation fraud ->
+            evidence.add(
+                createEvent(
+                    block, Event.Kind.EQUIVOCATION, List.of(fraud.first().signer()), null, 0));
+        case Transaction.InvalidUpdate fraud -> {
+          UpdateId update = fraud.verdict().invalidUpdate();
+          EpochRecord epoch = chain.findEpoch(update.ledger(), update.epoch());
+          if (epoch != null) {
+            evidence.add(
+                createEvent(block, Event.Kind.INVALID_UPDATE, List.of(epoch.operator()), null, 0));
+          }
+        }
+        case Transaction.Freeze freeze -> addReports(block, chain, freeze.reports());
+        case Transaction.Claim claim -> addReports(block, chain, claim.reports());
+        case Transaction.Redeem _ -> {}
+        case Transaction.Rotation _, Transaction.AcceptSeat _, Transaction.AddCertificate _ ->
+            rotationCount++;
+        case Transaction.Anchor _ -> anchorCount++;
+        case Transaction.Order _, Transaction.Withdrawal _ -> otherCount++;
+      }
+    }
+    int takeoverCount = block.transactions().size() - rotationCount - anchorCount - otherCount;
+    blocks.add(
+        new BlockUsage(
+            block.height(),
+            block.timestampMs(),
+            takeoverCount,
+            rotationCount,
+            anchorCount,
+            otherCount));
+  }
+
+  private void addReports(Block block, ChainReader chain, List<SignedReport> reports) {
+    if (reports.isEmpty()) {
+      return;
+    }
+    Report first = reports.getFirst().report();
+    EpochRecord epoch = chain.findEpoch(first.ledger(), first.epoch());
+    if (epoch == null) {
+      return;
+    }
+    openTimeline(epoch);
+    for (Verdict verdict : Verdict.values()) {
+      List<Integer> members =
+          reports.stream()
+              .map(SignedReport::report)
+              .filter(report -> report.verdict() == verdict)
+              .map(Report::member)
+              .toList();
+      if (!members.isEmpty()) {
+        appendEvent(
+            matchEpoch(epoch.ledger(), epoch.epoch()),
+            createEvent(block, Event.Kind.REPORTS, members, verdict, 0));
+      }
+    }
+  }
+
+  private void addStakeEvents(Block block) {
+    for (StakeEvent stake : block.stakeEvents()) {
+      Event.Kind kind =
+          switch (stake.kind()) {
+            case POSTED -> null;
+            case SEIZED -> Event.Kind.STAKE_SEIZED;
+            case FORFEITED -> Event.Kind.STAKE_FORFEITED;
+            case AWARDED -> Event.Kind.STAKE_AWARDED;
+            case RETURNED -> Event.Kind.STAKE_RETURNED;
+          };
+      if (kind != null) {
+        appendEvent(
+            matchEpoch(stake.ledger(), stake.epoch()),
+            createEvent(block, kind, List.of(stake.operator()), null, stake.amount()));
+      }
+    }
+  }
+
+  private void openTimeline(EpochRecord epoch) {
+    if (takeovers.stream().noneMatch(matchEpoch(epoch.ledger(), epoch.epoch()))) {
+      List<Event> events =
+          evidence.stream()
+              .filter(event -> event.operators().contains(epoch.operator()))
+              .limit(1)
+              .toList();
+      takeovers.add(new Timeline(epoch.ledger(), epoch.epoch(), epoch.operator(), events));
+    }
+  }
+
+  /** Appends event to the newest timeline that matches, if any. */
+  private void appendEvent(Predicate<Timeline> isMatch, Event event) {
+    for (int index = takeovers.size() - 1; index >= 0; index--) {
+      Timeline timeline = takeovers.get(index);
+      if (isMatch.test(timeline)) {
+        List<Event> events = Stream.concat(timeline.events().stream(), Stream.of(event)).toList();
+        takeovers.set(
+            index, new Timeline(timeline.ledger(), timeline.epoch(), timeline.operator(), events));
+        return;
+      }
+    }
+  }
+
+  private static Predicate<Timeline> matchEpoch(int ledger, int epoch) {
+    return timeline -> timeline.ledger() == ledger && timeline.epoch() == epoch;
+  }
+
+  private static Event createEvent(
+      Block block,
+      Event.Kind kind,
+      List<Integer> operators,
+      @Nullable Verdict verdict,
+      long amount) {
+    return new Event(kind, block.height(), block.timestampMs(), operators, verdict, amount);
+  }
+
+  private static void dropOldest(List<?> items, int maxCount) {
+    items.subList(0, Math.max(0, items.size() - maxCount)).clear();
+  }
+}

@@ -1,0 +1,31 @@
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { type Browser, chromium, type Page } from "playwright-core";
+
+export function launchBrowser(): Promise<Browser> {
+  return chromium.launch({
+    executablePath:
+      process.env.CHROMIUM ??
+      execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
+    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
+  });
+}
+
+/** Opens a page in a new profile. Uncaught errors and CSP violations are appended to `errors`. */
+export async function openPage(browser: Browser, url: string, errors: string[]): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
+  page.setDefaultTimeout(90_000);
+  page.on("pageerror", (error) => errors.push(String(error)));
+  page.on(
+    "console",
+    (message) => /Content.Security.Policy/i.test(message.text()) && errors.push(message.text()),
+  );
+  await page.goto(url);
+  return page;
+}
+
+/** Does nothing unless SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshot(page: Page, name: string, fullPage = true): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage });
+}
