@@ -183,7 +183,7 @@ export interface Configuration {
 export interface EndorsedConfiguration {
   configuration: Configuration;
   endorsements: NodeSignature[];
-  operatorSignature: string;
+  operatorSignature?: string;
 }
 export interface EpochRecord {
   ledger: number;
@@ -368,7 +368,7 @@ export interface Attestation {
   kind: Attestation_Kind;
   update: UpdateId;
 }
-export type Attestation_Kind = "propose" | "vote" | "cosign";
+export type Attestation_Kind = "propose" | "vote" | "cosign" | "prevote";
 export interface ChannelMessage {
   sequence: bigint;
   acknowledged: bigint;
@@ -736,7 +736,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"]]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
-  "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature"]]},
+  "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
   "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"]]},
   "EpochRecord.State": {"constants":["forming","registered","active","frozen","ended","cancelled"]},
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"]]},
@@ -772,7 +772,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Verdict": {"constants":["blameless","unresponsive","fraud"]},
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
   "Attestation": {"domain":11,"fields":[["kind","kind","Attestation.Kind"],["update","update","UpdateId"]]},
-  "Attestation.Kind": {"constants":["propose","vote","cosign"]},
+  "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"]]},

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.tarnwell.server.chain.Overview;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.api.BlockPage;
@@ -23,6 +22,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.testing.LoopThread;
 
 class ChainServerTest {
@@ -74,9 +74,15 @@ class ChainServerTest {
                   .balance())
           .isEqualTo(700);
       // The restarts must leave no gap in the explorer's history.
-      Overview overview = Json.read(Overview.class, fixture.sendGet(fixture.chainPort, "/v1/overview").body());
-      assertThat(overview.history().blocks()).extracting(Overview.BlockUsage::height)
-          .containsExactlyElementsOf(LongStream.rangeClosed(overview.summary().chainHeight() - 89, overview.summary().chainHeight()).boxed().toList());
+      Overview overview =
+          Json.read(Overview.class, fixture.sendGet(fixture.chainPort, "/v1/overview").body());
+      assertThat(overview.history().blocks())
+          .extracting(Overview.BlockUsage::height)
+          .containsExactlyElementsOf(
+              LongStream.rangeClosed(
+                      overview.summary().chainHeight() - 89, overview.summary().chainHeight())
+                  .boxed()
+                  .toList());
     }
   }
 

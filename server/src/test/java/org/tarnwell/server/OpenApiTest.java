@@ -66,7 +66,8 @@ class OpenApiTest {
             BlockPage.class,
             ProblemDocument.class,
             Health.class,
-            NodeStatus.class, Overview.class)
+            NodeStatus.class,
+            Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));
     ObjectNode expected = (ObjectNode) OpenApiDocument.ROOT.deepCopy();
     expected.withObject("/components").set("schemas", MAPPER.valueToTree(schemas));

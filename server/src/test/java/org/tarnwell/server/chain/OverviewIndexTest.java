@@ -1,5 +1,7 @@
 package org.tarnwell.server.chain;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -24,8 +26,6 @@ import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 class OverviewIndexTest implements ChainReader {
   private static final Signature SIGNATURE = Signature.wrap(new byte[Signature.LENGTH]);
   private static final PublicKey KEY = PublicKey.wrap(new byte[PublicKey.LENGTH]);
@@ -35,24 +35,45 @@ class OverviewIndexTest implements ChainReader {
 
   @Test
   void buildsTimelineFromEvidenceOnAnotherLedgerToWinnerAcrossRestore() {
-    SignedAttestation vote = new SignedAttestation(new Attestation(Attestation.Kind.VOTE, new UpdateId(9, 1, 5, Hash.ZERO)), 1, SIGNATURE);
+    SignedAttestation vote =
+        new SignedAttestation(
+            new Attestation(Attestation.Kind.VOTE, new UpdateId(9, 1, 5, Hash.ZERO)), 1, SIGNATURE);
     addBlock(List.of(new Transaction.Equivocation(vote, vote)), List.of(), List.of(), List.of());
     byte[] snapshot = Encoding.encode(Overview.History.class, index.getHistory());
     index = new OverviewIndex();
     index.restoreSnapshot(snapshot);
     addBlock(List.of(createFreeze(0)), List.of(createLedger(1)), List.of(), List.of());
     // An epoch that saved nothing has an update of its predecessor as its base.
-    TakeoverOutcome outcome = new TakeoverOutcome(3, new UpdateId(0, 0, 1, Hash.ZERO), Verdict.FRAUD, Hash.ZERO, List.of(3, 2), List.of());
+    TakeoverOutcome outcome =
+        new TakeoverOutcome(
+            3,
+            new UpdateId(0, 0, 1, Hash.ZERO),
+            Verdict.FRAUD,
+            Hash.ZERO,
+            List.of(3, 2),
+            List.of());
     addBlock(List.of(), List.of(createLedger(1)), List.of(outcome), List.of());
-    addBlock(List.of(), List.of(createLedger(2)), List.of(),
-        List.of(new StakeEvent(0, 2, 2, StakeEvent.Kind.POSTED, 50), new StakeEvent(0, 1, 3, StakeEvent.Kind.AWARDED, 50)));
+    addBlock(
+        List.of(),
+        List.of(createLedger(2)),
+        List.of(),
+        List.of(
+            new StakeEvent(0, 2, 2, StakeEvent.Kind.POSTED, 50),
+            new StakeEvent(0, 1, 3, StakeEvent.Kind.AWARDED, 50)));
     addBlock(List.of(), List.of(createLedger(3)), List.of(), List.of());
 
     assertThat(index.getHistory().takeovers()).hasSize(1);
     assertThat(index.getHistory().takeovers().getFirst().events())
         .map(event -> event.height() + " " + event.kind() + " " + event.operators())
-        .containsExactly("1 EQUIVOCATION [1]", "2 REPORTS [3]", "3 LOTTERY [3, 2]", "4 WINNER [2]", "4 STAKE_AWARDED [3]");
-    assertThat(index.getHistory().blocks()).map(Overview.BlockUsage::takeovers).containsExactly(1, 1, 0, 0, 0);
+        .containsExactly(
+            "1 EQUIVOCATION [1]",
+            "2 REPORTS [3]",
+            "3 LOTTERY [3, 2]",
+            "4 WINNER [2]",
+            "4 STAKE_AWARDED [3]");
+    assertThat(index.getHistory().blocks())
+        .map(Overview.BlockUsage::takeovers)
+        .containsExactly(1, 1, 0, 0, 0);
   }
 
   @Test
@@ -65,23 +86,65 @@ class OverviewIndexTest implements ChainReader {
     assertThat(index.getHistory().takeovers().getLast().ledger()).isEqualTo(249);
   }
 
-  private void addBlock(List<Transaction> transactions, List<LedgerRecord> ledgers, List<TakeoverOutcome> outcomes, List<StakeEvent> stakeEvents) {
-    index.addBlock(new Block(++height, Hash.ZERO, 0, transactions, List.of(), ledgers, List.of(), outcomes, List.of(), stakeEvents, 0, List.of()), this);
+  private void addBlock(
+      List<Transaction> transactions,
+      List<LedgerRecord> ledgers,
+      List<TakeoverOutcome> outcomes,
+      List<StakeEvent> stakeEvents) {
+    index.addBlock(
+        new Block(
+            ++height,
+            Hash.ZERO,
+            0,
+            transactions,
+            List.of(),
+            ledgers,
+            List.of(),
+            outcomes,
+            List.of(),
+            stakeEvents,
+            0,
+            List.of()),
+        this);
   }
 
   private static Transaction createFreeze(int ledger) {
-    Report report = new Report(ledger, 1, 3, null, List.of(), null, Verdict.UNRESPONSIVE, null, List.of(), false, null);
+    Report report =
+        new Report(
+            ledger,
+            1,
+            3,
+            null,
+            List.of(),
+            null,
+            Verdict.UNRESPONSIVE,
+            null,
+            List.of(),
+            false,
+            null);
     return new Transaction.Freeze(List.of(new SignedReport(report, SIGNATURE)));
   }
 
   private static LedgerRecord createLedger(int currentEpoch) {
-    return new LedgerRecord(0, 1, 0, 3, 1, currentEpoch, 0, currentEpoch + 1, 50, new Vault(0, 0, 0, 0, 0), null);
+    return new LedgerRecord(
+        0, 1, 0, 3, 1, currentEpoch, 0, currentEpoch + 1, 50, new Vault(0, 0, 0, 0, 0), null);
   }
 
   /** The operator of each epoch has the epoch's number as its id. */
   @Override
   public EpochRecord findEpoch(int ledger, int epoch) {
-    return new EpochRecord(ledger, epoch, epoch, KEY, List.of(), EpochRecord.State.ACTIVE, 1, 0, Hash.ZERO, null, null);
+    return new EpochRecord(
+        ledger,
+        epoch,
+        epoch,
+        KEY,
+        List.of(),
+        EpochRecord.State.ACTIVE,
+        1,
+        0,
+        Hash.ZERO,
+        null,
+        null);
   }
 
   @Override
