@@ -1,15 +1,34 @@
 import { TimeoutError } from "./errors.js";
 
+const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
+
+/**
+ * Returns a function that removes the callback. All callbacks share one listener, because Node.js
+ * prints a leak warning at 11 listeners, and an escalated call has up to 16 attempts in flight.
+ */
+function addAbortCallback(signal: AbortSignal | undefined, callback: () => void): () => void {
+  if (!signal) return () => {};
+  const callbacks = abortCallbacks.get(signal) ?? new Set();
+  if (!abortCallbacks.has(signal)) {
+    abortCallbacks.set(signal, callbacks);
+    signal.addEventListener("abort", () => {
+      for (const runCallback of callbacks) runCallback();
+    });
+  }
+  callbacks.add(callback);
+  return () => callbacks.delete(callback);
+}
+
 /** Resolves after delayMs, or as soon as `signal` aborts. */
 export function waitForDelay(delayMs: number, signal?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const finishWait = () => {
       clearTimeout(timer);
-      signal?.removeEventListener("abort", finishWait);
+      removeCallback();
       resolve();
     };
     const timer = setTimeout(finishWait, signal?.aborted ? 0 : delayMs);
-    signal?.addEventListener("abort", finishWait);
+    const removeCallback = addAbortCallback(signal, finishWait);
   });
 }
 
@@ -25,7 +44,7 @@ export async function runWithTimeout<T>(
 ): Promise<T> {
   parent?.throwIfAborted();
   const controller = new AbortController();
-  const forwardAbort = () => controller.abort(parent?.reason);
+
   // setTimeout fires at once for a delay of 2^31 or more.
   const timer =
     timeoutMs < 2 ** 31
@@ -35,12 +54,12 @@ export async function runWithTimeout<T>(
           timeoutMs,
         )
       : undefined;
-  parent?.addEventListener("abort", forwardAbort);
+  const removeCallback = addAbortCallback(parent, () => controller.abort(parent?.reason));
   try {
     return await operation(controller.signal);
   } finally {
     clearTimeout(timer);
-    parent?.removeEventListener("abort", forwardAbort);
+    removeCallback();
     controller.abort();
   }
 }

@@ -42,10 +42,13 @@ export function Plot({ xValues, series, barCapacity, isLogarithmic }: Props) {
         scales: {
           x: {
             time: !isBars,
-            range: (_, min, max) =>
-              isBars
-                ? [min - 0.5, Math.max(max, min + MIN_X_SPAN) + 0.5]
-                : [min, Math.max(max, min + MIN_X_SPAN)],
+            range: ({ data: [values] }) => {
+              const first = values[0] ?? (isBars ? 1 : Date.now() / 1000);
+              return [
+                first - 0.5,
+                Math.max(values[values.length - 1] ?? 0, first + MIN_X_SPAN) + 0.5,
+              ];
+            },
           },
           y: isLogarithmic
             ? {
