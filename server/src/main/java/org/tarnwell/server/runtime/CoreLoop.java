@@ -24,6 +24,9 @@ public final class CoreLoop implements AutoCloseable {
   /** How long deferred events may run before the sockets are polled again. */
   private static final long DEFERRED_BUDGET_NANOS = 2_000_000;
 
+  /** An event that takes this long delays every ledger on the node, and is logged. */
+  private static final long SLOW_EVENT_MS = 100;
+
   /** Work that yields to peer traffic. */
   public interface BackgroundWork {
     boolean hasRunnableWork();
@@ -52,10 +55,15 @@ public final class CoreLoop implements AutoCloseable {
   /** Runs event now. An exception stops the loop, because it may leave the state inconsistent. */
   public void runEvent(Runnable event) {
     if (isRunning()) {
+      long startNanos = System.nanoTime();
       try {
         event.run();
       } catch (Throwable error) {
         fail(error);
+      }
+      long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;
+      if (elapsedMs >= SLOW_EVENT_MS) {
+        Log.logWarning("slow_event", "duration_ms=" + elapsedMs + " event=" + event.getClass().getSimpleName());
       }
     }
   }

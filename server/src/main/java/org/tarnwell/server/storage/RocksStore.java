@@ -1,5 +1,7 @@
 package org.tarnwell.server.storage;
 
+import org.tarnwell.server.runtime.Log;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +31,8 @@ import org.tarnwell.server.runtime.LatencyHistogram;
 public final class RocksStore implements Store, AutoCloseable {
   /** Writes that nobody syncs are handed over at this size or age. */
   private static final int WRITE_THRESHOLD_BYTES = 1 << 20;
+
+  private static final long SLOW_SYNC_NANOS = 100_000_000;
 
   private static final int WRITE_DELAY_MS = 1000;
 
@@ -268,7 +272,11 @@ public final class RocksStore implements Store, AutoCloseable {
     }
     inFlight = null;
     if (!batch.callbacks().isEmpty()) {
-      syncLatency.recordNanos(System.nanoTime() - batch.startNanos());
+      long elapsedNanos = System.nanoTime() - batch.startNanos();
+      syncLatency.recordNanos(elapsedNanos);
+      if (elapsedNanos >= SLOW_SYNC_NANOS) {
+        Log.logWarning("slow_sync", "duration_ms=" + elapsedNanos / 1_000_000);
+      }
       batch.callbacks().forEach(loop::defer);
     }
     requestCommit();
