@@ -134,12 +134,13 @@ export class ProofVerifier {
       `certificate at ${position} is past the epoch's end height=${record.end?.height}`,
     );
     const majority = Math.floor(record.members.length / 2) + 1;
+    const isUnanimous = signatures.length === record.members.length;
     requireProof(
-      signatures.length === majority,
-      `certificate at ${position} has ${signatures.length} signatures, expected ${majority}`,
+      isUnanimous || signatures.length === majority,
+      `certificate at ${position} has ${signatures.length} signatures, expected ${majority} or ${record.members.length}`,
     );
     const attestationHash = hashRecord("Attestation", {
-      kind: "cosign",
+      kind: isUnanimous ? "prevote" : "cosign",
       update: { ledger, epoch, height, hash: hashRecord("Header", header) },
     });
     let previousSigner = -1;

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
@@ -46,7 +46,9 @@ final class Fork {
   private static final long SPENT_AMOUNT = 1000;
 
   private record Branch(
-      Execution execution, Update update, SortedMap<Integer, Signature> cosignatures) {}
+      Execution execution,
+      Update update,
+      Map<Attestation.Kind, Map<Integer, Signature>> signatures) {}
 
   private final AttackContext context;
   private final Behavior behavior;
@@ -98,10 +100,17 @@ final class Fork {
   boolean collectAttestation(SignedAttestation signed) {
     for (Branch branch : branches) {
       if (branch.update().header().computeId().equals(signed.attestation().update())) {
-        if (signed.attestation().kind() == Attestation.Kind.COSIGN
-            && branch.cosignatures().put(signed.signer(), signed.signature()) == null
-            && branch.cosignatures().size() == epoch.getThresholds().majority()) {
-          spend(branch);
+        Attestation.Kind kind = signed.attestation().kind();
+        Map<Integer, Signature> signatures =
+            branch.signatures().computeIfAbsent(kind, _ -> new TreeMap<>());
+        int requiredCount =
+            kind == Attestation.Kind.PREVOTE
+                ? epoch.members().size()
+                : epoch.getThresholds().majority();
+        if (kind != Attestation.Kind.VOTE
+            && signatures.put(signed.signer(), signed.signature()) == null
+            && signatures.size() == requiredCount) {
+          spend(branch, signatures);
         }
         return true;
       }
@@ -203,11 +212,11 @@ final class Fork {
         0);
   }
 
-  private void spend(Branch branch) {
+  private void spend(Branch branch, Map<Integer, Signature> signatures) {
     QuorumProof.Certificate certificate =
         new QuorumProof.Certificate(
             branch.update().header(),
-            branch.cosignatures().entrySet().stream()
+            signatures.entrySet().stream()
                 .map(entry -> new NodeSignature(entry.getKey(), entry.getValue()))
                 .toList());
     context.host.log("fork_certified", epoch.ledger(), "height=" + certificate.header().height());

@@ -58,6 +58,7 @@ final class VoteAttack implements Attack {
     PeerMessage vote = createAttest(Attestation.Kind.VOTE, id);
     if (message instanceof PeerMessage.Propose) {
       context.send(epoch.operator(), vote);
+      context.send(epoch.operator(), createAttest(Attestation.Kind.PREVOTE, id));
       context.send(epoch.operator(), createAttest(Attestation.Kind.COSIGN, id));
       // The operator sends both forks at once. With only one, every member may see the vote.
       context.host.schedule(

@@ -10,7 +10,10 @@ public record Attestation(Kind kind, UpdateId update) {
     PROPOSE,
     VOTE,
     COSIGN,
-    /** Vouches only for the signer's share of the entries' signatures. It counts in no lock. */
+    /**
+     * Vouches only for the signer's share of the entries' signatures, so it counts only if
+     * unanimous.
+     */
     PREVOTE
   }
 }

@@ -13,7 +13,10 @@ public sealed interface QuorumProof {
   @Tag(1)
   record Lock(Header header, List<NodeSignature> signatures) implements QuorumProof {}
 
-  /** A majority of COSIGN attestations: the update and its ancestors are saved. */
+  /**
+   * COSIGN attestations of a majority, or PREVOTE attestations of all members: the update and its
+   * ancestors are saved.
+   */
   @Tag(2)
   record Certificate(Header header, List<NodeSignature> signatures) implements QuorumProof {}
 }

@@ -40,17 +40,32 @@ public final class QuorumChecks {
   public static @Nullable List<SignatureCheck> listChecksIgnoringEnd(
       QuorumProof proof, EpochRecord epoch) {
     Header header = proof.header();
-    boolean isLock = proof instanceof QuorumProof.Lock;
+    Attestation.Kind kind = getKind(proof, epoch);
     Thresholds thresholds = epoch.getThresholds();
-    int requiredCount = isLock ? thresholds.voteThreshold() : thresholds.majority();
+    int requiredCount =
+        switch (kind) {
+          case VOTE -> thresholds.voteThreshold();
+          case COSIGN -> thresholds.majority();
+          case PREVOTE, PROPOSE -> thresholds.memberCount();
+        };
     if (header.ledger() != epoch.ledger()
         || header.epoch() != epoch.epoch()
         || proof.signatures().size() != requiredCount) {
       return null;
     }
-    Attestation.Kind kind = isLock ? Attestation.Kind.VOTE : Attestation.Kind.COSIGN;
+
     return listMemberChecks(
         Hashing.hash(new Attestation(kind, header.computeId())), proof.signatures(), epoch);
+  }
+
+  /** Returns the kind of attestation that proof's signatures must be on. */
+  public static Attestation.Kind getKind(QuorumProof proof, EpochRecord epoch) {
+    if (proof instanceof QuorumProof.Lock) {
+      return Attestation.Kind.VOTE;
+    }
+    return proof.signatures().size() == epoch.members().size()
+        ? Attestation.Kind.PREVOTE
+        : Attestation.Kind.COSIGN;
   }
 
   /** Returns one check per signature, or null unless the signers are ascending members. */

@@ -14,7 +14,9 @@ final class Pacer {
   private static final int HALVING_QUEUE_LENGTH = 64;
 
   private static final int MAX_INTERVALS_PER_BLOCK = 32;
-  private static final long MIN_TIMEOUT_MICROS = 30_000;
+
+  /** The locked path takes three times the packets, so a short pause of a member is waited out. */
+  private static final long MIN_TIMEOUT_MICROS = 150_000;
 
   private final NodeContext context;
   private final CommitTuning tuning;
@@ -82,8 +84,7 @@ final class Pacer {
   long getUnanimityTimeoutMicros() {
     return Math.min(
         context.getTickMicros(),
-        latencyMicros
-            + Math.max(MIN_TIMEOUT_MICROS, Math.max(latencyMicros / 2, 4 * deviationMicros)));
+        latencyMicros + Math.max(MIN_TIMEOUT_MICROS, Math.max(latencyMicros, 4 * deviationMicros)));
   }
 
   /** Keeps to the locked path for a while, and for longer each time that unanimity fails again. */

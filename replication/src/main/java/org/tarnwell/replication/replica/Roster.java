@@ -10,6 +10,7 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -93,8 +94,7 @@ final class Roster {
     if (newest != null || proof == null) {
       return newest;
     }
-    Attestation.Kind kind =
-        proof instanceof QuorumProof.Lock ? Attestation.Kind.VOTE : Attestation.Kind.COSIGN;
+    Attestation.Kind kind = QuorumChecks.getKind(proof, session.getRecord());
     for (NodeSignature signature : proof.signatures()) {
       if (signature.signer() == signer) {
         return new SignedAttestation(

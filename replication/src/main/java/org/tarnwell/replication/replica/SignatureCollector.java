@@ -17,7 +17,7 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 
-/** Assembles members' votes into locks and their co-signatures into certificates. */
+/** Assembles members' votes into locks, and their co-signatures or prevotes into certificates. */
 final class SignatureCollector {
   private static final class Received {
     final SignedAttestation signed;
@@ -68,24 +68,6 @@ final class SignatureCollector {
     };
   }
 
-  /**
-   * Returns whether every member sent a prevote or vote for id. The connections authenticate them.
-   */
-  private boolean isUnanimous(UpdateId id) {
-    for (int member : session.members) {
-      if (!hasAttested(prevotes, member, id) && !hasAttested(votes, member, id)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean hasAttested(
-      Map<Long, Map<Integer, Received>> table, int member, UpdateId id) {
-    Received received = table.getOrDefault(id.height(), Map.of()).get(member);
-    return received != null && received.signed.attestation().update().equals(id);
-  }
-
   /** Forms a certificate or a lock for the log's update at height if enough signatures match. */
   void evaluate(long height) {
     UpdateId id = height <= session.getCertifiedHeight() ? null : replica.head.findId(height);
@@ -94,12 +76,13 @@ final class SignatureCollector {
     }
     Header header = Objects.requireNonNull(replica.head.findHeader(height));
     List<NodeSignature> signatures = collect(cosignatures, id, session.thresholds.majority());
+    if (signatures == null && session.proposer != null) {
+      signatures = collect(prevotes, id, session.members.size());
+    }
     if (signatures != null) {
       replica.addCertificate(new QuorumProof.Certificate(header, signatures));
     } else if (session.voter != null && height > session.getProofHeight()) {
-      if (isUnanimous(id)) {
-        session.voter.onUnanimous(height);
-      }
+
       signatures = collect(votes, id, session.thresholds.voteThreshold());
       if (signatures != null) {
         session.onProof(new QuorumProof.Lock(header, signatures));

@@ -1,7 +1,6 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -27,10 +25,6 @@ final class Voter {
   private final Replica replica;
   private final NodeContext context;
 
-  /** The members that receive prevotes at once, and co-sign on the unanimous path. */
-  private final List<Integer> cosigners = new ArrayList<>();
-
-  private final List<Integer> otherMembers = new ArrayList<>();
   private final Map<Kind, SignedAttestation> newest = new EnumMap<>(Kind.class);
   private final Deque<Long> headHeightsAtTicks = new ArrayDeque<>();
   private long lockRequestedHeight;
@@ -43,15 +37,7 @@ final class Voter {
     this.session = session;
     this.replica = session.replica;
     this.context = session.context;
-    CommitTuning tuning = context.settings().tuning();
-    int memberCount = session.members.size();
-    int cosignerCount = tuning.designatedCosigners() ? session.thresholds.majority() : memberCount;
-    for (int index = 0; index < memberCount; index++) {
-      // The offset spreads the co-signers' extra packets evenly over the operators.
-      int member = session.members.get((replica.id + index) % memberCount);
-      (index < cosignerCount ? cosigners : otherMembers).add(member);
-    }
-    lockRequestedHeight = tuning.unanimousPath() ? 0 : Long.MAX_VALUE;
+    lockRequestedHeight = context.settings().tuning().unanimousPath() ? 0 : Long.MAX_VALUE;
   }
 
   /** Returns whether the update at height takes the locked path. */
@@ -99,13 +85,6 @@ final class Voter {
             });
   }
 
-  /** Co-signs an update for which every member, this one included, has prevoted or voted. */
-  void onUnanimous(long height) {
-    if (cosigners.contains(context.self()) && context.settings().tuning().unanimousPath()) {
-      attestThrough(Kind.COSIGN, height);
-    }
-  }
-
   /** Returns the height of the proof if the log contains it, 0 if unknown, -1 if it conflicts. */
   private long getLockedHeight() {
     QuorumProof proof = session.findProof();
@@ -132,12 +111,7 @@ final class Voter {
       }
       SignedAttestation signed = session.attest(kind, id);
       newest.put(kind, signed);
-      List<Integer> recipients =
-          switch (kind) {
-            case PREVOTE -> cosigners;
-            case VOTE -> session.members;
-            case COSIGN, PROPOSE -> List.of(session.operator);
-          };
+      List<Integer> recipients = kind == Kind.VOTE ? session.members : List.of(session.operator);
       context.broadcast(recipients, new PeerMessage.Attest(replica.id, signed));
       session.collector.add(signed);
     }
@@ -148,12 +122,12 @@ final class Voter {
     return signed == null ? 0 : signed.attestation().update().height();
   }
 
-  /** Shows the members that get no prevotes that this one takes part. */
+  /** Shows the other members, which otherwise get no prevotes, that this one takes part. */
   void sharePrevote() {
     SignedAttestation prevote = newest.get(Kind.PREVOTE);
     if (prevote != null && getHeight(Kind.PREVOTE) > sharedPrevoteHeight) {
       sharedPrevoteHeight = getHeight(Kind.PREVOTE);
-      context.broadcast(otherMembers, new PeerMessage.Attest(replica.id, prevote));
+      context.broadcast(session.members, new PeerMessage.Attest(replica.id, prevote));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.tarnwell.replication.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,9 +25,6 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
@@ -95,7 +94,8 @@ final class LedgerLogTest {
   private void rollBack(int height) {
     log.truncate(height);
     histories.values().forEach(rows -> rows.removeIf(row -> row.location().height() > height));
-    while (!credits.isEmpty() && (credits.getLast() == null || credits.getLast().height() > height)) {
+    while (!credits.isEmpty()
+        && (credits.getLast() == null || credits.getLast().height() > height)) {
       credits.removeLast();
       assertThat(log.getIndex().findCredit(new CreditKey(1, credits.size() + 1))).isNull();
     }
@@ -113,7 +113,8 @@ final class LedgerLogTest {
           if (!rows.isEmpty() && random.nextInt(500) < rows.size()) {
             int after = random.nextInt(rows.size());
             int through = Math.min(rows.size(), after + random.nextInt(1, 200));
-            assertThat(log.getIndex().listHistory(wallet, after, through)).isEqualTo(rows.subList(after, through));
+            assertThat(log.getIndex().listHistory(wallet, after, through))
+                .isEqualTo(rows.subList(after, through));
           }
         });
     ExecutedUpdate update = updates.get(random.nextInt(updates.size()));
@@ -162,14 +163,40 @@ final class LedgerLogTest {
         credits.add(location);
       }
       Result.WalletEntry entry =
-          new Result.WalletEntry(wallet, history.size() + 1, Hash.ZERO, 0, isCredit ? EntryType.CREDIT : EntryType.DEBIT, 1, 0, 0,
-              new UUID(random.nextLong(), 0), new Address(1, wallet), credits.size(), "");
+          new Result.WalletEntry(
+              wallet,
+              history.size() + 1,
+              Hash.ZERO,
+              0,
+              isCredit ? EntryType.CREDIT : EntryType.DEBIT,
+              1,
+              0,
+              0,
+              new UUID(random.nextLong(), 0),
+              new Address(1, wallet),
+              credits.size(),
+              "");
       history.add(new HistoryRow(location, entry));
       results.add(entry);
     }
     Header header =
-        new Header(0, 1, height, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, new Totals(0, 0, 0, 0, 0, 0, 0), 0);
-    Update update = new Update(header, Signature.wrap(new byte[Signature.LENGTH]), new UpdateBody(List.of(), List.of()));
+        new Header(
+            0,
+            1,
+            height,
+            Hash.ZERO,
+            0,
+            Hash.ZERO,
+            Hash.ZERO,
+            Hash.ZERO,
+            Hash.ZERO,
+            new Totals(0, 0, 0, 0, 0, 0, 0),
+            0);
+    Update update =
+        new Update(
+            header,
+            Signature.wrap(new byte[Signature.LENGTH]),
+            new UpdateBody(List.of(), List.of()));
     updates.add(new ExecutedUpdate(update, results));
     return updates.getLast();
   }

@@ -13,16 +13,25 @@ final class MemoryStore implements Store {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   @Override
-  public byte @Nullable [] get(byte[] key) { return rows.get(key); }
+  public byte @Nullable [] get(byte[] key) {
+    return rows.get(key);
+  }
 
   @Override
-  public void put(byte[] key, byte[] value) { rows.put(key, value); }
+  public void put(byte[] key, byte[] value) {
+    rows.put(key, value);
+  }
 
   @Override
-  public void delete(byte[] key) { rows.remove(key); }
+  public void delete(byte[] key) {
+    rows.remove(key);
+  }
 
   @Override
   public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
-    return rows.subMap(fromKey, toKey).entrySet().stream().limit(limit).map(row -> new Row(Bytes.wrap(row.getKey()), Bytes.wrap(row.getValue()))).toList();
+    return rows.subMap(fromKey, toKey).entrySet().stream()
+        .limit(limit)
+        .map(row -> new Row(Bytes.wrap(row.getKey()), Bytes.wrap(row.getValue())))
+        .toList();
   }
 }

@@ -63,7 +63,9 @@ public final class CoreLoop implements AutoCloseable {
       }
       long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;
       if (elapsedMs >= SLOW_EVENT_MS) {
-        Log.logWarning("slow_event", "duration_ms=" + elapsedMs + " event=" + event.getClass().getSimpleName());
+        Log.logWarning(
+            "slow_event",
+            "duration_ms=" + elapsedMs + " event=" + event.getClass().getSimpleName());
       }
     }
   }

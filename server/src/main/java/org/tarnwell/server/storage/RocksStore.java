@@ -1,7 +1,5 @@
 package org.tarnwell.server.storage;
 
-import org.tarnwell.server.runtime.Log;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +20,7 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.server.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LatencyHistogram;
+import org.tarnwell.server.runtime.Log;
 
 /**
  * A {@link Store} with group commit. Writes collect in memory. Between events they go to the writer

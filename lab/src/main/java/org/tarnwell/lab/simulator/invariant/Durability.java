@@ -34,9 +34,9 @@ import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * P1. An update counts as saved from the moment that a majority of co-signatures exists anywhere,
- * even if no node has collected them. Every saved update and every takeover base must extend one
- * history per ledger, and must be valid when executed on a reference ledger.
+ * P1. An update counts as saved from the moment that a majority of co-signatures, or all prevotes,
+ * exist anywhere, even if no node has collected them. Every saved update and every takeover base
+ * must extend one history per ledger, and must be valid when executed on a reference ledger.
  */
 public final class Durability implements SimulationObserver {
   private static final String NAME = "Durability";
@@ -44,7 +44,7 @@ public final class Durability implements SimulationObserver {
   private final World world;
   private final List<SavedUpdateListener> listeners;
   private final Map<Hash, Update> proposals = new HashMap<>();
-  private final Map<UpdateId, BitSet> cosigners = new HashMap<>();
+  private final Map<Attestation, BitSet> cosigners = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<List<UpdateId>> histories = new ArrayList<>();
   private @Nullable Update lastProposal;
@@ -85,7 +85,8 @@ public final class Durability implements SimulationObserver {
       }
       case PeerMessage.Attest attest -> {
         Attestation attestation = attest.attestation().attestation();
-        if (attestation.kind() == Attestation.Kind.COSIGN) {
+        if (attestation.kind() == Attestation.Kind.COSIGN
+            || attestation.kind() == Attestation.Kind.PREVOTE) {
           recordCosignature(attest.attestation());
         }
       }
@@ -176,10 +177,12 @@ public final class Durability implements SimulationObserver {
         || !world.getVerifier().verify(seat.key(), signed.attestation(), signed.signature())) {
       return;
     }
-    BitSet signers = cosigners.computeIfAbsent(id, _ -> new BitSet());
+    BitSet signers = cosigners.computeIfAbsent(signed.attestation(), _ -> new BitSet());
     signers.set(signed.signer());
-    if (signers.cardinality() >= epoch.getThresholds().majority()) {
-      cosigners.remove(id);
+    boolean isPrevote = signed.attestation().kind() == Attestation.Kind.PREVOTE;
+    if (signers.cardinality()
+        >= (isPrevote ? epoch.members().size() : epoch.getThresholds().majority())) {
+      cosigners.remove(signed.attestation());
       saveCertified(id, epoch);
     }
   }
