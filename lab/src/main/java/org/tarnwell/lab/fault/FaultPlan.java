@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -46,7 +47,7 @@ public final class FaultPlan {
   }
 
   /** Returns the times at which a fault is resolved, starts or ends, and the end of the traffic. */
-  public static TreeSet<Double> listEventTimes(Workload workload) {
+  public static NavigableSet<Double> listEventTimes(Workload workload) {
     TreeSet<Double> times = new TreeSet<>(List.of(workload.getDurationS()));
     workload
         .faults()
