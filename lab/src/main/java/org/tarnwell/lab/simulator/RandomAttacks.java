@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +46,7 @@ final class RandomAttacks {
   private final World world;
   private final SplittableRandom random;
   private final FaultInjector faults;
+private long requiredEndMicros;
 
   RandomAttacks(Simulation simulation) {
     this.simulation = simulation;
@@ -55,19 +58,24 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(15)) {
+    switch (random.nextInt(16)) {
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> equivocate(epoch);
       case 4, 5 -> misbehave(epoch);
       case 6, 7 -> hideHead(epoch);
       case 8, 9 -> raceHandover(epoch);
-      case 10 -> crashCandidates(epoch);
+      case 10, 14 -> crashCandidates(epoch);
       case 11 -> prolongWindow(epoch);
       case 12 -> forge(epoch);
       case 13 -> rollBackAcrossEpochs(epoch);
       default -> loseDiskInTakeover(epoch);
     }
     simulation.getTraffic().scheduleBurst(ledger);
+  }
+
+  /** Returns how much longer the faults must stay in force for the attacks to play out. */
+  long getRemainingMicros() {
+    return Math.max(0, requiredEndMicros - world.getLoop().getTimeMicros());
   }
 
   boolean canLoseOperator() {
@@ -279,7 +287,10 @@ final class RandomAttacks {
 
   private void crashCandidates(EpochRecord epoch) {
     faults.crash(epoch.operator(), random.nextDouble(4, 12));
-    boolean everyCandidate = random.nextBoolean();
+    boolean everyCandidate = random.nextInt(3) != 0;
+    if (everyCandidate) {
+      requiredEndMicros = world.getLoop().getTimeMicros() + EventLoop.convertBlocksToMicros(5 + epoch.members().size());
+    }
     for (Seat seat : epoch.members()) {
       if (everyCandidate || random.nextBoolean()) {
         faults.crashOnWin(seat.operator(), !everyCandidate && random.nextBoolean(), 12);

@@ -30,14 +30,20 @@ final class RandomFaults {
     attacks = new RandomAttacks(simulation);
   }
 
-  /** Schedules traffic and faults, and returns the number of blocks that they span. */
-  double scheduleFaults(boolean isFirstRound) {
+  /** Runs one round of traffic and faults. Some faults are still in force afterwards. */
+  void runRound(boolean isFirstRound) {
+    simulation.runBlocks(scheduleFaults(isFirstRound));
+    world.getLoop().runFor(attacks.getRemainingMicros());
+  }
+
+  /** Returns the number of blocks that the traffic and faults span. */
+  private double scheduleFaults(boolean isFirstRound) {
     double spanBlocks = random.nextDouble(2, 8);
     simulation.getTraffic().scheduleOperations(random.nextInt(10, 40), spanBlocks + 2);
     if (random.nextInt(5) == 0) {
       simulation.getTraffic().scheduleLongHistory(0, spanBlocks / 3);
     }
-    if (isFirstRound && random.nextInt(16) == 0) {
+    if (isFirstRound && random.nextInt(12) == 0) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + RECOVERY_BLOCKS;
     }

@@ -125,14 +125,14 @@ public final class Simulation {
   public void runRandomFaults() {
     start();
     RandomFaults randomFaults = new RandomFaults(this);
-    runBlocks(randomFaults.scheduleFaults(true));
+    randomFaults.runRound(true);
     // Later rounds meet rotated quorums, deposed operators and backfilled histories.
     for (int count = world.getRandom().nextInt(8) == 0 ? world.getRandom().nextInt(1, 4) : 0;
         count > 0;
         count--) {
       faults.healAll();
       runBlocks(2);
-      runBlocks(randomFaults.scheduleFaults(false));
+      randomFaults.runRound(false);
     }
     finish();
   }
