@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.lab.simulator.runtime.EventLoop;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.stream.IntStream;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.FalseHead;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -46,7 +45,7 @@ final class RandomAttacks {
   private final World world;
   private final SplittableRandom random;
   private final FaultInjector faults;
-private long requiredEndMicros;
+  private long requiredEndMicros;
 
   RandomAttacks(Simulation simulation) {
     this.simulation = simulation;
@@ -289,7 +288,9 @@ private long requiredEndMicros;
     faults.crash(epoch.operator(), random.nextDouble(4, 12));
     boolean everyCandidate = random.nextInt(3) != 0;
     if (everyCandidate) {
-      requiredEndMicros = world.getLoop().getTimeMicros() + EventLoop.convertBlocksToMicros(5 + epoch.members().size());
+      requiredEndMicros =
+          world.getLoop().getTimeMicros()
+              + EventLoop.convertBlocksToMicros(5 + epoch.members().size());
     }
     for (Seat seat : epoch.members()) {
       if (everyCandidate || random.nextBoolean()) {

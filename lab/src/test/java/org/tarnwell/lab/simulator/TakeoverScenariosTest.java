@@ -461,6 +461,23 @@ class TakeoverScenariosTest {
     assertThat(scenario.listOutcomes()).hasSize(1);
   }
 
+  /** The chain is down, so the epoch is still open when the misled members restart. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void prevoteForForgedUpdateIsNoRollback(long seed) {
+    Scenario scenario = new Scenario(5, seed);
+    scenario.faults.crashChain(3);
+    scenario.corrupt(List.of(0), Behavior.FORGE_TRANSFER);
+    for (int member = 1; member <= 5; member++) {
+      scenario.simulation.runBlocks(0.3);
+      scenario.faults.crash(member, 0.01);
+    }
+    scenario.finish();
+
+    assertThat(scenario.isConvicted(0)).isTrue();
+    assertThat(scenario.simulation.getReachedCases()).doesNotContain(HardCase.RECOVERED_REPORT);
+  }
+
   @Test
   void overloadedOperatorKeepsItsLedger() {
     Scenario scenario = new Scenario(5, 1);

@@ -116,6 +116,7 @@ final class DeferredChecks {
       byHeight.remove(header.height());
     } else {
       // The freeze is written in the same event, so this node never signs at that height again.
+      session.setState(session.getState().withSignedHeight(session.roster.getExplainedHeight()));
       replica.rollBack(header.height() - 1);
       replica.ingest.reject(deferred.update, deferred.proposal, "an entry's signature is invalid");
     }

@@ -57,7 +57,7 @@ final class EpochSession {
     thresholds = record.getThresholds();
     rows = new Rows(context.store());
     EpochState stored = rows.find(EpochState.class, createKey());
-    state = stored == null ? new EpochState(false, false, null, null, null) : stored;
+    state = stored == null ? new EpochState(false, false, null, null, null, 0) : stored;
     if (record.registeredAt() <= context.amnesiaHeight()) {
       state = state.withAmnesia();
     }

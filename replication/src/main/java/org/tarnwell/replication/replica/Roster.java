@@ -42,7 +42,7 @@ final class Roster {
     this.session = session;
     this.replica = session.replica;
     this.context = session.context;
-    initialHeight = replica.head.getHeight();
+    initialHeight = Math.max(replica.head.getHeight(), session.getState().signedHeight());
     session.participants.forEach(participant -> peers.put(participant, new Peer()));
     answerCount = session.operator == context.self() ? 0 : 1;
   }
@@ -150,17 +150,21 @@ final class Roster {
     session.resume();
   }
 
+  /** Updates fetched since the start explain no signature until this process has signed them. */
+  long getExplainedHeight() {
+    return Math.max(initialHeight, session.getAttestedHeight());
+  }
+
   /** Enters amnesia if the peer holds a signature of this node that the log does not explain. */
   private void checkOwnSignatures(PeerMessage.Status status) {
     SignedAttestation signed = status.yourAttestation();
     if (signed != null && signed.signer() == context.self() && !session.getState().amnesia()) {
       UpdateId update = signed.attestation().update();
       UpdateId own = replica.head.findId(update.height());
-      // Updates fetched since the start explain nothing until this process has signed them itself.
-      long explainedHeight = Math.max(initialHeight, session.getAttestedHeight());
+
       // A frozen log may have dropped an invalid update that this node prevoted for.
       boolean isExplained =
-          update.height() <= explainedHeight
+          update.height() <= getExplainedHeight()
               && (own == null || own.equals(update) || session.isFrozen());
       // After a takeover's base is decided, a log legitimately loses its void updates.
       if (!isExplained
