@@ -1,0 +1,130 @@
+// The binary encoding of docs/encoding.md. The record layouts are parsed from docs/schema.md at run
+// time, so a page that differs from the servers fails every verification.
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { bech32m } from "@scure/base";
+import { ROOT_DIRECTORY, requireValue } from "../support.js";
+
+interface Definition {
+  /** The first column's title: `field` (record), `tag` (union) or `ordinal` (enum). */
+  form: string;
+  domain: number | undefined;
+  rows: string[][];
+}
+
+export const ZERO_HASH = "00".repeat(32);
+
+const DEFINITIONS = new Map(
+  readFileSync(`${ROOT_DIRECTORY}docs/schema.md`, "utf8")
+    .split("\n### ")
+    .map((section): [string, Definition] => {
+      const [titles, , ...rows] = section
+        .split("\n")
+        .filter((line) => line.startsWith("|"))
+        .map((line) => line.replaceAll("`", "").slice(2, -2).split(" | "));
+      const domain = /^Domain (\d+)\./m.exec(section)?.[1];
+      return [
+        section.slice(0, section.indexOf("\n")),
+        { form: titles?.[0] ?? "field", domain: domain ? Number(domain) : undefined, rows },
+      ];
+    }),
+);
+
+export function formatAddress(ledger: number, key: string): string {
+  const payload = Buffer.concat([Buffer.of(0), encodeInt(ledger), Buffer.from(key, "hex")]);
+  return bech32m.encode("tw", bech32m.toWords(payload));
+}
+
+export function parseAddress(address: string): { ledger: number; key: string } {
+  const payload = Buffer.from(bech32m.decodeToBytes(address).bytes);
+  return { ledger: payload.readInt32BE(1), key: payload.toString("hex", 5) };
+}
+
+function encodeInt(value: number): Buffer {
+  const bytes = Buffer.alloc(4);
+  bytes.writeInt32BE(value);
+  return bytes;
+}
+
+function encodePrimitive(type: string, value: unknown): Buffer[] | undefined {
+  switch (type) {
+    case "boolean":
+      return [Buffer.of(value ? 1 : 0)];
+    case "int":
+      return [encodeInt(value as number)];
+    case "long": {
+      const bytes = Buffer.alloc(8);
+      bytes.writeBigInt64BE(BigInt(value as string));
+      return [bytes];
+    }
+    case "uuid":
+    case "hash":
+    case "public_key":
+    case "signature":
+      return [Buffer.from((value as string).replaceAll("-", ""), "hex")];
+    case "string":
+    case "bytes": {
+      const bytes = Buffer.from(value as string, type === "bytes" ? "hex" : "utf8");
+      return [encodeInt(bytes.length), bytes];
+    }
+    default:
+      return undefined;
+  }
+}
+
+function encodeValue(type: string, value: unknown): Buffer[] {
+  if (type.endsWith("?")) {
+    if (value === undefined) return [Buffer.of(0)];
+    return [Buffer.of(1), ...encodeValue(type.slice(0, -1), value)];
+  }
+  if (type.endsWith("[]")) {
+    const items = value as unknown[];
+    return [
+      encodeInt(items.length),
+      ...items.flatMap((item) => encodeValue(type.slice(0, -2), item)),
+    ];
+  }
+  const primitive = encodePrimitive(type, value);
+  if (primitive) return primitive;
+  const { form, rows } = requireValue(DEFINITIONS.get(type), `type ${type} in schema.md`);
+  const fields = (type === "Address" ? parseAddress(value as string) : value) as Record<
+    string,
+    unknown
+  >;
+  if (form === "field") {
+    return rows.flatMap(([name = "", fieldType = ""]) => encodeValue(fieldType, fields[name]));
+  }
+  const name = form === "tag" ? fields.kind : value;
+  const [tag, , variant] = requireValue(
+    rows.find((row) => row[1] === name),
+    `${type} variant ${name}`,
+  );
+  return [Buffer.of(Number(tag)), ...(variant ? encodeValue(variant, value) : [])];
+}
+
+function hashParts(firstByte: number, parts: Buffer[]): string {
+  return createHash("sha256")
+    .update(Buffer.concat([Buffer.of(firstByte), ...parts]))
+    .digest("hex");
+}
+
+/** Hashes a record. For a union `type`, hashes the variant that `value.kind` names. */
+export function hashRecord(type: string, value: object): string {
+  const { form, domain, rows } = requireValue(DEFINITIONS.get(type), `type ${type} in schema.md`);
+  if (form === "tag") {
+    const { kind } = value as { kind: string };
+    return hashRecord(
+      requireValue(rows.find((row) => row[1] === kind)?.[2], `${type} variant ${kind}`),
+      value,
+    );
+  }
+  return hashParts(requireValue(domain, `domain of ${type}`), encodeValue(type, value));
+}
+
+export function hashEntry(entry: object): string {
+  return hashRecord("Result.WalletEntry", entry);
+}
+
+export function combineHashes(left: string, right: string): string {
+  return hashParts(0, [Buffer.from(left + right, "hex")]);
+}

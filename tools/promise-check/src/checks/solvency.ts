@@ -1,0 +1,96 @@
+// P4 (solvency and conservation), and the stake of honest operators.
+import type { RunRecord } from "../record.js";
+import { sumAmounts } from "../support.js";
+
+/** Returns every vault's balance after each block, in the order of `record.blocks`. */
+function listVaults(record: RunRecord): Map<number, bigint>[] {
+  const vaults = new Map<number, bigint>();
+  return record.blocks.map((block) => {
+    for (const ledger of block.ledgers) vaults.set(ledger.id, BigInt(ledger.vault.balance));
+    return new Map(vaults);
+  });
+}
+
+export function* checkBalances(record: RunRecord): Iterable<string> {
+  for (const [address, entries] of record.finalHistories) {
+    let balance = 0n;
+    for (const entry of entries) {
+      const sign = ["debit", "withdrawal"].includes(entry.type) ? -1n : 1n;
+      const expected = balance + sign * (BigInt(entry.amount) + BigInt(entry.fee));
+      balance = BigInt(entry.balance);
+      if (balance !== expected || balance < 0n)
+        yield `entry ${entry.sequence} of ${address} has balance ${balance}, expected ${expected} and at least 0`;
+    }
+  }
+  for (const { address, state } of record.reads) {
+    const entry = record.finalHistories.get(address)?.[Number(state.sequence) - 1];
+    if (entry && entry.balance !== state.balance)
+      yield `a read of ${address} at sequence ${state.sequence} has balance ${state.balance}, expected ${entry.balance}`;
+  }
+}
+
+export function* checkReserves(record: RunRecord): Iterable<string> {
+  const vaults = listVaults(record);
+  for (const { ledger, height, chain_height, totals } of record.headers.values()) {
+    const liabilities = BigInt(totals.balances) + BigInt(totals.pending_outbound);
+    const netPosition = BigInt(totals.net_position);
+    const reserves = BigInt(totals.reserves);
+    const vault = vaults[Number(chain_height) - 1]?.get(ledger);
+    if (
+      liabilities > reserves + (netPosition < 0n ? netPosition : 0n) ||
+      (vault !== undefined && reserves > vault)
+    ) {
+      yield `update ${height} of ledger ${ledger} has liabilities ${liabilities}, reserves ${reserves} and vault ${vault}`;
+    }
+  }
+}
+
+export function* checkConservation(record: RunRecord): Iterable<string> {
+  const vaults = listVaults(record);
+  for (const summary of record.summaries) {
+    const index = Number(summary.chain_height) - 1;
+    const block = record.blocks[index];
+    if (!block) continue;
+    const total = sumAmounts([
+      ...(vaults[index]?.values() ?? []),
+      block.pool_balance,
+      summary.account_balances,
+      summary.stake_balances,
+    ]);
+    const supply = record.summaries[0]?.total_supply;
+    if (String(total) !== supply)
+      yield `block ${block.height} holds ${total}, expected the supply ${supply}`;
+  }
+  const entries = [...record.finalHistories.values()].flat();
+  const sumField = (type: string, field: "fee" | "amount") =>
+    sumAmounts(entries.filter((entry) => entry.type === type).map((entry) => entry[field]));
+  let earnedFees = 0n;
+  for (const { ledger, otherBalances, operatorBalances } of record.finalRemainders) {
+    const initial = record.initialRemainders[ledger];
+    earnedFees += operatorBalances - (initial?.operatorBalances ?? 0n);
+    if (otherBalances !== initial?.otherBalances)
+      yield `the idle wallets of ledger ${ledger} hold ${otherBalances}, expected ${initial?.otherBalances}`;
+  }
+  const paidFees = sumField("debit", "fee") - sumField("refund", "fee");
+  if (earnedFees < 0n || earnedFees > paidFees)
+    yield `operators earned ${earnedFees}, but wallets paid ${paidFees} in fees`;
+  const withdrawn = sumField("withdrawal", "amount");
+  if (record.payoutBalance !== undefined && record.payoutBalance !== withdrawn)
+    yield `the chain paid out ${record.payoutBalance}, but wallets withdrew ${withdrawn}`;
+}
+
+/** No fault of this checker lasts the 30 blocks after which silence forfeits a stake. */
+export function* checkHonestStake(record: RunRecord): Iterable<string> {
+  for (const block of record.blocks) {
+    const penalized = [
+      ...block.operators.filter((operator) => operator.convicted).map((operator) => operator.id),
+      ...block.stake_events
+        .filter((event) => event.kind === "forfeited")
+        .map((event) => event.operator),
+    ];
+    for (const operator of new Set(penalized)) {
+      if (!record.byzantineOperators.has(operator))
+        yield `honest operator ${operator} is convicted or forfeits stake in block ${block.height}`;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+import { existsSync, readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { runLauncher } from "../support.js";
+
+/** A fault of docs/lab.md. */
+export interface Fault {
+  action: string;
+  at_s: number;
+  duration_s?: number;
+  target?: string[];
+  [parameter: string]: unknown;
+}
+
+/** Real processes on loopback, started and faulted by `tarnwell-lab prepare` and `host`. */
+export class LabNetwork {
+  readonly networkFile: string;
+  readonly operatorDirectories: string[];
+  private readonly processDirectories: string[];
+  /** The time that `host` gets for its setup. */
+  private leadMs = 4000;
+
+  constructor(
+    private readonly directory: string,
+    private readonly options: { seed: number; operatorCount: number; blockIntervalMs: number },
+  ) {
+    this.networkFile = `${directory}/shared/network.json`;
+    this.operatorDirectories = Array.from(
+      { length: options.operatorCount },
+      (_, index) => `${directory}/data/operators/${index}`,
+    );
+    this.processDirectories = [...this.operatorDirectories, `${directory}/data/chain`];
+  }
+
+  async startNetwork(): Promise<void> {
+    // Without the optimizing compiler, a dozen short-lived JVMs fit on two cores.
+    await runLauncher(
+      "tarnwell-lab",
+      "prepare",
+      this.writeWorkload(1, []),
+      "--shared",
+      `${this.directory}/shared`,
+      "--jvm-flag=-XX:TieredStopAtLevel=1",
+    );
+    await this.runHost(1, []);
+  }
+
+  /** Applies `faults`, and returns when all are undone. */
+  async applyFaults(faults: Fault[]): Promise<void> {
+    const durationS = Math.ceil(
+      Math.max(...faults.map((fault) => fault.at_s + (fault.duration_s ?? 0))),
+    );
+    for (;;) {
+      try {
+        return await this.runHost(
+          durationS,
+          faults,
+          "--start-at",
+          String(Date.now() + this.leadMs),
+          "--out",
+          `${this.directory}/reports`,
+        );
+      } catch (error) {
+        // The command refuses to start late, before it applies any fault.
+        if (this.leadMs > 30_000 || !String(error).includes("after --start-at")) throw error;
+        this.leadMs += 2000;
+      }
+    }
+  }
+
+  async stopNetwork(): Promise<void> {
+    await this.runHost(1, [], "--stop");
+  }
+
+  /** Lists the processes that are down or have logged a fatal error. */
+  listFailures(): string[] {
+    return this.processDirectories.flatMap((directory) => [
+      ...(getResidentMib(directory) === 0 ? [`the process of ${directory} is down`] : []),
+      ...(
+        readFileSync(`${directory}/process.log`, "utf8").match(
+          /.*(process_halted|OutOfMemoryError).*/g,
+        ) ?? []
+      ).map((line) => `${directory}: ${line.slice(0, 400)}`),
+    ]);
+  }
+
+  measureResources(): { max_rss_mib: number; max_disk_mib: number } {
+    return {
+      max_rss_mib: Math.max(...this.processDirectories.map(getResidentMib)),
+      max_disk_mib: Math.max(
+        ...this.processDirectories.map((directory) => getDirectoryMib(`${directory}/data/store`)),
+      ),
+    };
+  }
+
+  private async runHost(durationS: number, faults: Fault[], ...args: string[]): Promise<void> {
+    const processes = [...this.operatorDirectories.keys(), "chain"].join(",");
+    await runLauncher(
+      "tarnwell-lab",
+      "host",
+      this.writeWorkload(durationS, faults),
+      "--shared",
+      `${this.directory}/shared`,
+      "--dir",
+      `${this.directory}/data`,
+      "--process",
+      processes,
+      "--timeout-s",
+      "120",
+      ...args,
+    );
+  }
+
+  /** The lab generates no traffic here; the phase only sets the duration of `host`. */
+  private writeWorkload(durationS: number, faults: Fault[]): string {
+    const { seed, operatorCount, blockIntervalMs } = this.options;
+    const network = {
+      operators: operatorCount,
+      wallets: operatorCount,
+      initial_balance: 160_000_000,
+      quorum_sizes: operatorCount >= 10 ? { 3: 0.25, 5: 0.5, 7: 0.25 } : { 3: 0.3, 5: 0.7 },
+      block_interval_ms: blockIntervalMs,
+    };
+    const path = `${this.directory}/workload.json`;
+    writeFileSync(
+      path,
+      JSON.stringify({
+        seed,
+        network,
+        traffic: { phases: [{ duration_s: durationS, rate: 1 }] },
+        faults,
+      }),
+    );
+    return path;
+  }
+}
+
+/** Returns 0 for a process that is down. */
+function getResidentMib(processDirectory: string): number {
+  const pidFile = `${processDirectory}/process.pid`;
+  const statusFile =
+    existsSync(pidFile) && `/proc/${Number.parseInt(readFileSync(pidFile, "utf8"), 10)}/status`;
+  if (!statusFile || !existsSync(statusFile)) return 0;
+  return Math.ceil(
+    Number(/VmRSS:\s*(\d+)/.exec(readFileSync(statusFile, "utf8"))?.[1] ?? 0) / 1024,
+  );
+}
+
+function getDirectoryMib(directory: string): number {
+  const names = existsSync(directory) ? readdirSync(directory) : [];
+  const sizes = names.map(
+    (name) => statSync(`${directory}/${name}`, { throwIfNoEntry: false })?.size ?? 0,
+  );
+  return Math.ceil(sizes.reduce((sum, size) => sum + size, 0) / 2 ** 20);
+}

@@ -1,0 +1,175 @@
+import type { ChainFollower } from "../api/chain.js";
+import type { SeededRandom } from "../support.js";
+import type { Fault } from "./lab-network.js";
+
+const CRASH_ACTIONS = ["kill", "pause", "isolate", "partition", "delay"];
+const DISK_ACTIONS = ["wipe_disk", "rollback_disk", "corrupt_disk"];
+const FRAUD_ACTIONS = ["equivocate", "forge_transfer", "inflate_balance"];
+const EVASION_ACTIONS = ["steal_reserves", "censor", "withhold_outbound", "serve_stale"];
+const TAKEOVER_ACTIONS = ["false_report", "withhold_reveal", "crash_after_win"];
+const BYZANTINE_ACTIONS = [
+  ...FRAUD_ACTIONS,
+  ...EVASION_ACTIONS,
+  "false_report",
+  "withhold_reveal",
+  "double_vote",
+  "false_accusation",
+];
+
+export const ROUND_KINDS = [
+  "crash",
+  "disk",
+  "fraud",
+  "evasion",
+  "takeover",
+  "accusation",
+  "restart",
+  "resign",
+] as const;
+export type RoundKind = (typeof ROUND_KINDS)[number];
+
+export function listByzantineOperators(faults: Fault[]): number[] {
+  return faults
+    .filter((fault) => BYZANTINE_ACTIONS.includes(fault.action))
+    .flatMap((fault) => (fault.target ?? []).map((selector) => Number(selector.split(":")[1])));
+}
+
+/**
+ * Draws one round against the current quorum of `ledger`. Crashes and network faults are not
+ * limited, because they may only cost time. Nodes that cheat or lose their disk stay a minority of
+ * every quorum, which is the documented fault model.
+ */
+export function drawRound(
+  kind: RoundKind,
+  ledger: number,
+  chain: ChainFollower,
+  random: SeededRandom,
+  maxOverlapCount: number,
+): Fault[] {
+  const blockS = chain.network.block_interval_ms / 1000;
+  const { operator, members: seats } = chain.getCurrentEpoch(ledger);
+  const members = random.shuffleItems(seats.map((seat) => seat.operator));
+  const nodes = [...chain.operators.keys()];
+  const quorums = [...chain.ledgers.keys()]
+    .flatMap((id) => chain.listRouteEpochs(id))
+    .map((epoch) => epoch.members);
+
+  const selectMinority = (faulty: number[]): number[] => {
+    const selected: number[] = [];
+    for (const member of members) {
+      const candidates = [...faulty, ...selected, member];
+      if (
+        quorums.every(
+          (quorum) =>
+            2 * quorum.filter((seat) => candidates.includes(seat.operator)).length < quorum.length,
+        )
+      )
+        selected.push(member);
+    }
+    return selected;
+  };
+  const createFaults = (
+    action: string,
+    targets: (number | string)[],
+    startBlocks: number,
+    durationBlocks: number,
+  ): Fault[] =>
+    targets.length === 0
+      ? []
+      : [
+          {
+            action,
+            target: targets.map((target) =>
+              typeof target === "number" ? `operator:${target}` : target,
+            ),
+            at_s: Number((startBlocks * blockS).toFixed(2)),
+            ...(action !== "resign" && {
+              duration_s: Number((durationBlocks * blockS).toFixed(2)),
+            }),
+            ...(action === "delay" && {
+              delay_ms: Math.ceil(random.drawBetween(20, 300 * blockS)),
+            }),
+            ...(action === "rollback_disk" && {
+              age_s: Number((0.8 * startBlocks * blockS).toFixed(2)),
+            }),
+            ...(action === "crash_after_win" && {
+              when: random.drawItem(["before_claim", "after_claim"]),
+            }),
+          },
+        ];
+  const startBlocks = random.drawBetween(0.5, 1.5);
+  const drawDuration = () => random.drawBetween(0.2, 4.5);
+
+  const drawPrimaryFaults = (): Fault[] => {
+    switch (kind) {
+      case "crash":
+        return createFaults(
+          random.drawItem(CRASH_ACTIONS),
+          [operator, ...members.slice(0, random.drawItem([0, 0, 1, 2]))],
+          startBlocks,
+          drawDuration(),
+        );
+      case "disk":
+        return createFaults(
+          random.drawItem(DISK_ACTIONS),
+          random.drawItem([[operator], selectMinority([])]),
+          startBlocks,
+          drawDuration() / 2,
+        );
+      case "fraud":
+        return [
+          ...createFaults("double_vote", selectMinority([operator]), 0, 4),
+          ...createFaults(random.drawItem(FRAUD_ACTIONS), [operator], startBlocks, 2.5),
+        ];
+      case "evasion":
+        return createFaults(random.drawItem(EVASION_ACTIONS), [operator], startBlocks, 6);
+      case "takeover":
+        return [
+          ...createFaults(random.drawItem(TAKEOVER_ACTIONS), selectMinority([]), 0, 7),
+          ...createFaults(random.drawItem(["kill", "isolate"]), [operator], startBlocks, 5),
+        ];
+      case "accusation":
+        return createFaults("false_accusation", selectMinority([]), 0, 4);
+      case "restart":
+        return createFaults(
+          random.drawItem(["kill", "kill", "pause"]),
+          random.drawItem([["all"], ["chain"], ["all", "chain"]]),
+          startBlocks,
+          drawDuration(),
+        );
+      case "resign":
+        return createFaults("resign", [operator], startBlocks, 0);
+    }
+  };
+
+  const faults = drawPrimaryFaults();
+  // A resignation needs a running target, so no overlapping fault precedes it.
+  const earliestBlocks = kind === "resign" ? startBlocks + 0.2 : 0;
+  for (let count = Math.floor(random.drawBetween(0, maxOverlapCount + 1)); count > 0; count--) {
+    const target = random.drawItem([
+      random.drawItem(members),
+      random.drawItem(nodes),
+      random.drawItem([...nodes, "chain"]),
+    ]);
+    const action = random.drawItem(
+      CRASH_ACTIONS.filter((item) => target !== "chain" || item !== "partition"),
+    );
+    faults.push(
+      ...createFaults(
+        action,
+        [target],
+        earliestBlocks + random.drawBetween(0, 3),
+        drawDuration() / 2,
+      ),
+    );
+  }
+  if (random.drawFraction() < 0.1 * maxOverlapCount) {
+    faults.push({
+      action: "spam_chain",
+      at_s: 0,
+      duration_s: 3 * blockS,
+      rate: Math.ceil(60 / blockS),
+    });
+  }
+  return faults;
+}

@@ -1,0 +1,156 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { LedgerClient } from "./api/client.js";
+import { formatAddress } from "./api/encoding.js";
+import type { WalletEntry, WalletPage } from "./api/types.js";
+import { executeRequest, type RequestOptions, type Wallet } from "./requests.js";
+import { groupBy, requireValue, type SeededRandom } from "./support.js";
+
+export const DEPOSIT_AMOUNT = 50_000_000n;
+const MAX_IN_FLIGHT = 600;
+const MEMOS = ["", "", "invoice 17", "=SUM(A1) <b>ü€😀</b>"];
+
+/** Open-loop, skewed traffic: payments of every kind, reads, liveness probes and an event stream. */
+export class LoadGenerator {
+  private readonly inFlight = new Set<Promise<unknown>>();
+  private readonly senders: Wallet[];
+  private readonly recipients: Wallet[];
+  private isStopped = false;
+
+  constructor(
+    private readonly client: LedgerClient,
+    private readonly random: SeededRandom,
+    wallets: Wallet[],
+    private readonly payoutAccount: string,
+  ) {
+    this.senders = random.shuffleItems(wallets);
+    this.recipients = random.shuffleItems(wallets);
+  }
+
+  /** Resolves when `stopLoad` has been called and every operation has ended. */
+  async runLoad(ratePerSecond: number): Promise<void> {
+    const ledgers = [...groupBy(this.senders, (wallet) => wallet.ledger).values()];
+    for (const wallets of ledgers) this.trackOperation(this.probeLedger(wallets));
+    this.trackOperation(this.followEvents(requireValue(this.recipients[0], "recipient")));
+    let arrivalMs = performance.now();
+    while (!this.isStopped) {
+      arrivalMs += (-Math.log(1 - this.random.drawFraction()) * 1000) / ratePerSecond;
+      await sleep(Math.max(0, arrivalMs - performance.now()));
+      if (this.inFlight.size < MAX_IN_FLIGHT) this.trackOperation(this.executeOperation());
+    }
+    await Promise.all(this.inFlight);
+  }
+
+  stopLoad(): void {
+    this.isStopped = true;
+  }
+
+  private trackOperation(operation: Promise<unknown>): void {
+    const tracked: Promise<unknown> = operation
+      .catch((error) => this.client.record.failures.push(String(error)))
+      .finally(() => this.inFlight.delete(tracked));
+    this.inFlight.add(tracked);
+  }
+
+  private async executeOperation(): Promise<unknown> {
+    const { client, random } = this;
+    const sender = random.drawSkewedItem(this.senders);
+    const recipient = random.drawSkewedItem(this.recipients).address;
+    const amount = BigInt(Math.ceil(Math.exp(random.drawBetween(0, 9))));
+    const sendTransfer = (to: string, value: bigint, options?: RequestOptions) =>
+      executeRequest(
+        client,
+        sender,
+        {
+          kind: "transfer",
+          recipient: to,
+          amount: String(value),
+          max_fee: "10",
+          memo: random.drawItem(MEMOS),
+        },
+        options,
+      );
+    const percentile = random.drawBetween(0, 100);
+    if (percentile < 0.5) {
+      // Two payments that the balance cannot both cover. They also exceed some ledgers' headroom.
+      const balance = BigInt((await client.readPage(sender.address, 0, 0)).state.balance);
+      const payees = [random.drawItem(this.senders.slice(0, 6)), random.drawItem(this.senders)];
+      return Promise.all(
+        payees.map((payee) => sendTransfer(payee.address, (balance * 3n) / 5n + 1n)),
+      );
+    }
+    if (percentile < 1) {
+      return executeRequest(
+        client,
+        sender,
+        { kind: "withdraw", account: this.payoutAccount, amount: String(amount) },
+        { isDuplicated: true },
+      );
+    }
+    // An overdraft, and the first integer that a double cannot represent.
+    if (percentile < 3) return sendTransfer(recipient, 9007199254740993n, { isDuplicated: true });
+    if (percentile < 7) {
+      const ledger = random.drawItem(this.senders).ledger;
+      return sendTransfer(formatAddress(ledger, this.payoutAccount), amount);
+    }
+    if (percentile < 12) return sendTransfer(recipient, amount, { isDuplicated: true });
+    if (percentile < 15) return sendTransfer(recipient, amount, { isConflicted: true });
+    if (percentile < 25) return sendTransfer(recipient, amount, { expiryBlocks: 1 });
+    if (percentile < 35) return client.readPage(recipient, -1, random.drawItem([0, 0, 20]));
+    await sendTransfer(recipient, amount);
+    return percentile < 55 && client.readPage(random.drawItem([sender.address, recipient]), 0, 0);
+  }
+
+  /** Gives the atomicity check the blocks in which the ledger was saving updates. */
+  private async probeLedger(wallets: Wallet[]): Promise<void> {
+    while (!this.isStopped) {
+      await this.client.readPage(this.random.drawItem(wallets).address, 0, 0);
+      await sleep(this.client.chain.network.block_interval_ms / 4);
+    }
+  }
+
+  /** A merchant that disconnects at random and resumes from its cursor at the current operator. */
+  private async followEvents(wallet: Wallet): Promise<void> {
+    const { chain, record, verifier } = this.client;
+    const entries: WalletEntry[] = [];
+    record.streams.set(wallet.address, entries);
+    while (!this.isStopped) {
+      const node = chain.getCurrentEpoch(wallet.ledger).operator;
+      const url = `${chain.getApiUrl(node)}/v1/wallets/${wallet.address}/events?after=${entries.length}`;
+      const durationMs = Math.ceil(
+        this.random.drawBetween(0.1, 1) * chain.network.block_interval_ms,
+      );
+      try {
+        for await (const page of readEventPages(url, durationMs)) {
+          verifier.verifyPage(
+            wallet.ledger,
+            { wallet: wallet.signer.key, after: String(entries.length) },
+            page,
+          );
+          entries.push(...page.entries);
+        }
+      } catch (error) {
+        this.client.recordInvalidAnswer(node, "event stream", error);
+      }
+      await sleep(this.random.drawBetween(50, 500));
+    }
+  }
+}
+
+/** Yields the `page` events of a server-sent stream until it fails or `durationMs` has passed. */
+async function* readEventPages(url: string, durationMs: number): AsyncGenerator<WalletPage> {
+  try {
+    const response = await fetch(url, { signal: AbortSignal.timeout(durationMs) });
+    let text = "";
+    for await (const chunk of requireValue(response.body, "body").pipeThrough(
+      new TextDecoderStream(),
+    )) {
+      const events = (text + chunk).split("\n\n");
+      text = events.pop() ?? "";
+      for (const event of events.filter((item) => /^event: ?page$/m.test(item))) {
+        yield JSON.parse(requireValue(/^data: ?(.*)$/m.exec(event)?.[1], "event data"));
+      }
+    }
+  } catch {
+    // The caller reconnects from its cursor.
+  }
+}

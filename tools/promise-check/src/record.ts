@@ -1,0 +1,74 @@
+import type {
+  Block,
+  Header,
+  Request,
+  Result,
+  Summary,
+  WalletEntry,
+  WalletState,
+} from "./api/types.js";
+
+/** Times are from one monotonic clock: just before the first send, and just after verification. */
+export interface Interval {
+  startMs: number;
+  endMs: number;
+}
+
+export interface SavedResult {
+  result: Result;
+  /** The heights of the header that holds the result. */
+  height: number;
+  chainHeight: number;
+  endMs: number;
+}
+
+export interface RequestRecord {
+  request: Request;
+  startMs: number;
+  /** One item per answered send: the first, duplicates, conflicting content and status queries. */
+  outcomes: SavedResult[];
+  /** The credit or refusal of a debit. */
+  settlement?: SavedResult;
+  status: "unknown" | "completed" | "rejected" | "refunded" | "expired";
+  /** Why the status is still `unknown`. */
+  failure?: string;
+}
+
+export interface ReadRecord extends Interval {
+  address: string;
+  state: WalletState;
+  height: number;
+  chainHeight: number;
+}
+
+/** A ledger's certified total, less the wallets of the checker and of the ledger's operators. */
+export interface LedgerRemainder {
+  ledger: number;
+  otherBalances: bigint;
+  operatorBalances: bigint;
+}
+
+/** Everything that the clients sent and verified. The checks read nothing else. */
+export class RunRecord {
+  blockIntervalMs = 0;
+  /** The amount that the chain deposited into each of the checker's wallets, by address. */
+  deposits = new Map<string, bigint>();
+  requests: RequestRecord[] = [];
+  reads: ReadRecord[] = [];
+  /** Every certified header that any answer carried, by hash. */
+  headers = new Map<string, Header>();
+  /** Block `n` is at index `n - 1`. */
+  blocks: Block[] = [];
+  summaries: Summary[] = [];
+  /** The entries that event streams delivered, by address, in order of arrival. */
+  streams = new Map<string, WalletEntry[]>();
+  invalidAnswers: { node: number; detail: string }[] = [];
+  byzantineOperators = new Set<number>();
+  /** Timeouts, unexpected exits and other failures of the run itself. */
+  failures: string[] = [];
+  initialRemainders: LedgerRemainder[] = [];
+  finalRemainders: LedgerRemainder[] = [];
+  finalHistories = new Map<string, WalletEntry[]>();
+  /** The final balance of the chain account that receives every withdrawal. */
+  payoutBalance: bigint | undefined;
+}

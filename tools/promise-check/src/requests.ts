@@ -1,0 +1,183 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { LedgerClient } from "./api/client.js";
+import { hashRecord, parseAddress } from "./api/encoding.js";
+import { getProvenHeader } from "./api/proofs.js";
+import type { Signer } from "./api/signatures.js";
+import type { Action, Outcome, Request, ResultProof, WalletEntry } from "./api/types.js";
+import type { RequestRecord, SavedResult } from "./record.js";
+import { requireValue } from "./support.js";
+
+export interface Wallet {
+  signer: Signer;
+  address: string;
+  ledger: number;
+  /** The highest verified sequence, from which a scan for a new request's entry may start. */
+  knownSequence: number;
+}
+
+export interface RequestOptions {
+  expiryBlocks?: number;
+  /** Submits the same bytes twice at once. */
+  isDuplicated?: boolean;
+  /** After the outcome, signs the id again with another amount. */
+  isConflicted?: boolean;
+}
+
+function toSavedResult(proof: ResultProof): SavedResult {
+  const header = getProvenHeader(proof.header);
+  return {
+    result: proof.result,
+    height: Number(header.height),
+    chainHeight: Number(header.chain_height),
+    endMs: performance.now(),
+  };
+}
+
+/** Returns undefined once the history proves that the request expired without an entry. */
+async function submitRequest(
+  client: LedgerClient,
+  wallet: Wallet,
+  request: Request,
+  scanFrom: number,
+  record: RequestRecord,
+): Promise<Outcome | undefined> {
+  const signature = wallet.signer.signHash(hashRecord("Request", request));
+  const expiry = Number(request.expiry);
+  let isInHistory = false;
+  for (;;) {
+    const outcome = await client.sendCall(
+      wallet.ledger,
+      { kind: "submit", request: { request, signature } },
+      (answer) =>
+        answer.kind === "problem" && !isInHistory && client.chain.getHeight() > expiry
+          ? null
+          : client.verifyOutcome(wallet.address, request.id, answer),
+    );
+    if (outcome) {
+      record.outcomes.push(toSavedResult(outcome.proof));
+      return outcome;
+    }
+    const history = await client.readHistory(wallet.address, scanFrom);
+    isInHistory = history.entries.some(
+      (entry) => entry.id === request.id && entry.type !== "credit",
+    );
+    if (!isInHistory && history.chainHeight > expiry) return undefined;
+    await sleep(client.chain.network.block_interval_ms / 10);
+  }
+}
+
+async function settleDebit(
+  client: LedgerClient,
+  wallet: Wallet,
+  debit: WalletEntry,
+  outcome: Outcome,
+  record: RequestRecord,
+): Promise<void> {
+  const destination = parseAddress(requireValue(debit.counterparty, "counterparty")).ledger;
+  const { channel_sequence } = debit;
+  const proof =
+    destination === wallet.ledger
+      ? requireValue(outcome.credit, "credit of a debit within one ledger")
+      : await client.sendCall(
+          destination,
+          { kind: "get_credit", source: wallet.ledger, channel_sequence },
+          (answer) => {
+            if (answer.kind !== "outcome") return undefined;
+            client.verifier.verifyResult(destination, answer.proof);
+            const { result } = answer.proof;
+            assert.ok(
+              result.kind !== "rejection" && result.channel_sequence === channel_sequence,
+              "result of another message",
+            );
+            return answer.proof;
+          },
+        );
+  record.settlement = toSavedResult(proof);
+  if (proof.result.kind !== "refusal") {
+    record.status = "completed";
+    return;
+  }
+  const isRefund = (entry: WalletEntry) => entry.type === "refund" && entry.id === debit.id;
+  while (
+    !(await client.readHistory(wallet.address, Number(debit.sequence))).entries.some(isRefund)
+  ) {
+    await sleep(client.chain.network.block_interval_ms / 4);
+  }
+  record.status = "refunded";
+}
+
+async function collectPayout(
+  client: LedgerClient,
+  ledger: number,
+  proof: ResultProof,
+): Promise<void> {
+  const transaction = { kind: "withdrawal", proof };
+  const path = `/v1/ledgers/${ledger}/payouts/${hashRecord("Result", proof.result)}`;
+  const isPaid = async () => (await client.chain.getFact<{ paid: boolean }>(path)).paid;
+  await client.chain.submitUntil([transaction], isPaid);
+  // The chain must pay once, however often the proof is submitted.
+  await client.chain.submitUntil([transaction], isPaid);
+}
+
+/** Signs a request, follows it to its final status, and records every step. */
+export async function executeRequest(
+  client: LedgerClient,
+  wallet: Wallet,
+  action: Action,
+  options: RequestOptions = {},
+): Promise<RequestRecord> {
+  const expiry = String(client.chain.getHeight() + (options.expiryBlocks ?? 30));
+  const request = { wallet: wallet.address, id: randomUUID(), expiry, action };
+  const record: RequestRecord = {
+    request,
+    startMs: performance.now(),
+    outcomes: [],
+    status: "unknown",
+  };
+  client.record.requests.push(record);
+  const scanFrom = wallet.knownSequence;
+  try {
+    const copies = options.isDuplicated ? [request, request] : [request];
+    const outcomes = await Promise.all(
+      copies.map((copy) => submitRequest(client, wallet, copy, scanFrom, record)),
+    );
+    const outcome = outcomes.find((item) => item !== undefined);
+    const result = outcome?.proof.result;
+    if (!outcome || result?.kind !== "wallet_entry") {
+      record.status = outcome ? "rejected" : "expired";
+      return record;
+    }
+    wallet.knownSequence = Math.max(wallet.knownSequence, Number(result.sequence));
+    if (action.kind === "transfer") {
+      await settleDebit(client, wallet, result, outcome, record);
+    } else {
+      await collectPayout(client, wallet.ledger, outcome.proof);
+      record.status = "completed";
+    }
+    if (options.isConflicted) {
+      const conflicting = {
+        ...request,
+        action: { ...action, amount: String(BigInt(action.amount) + 1n) },
+      };
+      await submitRequest(client, wallet, conflicting, scanFrom, record);
+    }
+  } catch (error) {
+    record.status = "unknown";
+    record.failure = String(error);
+  }
+  return record;
+}
+
+/** Asks the current operator for an outcome, which may predate its epoch. */
+export async function queryOutcome(client: LedgerClient, record: RequestRecord): Promise<void> {
+  const { wallet, id } = record.request;
+  const { ledger, key } = parseAddress(wallet);
+  const outcome = await client.sendCall(
+    ledger,
+    { kind: "get_outcome", wallet: key, id },
+    (answer) => client.verifyOutcome(wallet, id, answer),
+  );
+  record.outcomes.push(toSavedResult(outcome.proof));
+}

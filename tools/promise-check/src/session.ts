@@ -1,0 +1,184 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { ChainFollower } from "./api/chain.js";
+import { LedgerClient } from "./api/client.js";
+import { formatAddress } from "./api/encoding.js";
+import { getProvenHeader } from "./api/proofs.js";
+import { Signer } from "./api/signatures.js";
+import type { NetworkDescriptor, Summary } from "./api/types.js";
+import { DEPOSIT_AMOUNT, LoadGenerator } from "./load.js";
+import { type LedgerRemainder, RunRecord } from "./record.js";
+import { queryOutcome, type Wallet } from "./requests.js";
+import { readJson, requireValue, SeededRandom, sumAmounts } from "./support.js";
+
+const WALLETS_PER_LEDGER = 4;
+/** The longest documented report window is 12 blocks, and a takeover may follow another. */
+const RECOVERY_BLOCKS = 40;
+
+/** Funds wallets on a running network, loads it, and records the final state. */
+export class CheckSession {
+  readonly record = new RunRecord();
+  readonly chain: ChainFollower;
+  readonly client: LedgerClient;
+  readonly wallets: Wallet[] = [];
+  readonly operatorSigners: Signer[];
+  private readonly controller = new AbortController();
+  private readonly random: SeededRandom;
+  private readonly payoutAccount: string;
+  private load: { generator: LoadGenerator; completion: Promise<void> } | undefined;
+
+  /** `operatorDirectories` hold the keys whose chain accounts fund the wallets. */
+  constructor(networkFile: string, operatorDirectories: string[], seed: number) {
+    const network = readJson<NetworkDescriptor>(networkFile);
+    this.record.blockIntervalMs = network.block_interval_ms;
+    this.random = new SeededRandom(`session/${seed}`);
+    this.chain = new ChainFollower(network, this.record, this.controller.signal);
+    this.client = new LedgerClient(this.chain, this.record, this.controller.signal);
+    const createSigner = (seedHex = this.random.drawBytes().toString("hex")) =>
+      new Signer(network.network_id, seedHex);
+    this.operatorSigners = operatorDirectories.map((directory) =>
+      createSigner(readJson<{ seed: string }>(`${directory}/key.json`).seed),
+    );
+    this.payoutAccount = createSigner().key;
+    for (let index = 0; index < WALLETS_PER_LEDGER * operatorDirectories.length; index++) {
+      const signer = createSigner();
+      const ledger = index % operatorDirectories.length;
+      const address = formatAddress(ledger, signer.key);
+      this.wallets.push({ signer, ledger, address, knownSequence: 0 });
+      this.record.deposits.set(address, DEPOSIT_AMOUNT);
+    }
+  }
+
+  async startLoad(ratePerSecond: number): Promise<void> {
+    this.chain.followBlocks().catch((error) => this.abortRun(String(error)));
+    await this.runWithTimeout("funding the wallets", async () => {
+      await Promise.all(
+        this.operatorSigners.map((signer, ledger) =>
+          this.chain.executeOrders(
+            signer,
+            this.listWallets(ledger).map(({ address }) => ({
+              kind: "deposit",
+              wallet: address,
+              amount: String(DEPOSIT_AMOUNT),
+            })),
+          ),
+        ),
+      );
+      await Promise.all(this.wallets.map(({ address }) => this.client.readPage(address, 0, 0)));
+      this.record.initialRemainders = await this.readRemainders();
+    });
+    const generator = new LoadGenerator(this.client, this.random, this.wallets, this.payoutAccount);
+    this.load = { generator, completion: generator.runLoad(ratePerSecond) };
+  }
+
+  /** Waits until every ledger saves an update. Throws if one does not. */
+  async waitForRecovery(): Promise<void> {
+    await this.runWithTimeout("recovery of every ledger", async () => {
+      const wallets = this.wallets.slice(0, this.operatorSigners.length);
+      await Promise.all(wallets.map(({ address }) => this.client.readPage(address, 0, 0)));
+      this.record.summaries.push(await this.chain.getFact<Summary>("/v1/chain"));
+    });
+  }
+
+  async drainLoad(): Promise<void> {
+    this.load?.generator.stopLoad();
+    await this.runWithTimeout("draining the load", async () => this.load?.completion);
+  }
+
+  async readFinalHistories(): Promise<void> {
+    await this.runWithTimeout("reading the final histories", () =>
+      Promise.all(
+        this.wallets.map(async ({ address }) => {
+          const { entries } = await this.client.readHistory(address, 0);
+          this.record.finalHistories.set(address, entries);
+        }),
+      ),
+    );
+  }
+
+  /** Drains the load and reads the final state. Failures go into the record. */
+  async finishRun(): Promise<RunRecord> {
+    const { record, client } = this;
+    try {
+      await this.drainLoad();
+      await this.readFinalHistories();
+      await this.runWithTimeout("reading the final state", async () => {
+        const answered = record.requests.filter((request) => request.outcomes.length > 0);
+        await Promise.all(
+          this.random
+            .shuffleItems(answered)
+            .slice(0, 200)
+            .map((request) => queryOutcome(client, request)),
+        );
+        record.finalRemainders = await this.readRemainders();
+        record.payoutBalance = BigInt(
+          (await this.chain.getFact<{ balance: string }>(`/v1/accounts/${this.payoutAccount}`))
+            .balance,
+        );
+        record.summaries.push(await this.chain.getFact<Summary>("/v1/chain"));
+        // The checks need the block of every recorded header and summary.
+        await this.chain.waitForBlocks(1);
+      });
+    } catch (error) {
+      record.failures.push(String(error));
+    }
+    this.controller.abort();
+    return record;
+  }
+
+  abortRun(reason: string): void {
+    if (!this.controller.signal.aborted) this.record.failures.push(reason);
+    this.load?.generator.stopLoad();
+    this.controller.abort();
+  }
+
+  private listWallets(ledger: number): Wallet[] {
+    return this.wallets.filter((wallet) => wallet.ledger === ledger);
+  }
+
+  private async runWithTimeout(description: string, action: () => Promise<unknown>): Promise<void> {
+    const timer = setTimeout(
+      () => this.abortRun(`${description} exceeded ${RECOVERY_BLOCKS} block intervals`),
+      RECOVERY_BLOCKS * this.record.blockIntervalMs,
+    );
+    try {
+      await action();
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  private readRemainders(): Promise<LedgerRemainder[]> {
+    return Promise.all(this.operatorSigners.map((_, ledger) => this.readRemainder(ledger)));
+  }
+
+  /** Repeats until all pages show one total, because late acknowledgements still add fees. */
+  private async readRemainder(ledger: number): Promise<LedgerRemainder> {
+    for (;;) {
+      const epochs = this.record.blocks
+        .flatMap((block) => block.epochs)
+        .filter((epoch) => epoch.ledger === ledger);
+      const operatorKeys = new Set(epochs.map((epoch) => epoch.operator_key));
+      const addresses = [
+        ...this.listWallets(ledger).map(({ address }) => address),
+        ...[...operatorKeys].map((key) => formatAddress(ledger, key)),
+      ];
+      const pages = (
+        await Promise.all(
+          addresses.map((address, index) =>
+            this.client.findPage(address, 0, 0, index >= WALLETS_PER_LEDGER),
+          ),
+        )
+      ).filter((page) => page !== null);
+      const totals = new Set(pages.map((page) => getProvenHeader(page.header).totals.balances));
+      if (totals.size === 1) {
+        const balances = pages.map((page) => page.state.balance);
+        return {
+          ledger,
+          otherBalances: BigInt(requireValue([...totals][0], "total")) - sumAmounts(balances),
+          operatorBalances: sumAmounts(balances.slice(WALLETS_PER_LEDGER)),
+        };
+      }
+      await sleep(100);
+    }
+  }
+}

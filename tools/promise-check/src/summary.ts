@@ -1,0 +1,47 @@
+import type { RunRecord } from "./record.js";
+import { groupBy } from "./support.js";
+
+function countBy<T>(items: T[], getKey: (item: T) => string): Record<string, number> {
+  return Object.fromEntries([...groupBy(items, getKey)].map(([key, group]) => [key, group.length]));
+}
+
+/** Returns the latency, from signing to the verified credit, of the transfers sent since `sinceMs`. */
+export function measureLatency(
+  record: RunRecord,
+  sinceMs: number,
+): { p50_ms: number; p99_ms: number } {
+  const latencies = record.requests
+    .flatMap(({ startMs, settlement }) =>
+      settlement && startMs >= sinceMs ? [settlement.endMs - startMs] : [],
+    )
+    .sort((left, right) => left - right);
+  const getQuantile = (fraction: number) =>
+    Math.ceil(latencies[Math.floor(fraction * latencies.length)] ?? 0);
+  return { p50_ms: getQuantile(0.5), p99_ms: getQuantile(0.99) };
+}
+
+/** Describes what a run exercised, so that a pass without coverage is visible. */
+export function summarizeRecord(record: RunRecord): object {
+  return {
+    requests: countBy(record.requests, (request) => request.status),
+    refusals: countBy(
+      record.requests.flatMap(({ settlement }) =>
+        settlement?.result.kind === "refusal" ? [settlement.result.reason] : [],
+      ),
+      String,
+    ),
+    reads: record.reads.length,
+    headers: record.headers.size,
+    streamed_entries: [...record.streams.values()].flat().length,
+    invalid_answers: record.invalidAnswers.length,
+    blocks: record.blocks.length,
+    takeovers: countBy(
+      record.blocks.flatMap((block) => block.outcomes),
+      (outcome) => outcome.verdict,
+    ),
+    stake_events: countBy(
+      record.blocks.flatMap((block) => block.stake_events),
+      (event) => event.kind,
+    ),
+  };
+}

@@ -1,0 +1,221 @@
+// Faults of real hosts, one after another on one loaded cluster. The last test checks the record of
+// all of them against every promise.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { randomInt, randomUUID } from "node:crypto";
+import {
+  appendFileSync,
+  existsSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  writeFileSync,
+} from "node:fs";
+import { after, before, test } from "node:test";
+import { formatAddress } from "../src/api/encoding.js";
+import { checkRecord } from "../src/checks/index.js";
+import type { CheckSession } from "../src/session.js";
+import { readJson, requireValue, runLauncher, waitUntil } from "../src/support.js";
+import { type ProcessName, ServerProcess, TestCluster, waitForHealth } from "./cluster.js";
+
+const FAKETIME_LIBRARY = "/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1";
+const HOUR_MS = 3_600_000;
+const OPTIONS = { timeout: 180_000 };
+
+const cluster = new TestCluster(7, 5);
+let session: CheckSession;
+
+before(async () => {
+  await cluster.startCluster();
+  session = cluster.createSession(randomInt(1e9));
+  await session.startLoad(15);
+});
+
+after(async () => {
+  session?.abortRun("the tests have ended");
+  await cluster.stopCluster();
+});
+
+function getOperator(ledger: number): number {
+  return session.chain.getCurrentEpoch(ledger).operator;
+}
+
+async function restartProcess(name: ProcessName, environment: object = {}): Promise<ServerProcess> {
+  await cluster.getProcess(name).killProcess();
+  const server = cluster.startProcess(name, environment);
+  await waitForHealth(
+    name === "chain" ? session.chain.network.chain_url : session.chain.getApiUrl(name),
+  );
+  await session.waitForRecovery();
+  return server;
+}
+
+function findNewestLog(name: ProcessName): string {
+  const store = `${cluster.getDirectory(name)}/data/store`;
+  const logs = readdirSync(store).filter((file) => file.endsWith(".log"));
+  return `${store}/${requireValue(logs.sort().at(-1), "write-ahead log")}`;
+}
+
+test("wall clocks jump four hours forward and back", {
+  ...OPTIONS,
+  skip: !existsSync(FAKETIME_LIBRARY) && "needs libfaketime",
+}, async () => {
+  const offsetFile = `${cluster.directory}/faketime`;
+  const setOffset = (offset: string) => {
+    writeFileSync(`${offsetFile}.new`, offset);
+    renameSync(`${offsetFile}.new`, offsetFile);
+  };
+  setOffset("+0");
+  const environment = {
+    LD_PRELOAD: FAKETIME_LIBRARY,
+    FAKETIME_TIMESTAMP_FILE: offsetFile,
+    FAKETIME_CACHE_DURATION: "1",
+    FAKETIME_DONT_FAKE_MONOTONIC: "1",
+    FAKETIME_FORCE_MONOTONIC_FIX: "0",
+  };
+  await Promise.all(([0, 1, 2, "chain"] as const).map((name) => restartProcess(name, environment)));
+  await session.chain.waitForBlocks(1);
+  const { blocks, requests } = session.record;
+  const [firstBlock, firstRequest] = [blocks.length, requests.length];
+  for (const [offset, expectedHours] of [
+    ["+4h", 4],
+    ["+0", 0],
+  ] as const) {
+    setOffset(offset);
+    await session.chain.waitForBlocks(3);
+    assert.equal(
+      Math.abs(Math.round((Number(blocks.at(-1)?.timestamp_ms) - Date.now()) / HOUR_MS)),
+      expectedHours,
+    );
+    await session.waitForRecovery();
+  }
+  assert.ok(blocks.length - firstBlock < 30, "the chain made catch-up blocks");
+  assert.deepEqual(
+    blocks
+      .slice(firstBlock)
+      .flatMap((block) => block.stake_events.filter((event) => event.kind === "seized")),
+    [],
+  );
+  const expired = requests
+    .slice(firstRequest)
+    .filter(
+      ({ status, request }) => status === "expired" && Number(request.expiry) > blocks.length,
+    );
+  assert.deepEqual(expired, []);
+});
+
+test("a torn final log record needs no repair", OPTIONS, async () => {
+  for (const name of [getOperator(3), "chain"] as const) {
+    await cluster.getProcess(name).killProcess();
+    // A RocksDB record header that announces 1,000 bytes, followed by only 100.
+    appendFileSync(
+      findNewestLog(name),
+      Buffer.concat([Buffer.from("deadbeefe80301", "hex"), Buffer.alloc(100, 7)]),
+    );
+    assert.doesNotMatch((await restartProcess(name)).log, /store_corrupt|amnesia/);
+  }
+});
+
+test("a failed write halts the node, which then restarts normally", OPTIONS, async () => {
+  const operator = getOperator(4);
+  const server = cluster.getProcess(operator);
+  execFileSync("prlimit", [`--pid=${server.child.pid}`, "--fsize=4096"]);
+  assert.equal(await server.exitCode, 70);
+  assert.match(server.log, /process_halted/);
+  assert.doesNotMatch((await restartProcess(operator)).log, /store_corrupt|amnesia/);
+});
+
+test("a second process on one data directory exits with an error", OPTIONS, async () => {
+  const standby = new ServerProcess("node", `${cluster.getDirectory(5)}/config.json`);
+  assert.equal(await standby.exitCode, 1);
+  assert.match(standby.log, /lock|in use/);
+  await waitForHealth(session.chain.getApiUrl(5));
+});
+
+test("an operator restored from a stale backup loses no entry and no stake", OPTIONS, async () => {
+  const operator = getOperator(6);
+  const [directory, backup] = [cluster.getDirectory(operator), `${cluster.directory}/backup.zip`];
+  await runLauncher("tarnwell", "operator", "backup", "--dir", directory, "--output", backup);
+  await session.chain.waitForBlocks(2);
+  await cluster.getProcess(operator).killProcess();
+  await runLauncher("tarnwell", "operator", "restore", "--dir", directory, backup);
+  const { epoch } = session.chain.getCurrentEpoch(6);
+  await restartProcess(operator);
+  assert.ok(session.chain.getCurrentEpoch(6).epoch > epoch, "the restored node kept its epoch");
+});
+
+test("a damaged earlier log record is reported and repaired from peers", OPTIONS, async () => {
+  const operator = getOperator(1);
+  await cluster.getProcess(operator).killProcess();
+  const log = findNewestLog(operator);
+  const bytes = readFileSync(log);
+  const offset = Math.floor(bytes.findLastIndex((byte) => byte !== 0) / 2);
+  writeFileSync(log, bytes.fill(0xa5, offset, offset + 16));
+  assert.match((await restartProcess(operator)).log, /store_corrupt.*\.log/);
+});
+
+test(
+  "without a majority a payment ends as unknown, and its id later gives the outcome",
+  OPTIONS,
+  async () => {
+    const { operator, operator_key, members } = session.chain.getCurrentEpoch(0);
+    const id = randomUUID();
+    const runWallet = (...args: string[]) =>
+      runLauncher(
+        "tarnwell",
+        "wallet",
+        ...args,
+        "--json",
+        `--id=${id}`,
+        "--ledger=0",
+        `--network=${cluster.networkFile}`,
+        `--key=${cluster.getDirectory(operator)}/key.json`,
+      );
+    const payment = ["pay", `--to=${formatAddress(0, operator_key)}`, "--amount=1"];
+    const paused = members
+      .slice(0, Math.floor(members.length / 2) + 1)
+      .map((seat) => cluster.getProcess(seat.operator).child);
+    for (const child of paused) child.kill("SIGSTOP");
+    const failure = await runWallet(...payment, "--timeout=2s").catch((error) => error);
+    for (const child of paused) child.kill("SIGCONT");
+    assert.equal(failure.code, 4);
+    assert.deepEqual(
+      [JSON.parse(failure.stdout).id, JSON.parse(failure.stdout).status],
+      [id, "unknown"],
+    );
+    assert.equal(JSON.parse(await runWallet(...payment)).status, "completed");
+    assert.equal(JSON.parse(await runWallet("status")).status, "completed");
+  },
+);
+
+test("a standby on a copied data directory forks nothing", OPTIONS, async () => {
+  const operator = getOperator(2);
+  // docs/operating.md warns that a key in two processes may be convicted.
+  session.record.byzantineOperators.add(operator);
+  const directory = `${cluster.getDirectory(operator)}-standby`;
+  await cluster.copyDirectory(operator, directory);
+  const config = readJson<Record<string, string>>(`${directory}/config.json`);
+  for (const name of ["peer_listen", "api_listen", "admin_listen"])
+    config[name] = requireValue(config[name], name).replace("127.0.0.1", "127.0.0.2");
+  writeFileSync(`${directory}/config.json`, JSON.stringify(config));
+  const standby = new ServerProcess("node", `${directory}/config.json`);
+  try {
+    await waitForHealth(`http://${config.api_listen}`);
+    await session.chain.waitForBlocks(2);
+    // The standby gets its chance to take over the primary's connections.
+    cluster.getProcess(operator).child.kill("SIGSTOP");
+    await session.chain.waitForBlocks(2);
+    cluster.getProcess(operator).child.kill("SIGCONT");
+    await session.chain.waitForBlocks(2);
+  } finally {
+    await standby.killProcess();
+  }
+  await session.waitForRecovery();
+});
+
+test("every promise held throughout", OPTIONS, async () => {
+  await waitUntil("the load has 200 requests", 60_000, () => session.record.requests.length > 200);
+  assert.deepEqual(checkRecord(await session.finishRun()), []);
+  for (const name of cluster.names)
+    assert.equal(cluster.getProcess(name).child.exitCode, null, cluster.getProcess(name).log);
+});
