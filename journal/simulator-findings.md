@@ -5,7 +5,7 @@
 The node had never run when the simulator was ready, so the simulator had to be its first test and its fuzzer.
 
 - **Checkers see the wire, not the nodes.** An update is saved once a majority of valid co-signatures has been sent. That is
-  stricter than waiting for a certificate, and independent of the node's internals: the unanimous path needed no change.
+  stricter than waiting for a certificate, and independent of the node's internals. Only the unanimous certificate changed it.
   A first version missed certificates that appeared only inside a delivery, and reported a credit without a debit.
 - **Forks are crafted, not run as a twin node.** A twin on a copy of the store would trip the rollback handshake and
   reload a whole ledger. A copy of the ledger state and the ordinary update builder give a valid fork with its own

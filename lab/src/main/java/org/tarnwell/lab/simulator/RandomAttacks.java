@@ -258,11 +258,11 @@ final class RandomAttacks {
     if (random.nextBoolean()) {
       faults.crash(operator, blocks);
       faults.dropMessages(
-          "co-signatures",
+          "co-signatures and prevotes",
           (_, _, message) ->
               message.ledger() == epoch.ledger()
                   && message instanceof PeerMessage.Attest attest
-                  && attest.attestation().attestation().kind() == Attestation.Kind.COSIGN,
+                  && attest.attestation().attestation().kind() != Attestation.Kind.VOTE,
           blocks);
     } else {
       List<Integer> slowMembers =

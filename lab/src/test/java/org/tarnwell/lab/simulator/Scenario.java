@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator;
 
+import java.util.Set;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -153,8 +155,8 @@ final class Scenario {
     simulation.finish();
   }
 
+  /** Returns whether message is a co-signature or a prevote, of which certificates are made. */
   static boolean isCosignature(PeerMessage message) {
-    return message instanceof PeerMessage.Attest attest
-        && attest.attestation().attestation().kind() == Attestation.Kind.COSIGN;
+    return message instanceof PeerMessage.Attest attest && Set.of(Attestation.Kind.COSIGN, Attestation.Kind.PREVOTE).contains(attest.attestation().attestation().kind());
   }
 }

@@ -121,6 +121,11 @@ public final class FaultModel implements SimulationObserver {
     return faults.corrupt.get(node);
   }
 
+  /** Returns whether node has been granted its seat in epoch. */
+  public boolean isCorruptSeat(int node, EpochRecord epoch) {
+    return getFaults(epoch).corrupt.get(node);
+  }
+
   /** Returns whether every quorum of node can tolerate one more faulty member. */
   boolean canFail(int node) {
     return listSeats(node).stream().allMatch(epoch -> hasRoom(node, epoch));

@@ -1,5 +1,9 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -42,14 +46,19 @@ public final class Durability implements SimulationObserver {
   private static final String NAME = "Durability";
 
   private final World world;
+  private final FaultModel model;
   private final List<SavedUpdateListener> listeners;
+
+  /** Updates that lack only signatures of Byzantine members, who could add them at any time. */
+  private final Set<UpdateId> certifiableUpdates = new LinkedHashSet<>();
   private final Map<Hash, Update> proposals = new HashMap<>();
   private final Map<Attestation, BitSet> cosigners = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<List<UpdateId>> histories = new ArrayList<>();
   private @Nullable Update lastProposal;
 
-  public Durability(World world, List<SavedUpdateListener> listeners) {
+  public Durability(World world, FaultModel model, List<SavedUpdateListener> listeners) {
+this.model = model;
     this.world = world;
     this.listeners = listeners;
   }
@@ -121,6 +130,12 @@ public final class Durability implements SimulationObserver {
       }
     }
     block.outcomes().forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
+    certifiableUpdates.removeIf(this::isSaved);
+    for (UpdateId id : certifiableUpdates) {
+      if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null) {
+        throw new InvariantViolation(NAME, "update=%s is outside its ended epoch, yet Byzantine members could certify it", id);
+      }
+    }
     for (EpochRecord epoch : block.epochs()) {
       UpdateId head = getSavedHead(epoch.ledger());
       if (epoch.state() == EpochRecord.State.CANCELLED && head.epoch() == epoch.epoch()) {
@@ -180,10 +195,12 @@ public final class Durability implements SimulationObserver {
     BitSet signers = cosigners.computeIfAbsent(signed.attestation(), _ -> new BitSet());
     signers.set(signed.signer());
     boolean isPrevote = signed.attestation().kind() == Attestation.Kind.PREVOTE;
-    if (signers.cardinality()
-        >= (isPrevote ? epoch.members().size() : epoch.getThresholds().majority())) {
+    int requiredCount = isPrevote ? epoch.members().size() : epoch.getThresholds().majority();
+    if (signers.cardinality() >= requiredCount) {
       cosigners.remove(signed.attestation());
       saveCertified(id, epoch);
+    } else if (epoch.members().stream().map(Seat::operator).filter(member -> signers.get(member) || model.isCorruptSeat(member, epoch)).count() >= requiredCount) {
+      certifiableUpdates.add(id);
     }
   }
 
