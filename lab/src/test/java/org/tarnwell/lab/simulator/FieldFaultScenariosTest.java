@@ -182,7 +182,8 @@ class FieldFaultScenariosTest {
   void oneStoppedMemberCostsNothingAndStoppedMajorityGivesNoAnswer() {
     Scenario scenario = new Scenario(5, 10);
     scenario.faults.crash(1, UNTIL_HEALED);
-    // The first update waits 150 ms for the missing prevote. The next takes the locked path at once.
+    // The first update waits 150 ms for the missing prevote. The next takes the locked path at
+    // once.
     SimulatedRequest first = scenario.payLocally();
     scenario.simulation.runBlocks(0.018);
     assertThat(first.getState()).isEqualTo(State.COMPLETED);

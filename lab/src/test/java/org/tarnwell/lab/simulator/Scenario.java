@@ -1,11 +1,10 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.Set;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
@@ -157,6 +156,8 @@ final class Scenario {
 
   /** Returns whether message is a co-signature or a prevote, of which certificates are made. */
   static boolean isCosignature(PeerMessage message) {
-    return message instanceof PeerMessage.Attest attest && Set.of(Attestation.Kind.COSIGN, Attestation.Kind.PREVOTE).contains(attest.attestation().attestation().kind());
+    return message instanceof PeerMessage.Attest attest
+        && Set.of(Attestation.Kind.COSIGN, Attestation.Kind.PREVOTE)
+            .contains(attest.attestation().attestation().kind());
   }
 }

@@ -1,17 +1,16 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import org.tarnwell.lab.simulator.fault.FaultModel;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -51,6 +50,7 @@ public final class Durability implements SimulationObserver {
 
   /** Updates that lack only signatures of Byzantine members, who could add them at any time. */
   private final Set<UpdateId> certifiableUpdates = new LinkedHashSet<>();
+
   private final Map<Hash, Update> proposals = new HashMap<>();
   private final Map<Attestation, BitSet> cosigners = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
@@ -58,7 +58,7 @@ public final class Durability implements SimulationObserver {
   private @Nullable Update lastProposal;
 
   public Durability(World world, FaultModel model, List<SavedUpdateListener> listeners) {
-this.model = model;
+    this.model = model;
     this.world = world;
     this.listeners = listeners;
   }
@@ -133,7 +133,10 @@ this.model = model;
     certifiableUpdates.removeIf(this::isSaved);
     for (UpdateId id : certifiableUpdates) {
       if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null) {
-        throw new InvariantViolation(NAME, "update=%s is outside its ended epoch, yet Byzantine members could certify it", id);
+        throw new InvariantViolation(
+            NAME,
+            "update=%s is outside its ended epoch, yet Byzantine members could certify it",
+            id);
       }
     }
     for (EpochRecord epoch : block.epochs()) {
@@ -199,7 +202,11 @@ this.model = model;
     if (signers.cardinality() >= requiredCount) {
       cosigners.remove(signed.attestation());
       saveCertified(id, epoch);
-    } else if (epoch.members().stream().map(Seat::operator).filter(member -> signers.get(member) || model.isCorruptSeat(member, epoch)).count() >= requiredCount) {
+    } else if (epoch.members().stream()
+            .map(Seat::operator)
+            .filter(member -> signers.get(member) || model.isCorruptSeat(member, epoch))
+            .count()
+        >= requiredCount) {
       certifiableUpdates.add(id);
     }
   }

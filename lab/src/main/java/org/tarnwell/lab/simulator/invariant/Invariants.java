@@ -19,7 +19,8 @@ public final class Invariants {
     atomicity = new Atomicity(world, networkHealthy);
     solvency = new Solvency(world, linearHistory);
     noSilentLoss = new NoSilentLoss(world.getVerifier());
-    durability = new Durability(world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss));
+    durability =
+        new Durability(world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss));
     honestNodeSafety = new HonestNodeSafety(world, model);
     world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity));
   }
