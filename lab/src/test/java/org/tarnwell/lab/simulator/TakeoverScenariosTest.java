@@ -25,13 +25,16 @@ import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
@@ -476,6 +479,55 @@ class TakeoverScenariosTest {
 
     assertThat(scenario.isConvicted(0)).isTrue();
     assertThat(scenario.simulation.getReachedCases()).doesNotContain(HardCase.RECOVERED_REPORT);
+  }
+
+  @Test
+  void unstakedOperatorIsSeatedBeforeTheMemberThatStalledTheLedger() {
+    Scenario scenario =
+        new Scenario(
+            new Topology(
+                5, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS),
+            1);
+    scenario.faults.crash(4, 6);
+    scenario.simulation.runBlocks(12);
+    assertThat(
+            Objects.requireNonNull(scenario.world.getChain().getReader().findOperator(4))
+                .isEligible())
+        .isFalse();
+    scenario.corrupt(List.of(3), Behavior.WITHHOLD_VOTES);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(15);
+    assertThat(scenario.listMembers()).containsExactly(1, 2, 4);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
+  @Test
+  void absentMemberClaimsOnceEveryCandidateIsConvicted() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.corrupt(List.of(1, 2));
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Endorse);
+    Stream.of(0, 3).forEach(node -> scenario.faults.crash(node, UNTIL_HEALED));
+    assertThat(scenario.awaitOutcome().ranking()).containsExactlyInAnyOrder(1, 2);
+    for (int member : List.of(1, 2)) {
+      List<SignedAttestation> votes =
+          Stream.of(Hash.ZERO, scenario.getSavedHead().hash())
+              .map(hash -> new Attestation(Attestation.Kind.VOTE, new UpdateId(0, 1, 1000, hash)))
+              .map(
+                  vote ->
+                      new SignedAttestation(
+                          vote, member, scenario.world.getNode(member).getSigner().sign(vote)))
+              .toList();
+      scenario
+          .world
+          .getChain()
+          .submit(member, new Transaction.Equivocation(votes.getFirst(), votes.getLast()));
+    }
+    scenario.simulation.runUntil(
+        "both convictions", 3, () -> scenario.isConvicted(1) && scenario.isConvicted(2));
+    scenario.finish();
+
+    assertThat(scenario.getEpoch().operator()).isEqualTo(3);
   }
 
   @Test
