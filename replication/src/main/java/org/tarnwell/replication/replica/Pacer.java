@@ -38,13 +38,15 @@ final class Pacer {
   }
 
   /** Returns how much longer the next update should wait for more entries. */
-  long getDelayMicros(int queueLength) {
+  long getDelayMicros(int queueLength, boolean isLocking) {
     long unloadedMicros =
         Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
     long intervalMicros =
         Math.max(
             Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100),
             (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100);
+    // Falling back must not triple the packets of a member that is only overloaded.
+    intervalMicros *= isLocking ? 2 : 1;
     intervalMicros = Math.min(intervalMicros, context.getBlockMicros() / MAX_INTERVALS_PER_BLOCK);
     intervalMicros = intervalMicros * HALVING_QUEUE_LENGTH / (HALVING_QUEUE_LENGTH + queueLength);
     return Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());

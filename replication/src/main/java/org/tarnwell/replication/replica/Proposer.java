@@ -152,7 +152,7 @@ final class Proposer {
   /** Schedules the next update, at the earliest after the events that are already queued. */
   void wake() {
     long now = context.getTimeMicros();
-    long delayMicros = pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount());
+    long delayMicros = pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount(), isLocking);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     boolean isEarlier =
         scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
