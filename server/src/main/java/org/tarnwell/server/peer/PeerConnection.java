@@ -57,6 +57,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private @Nullable PeerLink link;
 
   private Hash remoteCertificate = Hash.ZERO;
+  private int partialFrameBytes;
   private boolean helloSent;
   private boolean helloReceived;
   private boolean closed;
@@ -90,6 +91,11 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   boolean isWritable() {
     return channel.isWritable();
+  }
+
+  /** Returns the bytes of unsent frames and of a partly received one. */
+  long getBufferedBytes() {
+    return isOpen() ? Sockets.getUnsentBytes(channel) + partialFrameBytes : 0;
   }
 
   boolean isOpen() {
@@ -147,6 +153,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    int newBytes = input.readableBytes() - partialFrameBytes;
     try {
       while (!closed && input.readableBytes() >= Integer.BYTES) {
         int length = input.getInt(input.readerIndex());
@@ -158,7 +165,7 @@ final class PeerConnection extends ByteToMessageDecoder {
           throw new MalformedException("frame length=" + length + " is outside 1.." + limit);
         }
         if (input.readableBytes() - Integer.BYTES < length) {
-          return;
+          break;
         }
         byte type = input.skipBytes(Integer.BYTES).readByte();
         byte[] payload = new byte[length - 1];
@@ -171,6 +178,8 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (closed) {
       input.skipBytes(input.readableBytes());
     }
+    partialFrameBytes = input.readableBytes();
+    transport.countTraffic(newBytes);
   }
 
   private void handleFrame(byte type, byte[] payload) {

@@ -65,6 +65,19 @@ final class PeerLink {
     }
   }
 
+  long getBufferedBytes() {
+    return queuedBytes + (active == null ? 0 : active.getBufferedBytes());
+  }
+
+  /** Frees the buffered frames, and reports their loss as a reset. */
+  void discardBuffers() {
+    if (active != null) {
+      active.close();
+    } else {
+      handleLoss();
+    }
+  }
+
   boolean isDialing() {
     return dialing != null;
   }

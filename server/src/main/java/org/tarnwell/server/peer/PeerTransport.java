@@ -2,6 +2,8 @@ package org.tarnwell.server.peer;
 
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -20,6 +22,13 @@ import org.tarnwell.server.runtime.Sockets;
 /** Authenticated, encrypted, ordered messages between operators. Confined to the core loop. */
 public final class PeerTransport {
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
+
+  /** For all links together. It exceeds the largest frame to every member of a quorum of 7. */
+  static final long MAX_BUFFERED_BYTES = 128 << 20;
+
+  /** The traffic after which the total is checked, and thus the most by which it can overshoot. */
+  static final long BUFFER_CHECK_INTERVAL_BYTES = 4 << 20;
+
   private static final long REJECTION_LOG_INTERVAL_NANOS = 1_000_000_000;
 
   /** Receives the transport's events, each as an event of the core loop. */
@@ -51,6 +60,7 @@ public final class PeerTransport {
   private @Nullable PeerMessage lastMessage;
   private byte[] lastFrame = new byte[0];
   private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
+  private long uncheckedBytes;
   private long sentMessages;
   private long sentBytes;
   private long receivedMessages;
@@ -128,6 +138,30 @@ public final class PeerTransport {
     sentMessages++;
     sentBytes += lastFrame.length;
     getLink(peer).sendFrame(lastFrame);
+    countTraffic(lastFrame.length);
+  }
+
+  /** Resets the links with the largest buffers while all of them together exceed the limit. */
+  void countTraffic(int bytes) {
+    uncheckedBytes += bytes;
+    if (uncheckedBytes < BUFFER_CHECK_INTERVAL_BYTES) {
+      return;
+    }
+    uncheckedBytes = 0;
+    while (getBufferedBytes() > MAX_BUFFERED_BYTES) {
+      PeerLink largest =
+          Collections.max(linksById.values(), Comparator.comparingLong(PeerLink::getBufferedBytes));
+      reportRejection(
+          "peer="
+              + largest.getId()
+              + " reason=peer buffers are full; its bytes="
+              + largest.getBufferedBytes());
+      largest.discardBuffers();
+    }
+  }
+
+  long getBufferedBytes() {
+    return linksById.values().stream().mapToLong(PeerLink::getBufferedBytes).sum();
   }
 
   public Statistics getStatistics() {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
@@ -99,6 +100,12 @@ public final class Sockets {
 
   private static void connectChannel(Channel channel, InetSocketAddress address) {
     channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** Includes the bytes that wait in a TLS handler. */
+  public static long getUnsentBytes(Channel channel) {
+    ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+    return buffer == null ? 0 : buffer.totalPendingWriteBytes();
   }
 
   /** Closes the socket at once, without waiting for a TLS close alert to be sent. */

@@ -242,6 +242,47 @@ class PeerTransportTest {
   }
 
   @Test
+  void manySlowPeersShareOneBufferLimit() throws Exception {
+    TestPeer sender = new TestPeer(0);
+    List<CompletableFuture<Void>> resumptions = new ArrayList<>();
+    int slowCount = 24;
+    try {
+      for (int id = 1; id <= slowCount; id++) {
+        TestPeer slow = new TestPeer(id);
+        introducePeers(sender, slow);
+        sender.sendMessage(id, createMessage(0));
+        waitUntil("the peers connect", () -> slow.received.size() == 1);
+        resumptions.add(slow.pauseLoop());
+      }
+      PeerMessage large = createLargeMessage(1 << 20);
+      // Within one event, so that no socket buffer takes any of it: 8 MiB per link without a total.
+      long bufferedBytes =
+          sender.thread.callOnLoop(
+              () -> {
+                for (int count = 0; count < 10 * slowCount; count++) {
+                  sender.transport.send(1 + count % slowCount, large);
+                }
+                return sender.transport.getBufferedBytes();
+              });
+      assertThat(bufferedBytes)
+          .isBetween(
+              PeerTransport.MAX_BUFFERED_BYTES / 2,
+              PeerTransport.MAX_BUFFERED_BYTES + PeerTransport.BUFFER_CHECK_INTERVAL_BYTES);
+      waitUntil("the loss is reported", () -> sender.resets.get() > 0);
+    } finally {
+      resumptions.forEach(resumption -> resumption.complete(null));
+    }
+    for (TestPeer slow : peers.subList(1, peers.size())) {
+      waitUntil(
+          "sending resumes",
+          () -> {
+            sender.sendMessage(slow.id, createMessage(1));
+            return slow.received.contains(createMessage(1));
+          });
+    }
+  }
+
+  @Test
   void refusesUnregisteredDialerAndWrongListener() throws Exception {
     TestPeer listener = new TestPeer(0);
     TestPeer dialer = new TestPeer(1);
