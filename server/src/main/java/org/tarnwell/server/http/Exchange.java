@@ -2,7 +2,10 @@ package org.tarnwell.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.*;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,10 +20,17 @@ import org.tarnwell.protocol.encoding.Json;
 
 /** One request and its response. Output to a closed connection is discarded. */
 public final class Exchange {
+  private static final HttpRequest RELEASED_REQUEST =
+      new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+  private static final QueryStringDecoder RELEASED_URI = new QueryStringDecoder("/");
+
   private final HttpConnection connection;
-  private final HttpRequest request;
-  private final QueryStringDecoder uri;
+  private final int reservedBytes;
+  private final WireFormat responseFormat;
+  private final boolean keepAlive;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+  private HttpRequest request;
+  private QueryStringDecoder uri;
   private byte[] body;
   private Map<String, String> pathParameters = Map.of();
   private ByteArrayOutputStream streamBuffer = new ByteArrayOutputStream(0);
@@ -28,11 +38,17 @@ public final class Exchange {
   private boolean streamFlushRequested;
   private boolean finished;
 
-  Exchange(HttpConnection connection, HttpRequest request, byte[] body) {
+  Exchange(HttpConnection connection, HttpRequest request, byte[] body, int reservedBytes) {
     this.connection = connection;
     this.request = request;
     this.uri = new QueryStringDecoder(request.uri());
     this.body = body;
+    this.reservedBytes = reservedBytes;
+    String accept = request.headers().get("accept", "");
+    this.responseFormat =
+        accept.contains(WireFormat.BINARY.getMediaType()) ? WireFormat.BINARY : WireFormat.JSON;
+    this.keepAlive =
+        request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
   }
 
   public String getMethod() {
@@ -101,18 +117,25 @@ public final class Exchange {
             + WireFormat.BINARY.getMediaType());
   }
 
-  /** Frees the body and returns its length. */
-  int releaseBody() {
-    int length = body.length;
+  /**
+   * Frees the request once its handler has returned, and returns the bytes reserved for it. A
+   * waiting exchange outlives its connection, so it must retain nothing whose size a client chose.
+   */
+  int releaseRequest() {
+    request = RELEASED_REQUEST;
+    uri = RELEASED_URI;
+    pathParameters = Map.of();
     body = new byte[0];
-    return length;
+    return reservedBytes;
   }
 
   public WireFormat getResponseFormat() {
-    String accept = findHeader("accept");
-    return accept != null && accept.contains(WireFormat.BINARY.getMediaType())
-        ? WireFormat.BINARY
-        : WireFormat.JSON;
+    return responseFormat;
+  }
+
+  /** Returns the address to which per-client limits apply. */
+  public InetAddress getClientAddress() {
+    return connection.getClientAddress();
   }
 
   /** Counts calls against the rate limit of the client's address, or refuses the request. */
@@ -182,8 +205,8 @@ public final class Exchange {
             Unpooled.wrappedBuffer(content),
             responseHeaders,
             EmptyHttpHeaders.INSTANCE),
-        isKeepAlive());
-    connection.finishExchange(isKeepAlive());
+        keepAlive);
+    connection.finishExchange(keepAlive);
   }
 
   /** Appends to a chunked 200 response. The headers and all data of one turn share a packet. */
@@ -214,17 +237,13 @@ public final class Exchange {
       responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
       connection.writeHead(
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders),
-          isKeepAlive());
+          keepAlive);
     }
     if (finished) {
       connection.writeContent(new DefaultLastHttpContent(Unpooled.wrappedBuffer(data)));
-      connection.finishExchange(isKeepAlive());
+      connection.finishExchange(keepAlive);
     } else {
       connection.writeContent(new DefaultHttpContent(Unpooled.wrappedBuffer(data)));
     }
-  }
-
-  private boolean isKeepAlive() {
-    return request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
   }
 }

@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.*;
 import java.io.ByteArrayOutputStream;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -24,6 +26,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED_REQUESTS = 64;
   private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** An estimate of the heap that a request line or a header takes beyond its text. */
+  private static final int LINE_OVERHEAD_BYTES = 128;
+
   /** Closing with unread input sends a reset, which can discard the last response. */
   private static final int LINGER_MS = 1000;
 
@@ -35,6 +40,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private ByteArrayOutputStream receivedBody = new ByteArrayOutputStream(0);
   private @Nullable ApiException refusal;
   private @Nullable Runnable closeHandler;
+  private int reservedBytes;
   private boolean busy;
   private boolean closing;
   private long activityNanos = System.nanoTime();
@@ -48,6 +54,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   CoreLoop getLoop() {
     return listener.getLoop();
+  }
+
+  InetAddress getClientAddress() {
+    return quota.address;
   }
 
   boolean isOpen() {
@@ -95,6 +105,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       throw new ApiException(
           ProblemCode.OVERLOADED, "more than " + MAX_PIPELINED_REQUESTS + " pipelined requests");
     }
+    reserveBytes(estimateHeadBytes(request));
     receiving = request;
     activityNanos = System.nanoTime();
     if (!busy && HttpUtil.is100ContinueExpected(request)) {
@@ -102,13 +113,30 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  private static int estimateHeadBytes(HttpRequest request) {
+    int bytes = LINE_OVERHEAD_BYTES + request.uri().length();
+    for (Iterator<Map.Entry<CharSequence, CharSequence>> headers =
+            request.headers().iteratorCharSequence();
+        headers.hasNext(); ) {
+      Map.Entry<CharSequence, CharSequence> header = headers.next();
+      bytes += LINE_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
+  }
+
+  private void reserveBytes(int bytes) {
+    listener.reserveRequestBytes(quota.address, bytes);
+    reservedBytes += bytes;
+  }
+
   private void appendContent(HttpContent content) {
     int length = content.content().readableBytes();
     requireBodyWithinLimit((long) receivedBody.size() + length);
-    listener.reserveBodyBytes(length);
+    reserveBytes(length);
     receivedBody.writeBytes(ByteBufUtil.getBytes(content.content()));
     if (content instanceof LastHttpContent && receiving != null) {
-      pipelined.add(new Exchange(this, receiving, receivedBody.toByteArray()));
+      pipelined.add(new Exchange(this, receiving, receivedBody.toByteArray(), reservedBytes));
+      reservedBytes = 0;
       receiving = null;
       receivedBody = new ByteArrayOutputStream(0);
       startNextExchange();
@@ -140,7 +168,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         new Exchange(
                 this,
                 new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/"),
-                new byte[0])
+                new byte[0],
+                0)
             .respondProblem(refusal.toDocument());
       }
     }
@@ -176,8 +205,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   long getUnsentBytes() {
-    ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
-    return buffer == null ? 0 : buffer.totalPendingWriteBytes();
+    return Sockets.getUnsentBytes(channel);
   }
 
   /** Closes the connection if it is idle, or slow to send a request or to read a response. */
@@ -199,7 +227,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void discardPartialRequest() {
-    listener.releaseBodyBytes(receivedBody.size());
+    listener.releaseRequestBytes(quota.address, reservedBytes);
+    reservedBytes = 0;
     receivedBody = new ByteArrayOutputStream(0);
     receiving = null;
   }
@@ -215,7 +244,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelUnregistered(ChannelHandlerContext context) {
     closing = true;
     discardPartialRequest();
-    pipelined.forEach(exchange -> listener.releaseBodyBytes(exchange.releaseBody()));
+    pipelined.forEach(
+        exchange -> listener.releaseRequestBytes(quota.address, exchange.releaseRequest()));
     pipelined.clear();
     quota.connectionCount--;
     listener.removeConnection(this);

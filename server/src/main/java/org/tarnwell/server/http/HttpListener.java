@@ -28,7 +28,7 @@ import org.tarnwell.server.runtime.Sockets;
 
 /** An HTTP server on the core loop, for the node and the chain. Handlers run as background work. */
 public final class HttpListener implements CoreLoop.BackgroundWork {
-  private static final int MAX_BUFFERED_BODY_BYTES = 32 << 20;
+  private static final int MAX_BUFFERED_REQUEST_BYTES = 32 << 20;
   private static final int MAX_UNSENT_BYTES = 64 << 20;
   private static final long SLICE_NANOS = 500_000;
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
@@ -56,7 +56,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final Map<InetAddress, ClientQuota> quotas = new HashMap<>();
   private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
-  private long bufferedBodyBytes;
+  private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
 
   public HttpListener(CoreLoop loop, Settings settings, Router router) throws IOException {
     this.loop = loop;
@@ -100,8 +100,8 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     ResourceLimits limits = settings.limits();
     ClientQuota quota =
         quotas.computeIfAbsent(
-            channel.remoteAddress().getAddress(),
-            _ -> new ClientQuota(limits.getCallsPerSecondPerAddress()));
+            ClientQuota.getClientAddress(channel.remoteAddress().getAddress()),
+            address -> new ClientQuota(address, limits.getCallsPerSecondPerAddress()));
     int excess =
         Math.max(
             connections.size() - limits.getMaxConnections(),
@@ -120,7 +120,12 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 * 1024)), connection);
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setMaxChunkSize(64 * 1024)
+                    .setHeadersFactory(BoundedHeaders.FACTORY)
+                    .setTrailersFactory(BoundedHeaders.FACTORY)),
+            connection);
     if (excess >= 0) {
       loop.defer(
           () ->
@@ -162,7 +167,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     do {
       Exchange exchange = queue.remove();
       loop.runEvent(() -> handleExchange(exchange));
-      releaseBodyBytes(exchange.releaseBody());
+      releaseRequestBytes(exchange.getClientAddress(), exchange.releaseRequest());
     } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
   }
 
@@ -193,17 +198,19 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     }
   }
 
-  void reserveBodyBytes(int bytes) {
-    if (bytes > 0 && bufferedBodyBytes + bytes > MAX_BUFFERED_BODY_BYTES) {
+  void reserveRequestBytes(InetAddress client, int bytes) {
+    if (!requestBuffer.hasRoom(client, bytes)) {
       throw new ApiException(
           ProblemCode.OVERLOADED,
-          "request bodies fill the buffer of " + MAX_BUFFERED_BODY_BYTES + " bytes");
+          "requests from this address fill its share of the buffer of "
+              + MAX_BUFFERED_REQUEST_BYTES
+              + " bytes");
     }
-    bufferedBodyBytes += bytes;
+    requestBuffer.addUsage(client, bytes);
   }
 
-  void releaseBodyBytes(int bytes) {
-    bufferedBodyBytes -= bytes;
+  void releaseRequestBytes(InetAddress client, int bytes) {
+    requestBuffer.addUsage(client, -bytes);
   }
 
   void enqueueExchange(Exchange exchange) {
