@@ -1,7 +1,7 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.cli.MainTest.runMain;
+import static org.tarnwell.cli.CommandRun.runMain;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

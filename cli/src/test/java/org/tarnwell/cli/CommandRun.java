@@ -2,6 +2,8 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.tarnwell.protocol.encoding.Json;
 
-/** One finished run of {@code bin/tarnwell}. */
+/** One finished run of a command. */
 record CommandRun(List<String> arguments, int exitCode, String output, String errors) {
   static final Path ROOT = Path.of(System.getProperty("tarnwell.root"));
   private static final long TIMEOUT_MINUTES = 6;
@@ -28,6 +30,15 @@ record CommandRun(List<String> arguments, int exitCode, String output, String er
 
   static CommandRun runTarnwell(Object... arguments) throws Exception {
     return runProcess(createBuilder(Map.of(), arguments));
+  }
+
+  /** Runs a command in this JVM, which saves the start of another. */
+  static CommandRun runMain(Object... values) {
+    String[] arguments = Arrays.stream(values).map(Object::toString).toArray(String[]::new);
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int exitCode = Main.execute(new PrintWriter(output), new PrintWriter(errors), arguments);
+    return new CommandRun(List.of(arguments), exitCode, output.toString(), errors.toString());
   }
 
   static CommandRun runProcess(ProcessBuilder builder) throws Exception {

@@ -1,14 +1,11 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.cli.CommandRun.runMain;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,14 +21,6 @@ class MainTest {
       new Address(0, PublicKey.parseHex("1a".repeat(32))).toString();
 
   @TempDir Path directory;
-
-  static CommandRun runMain(Object... values) {
-    String[] arguments = Arrays.stream(values).map(Object::toString).toArray(String[]::new);
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
-    int exitCode = Main.execute(new PrintWriter(output), new PrintWriter(errors), arguments);
-    return new CommandRun(List.of(arguments), exitCode, output.toString(), errors.toString());
-  }
 
   @ParameterizedTest
   @CsvSource({

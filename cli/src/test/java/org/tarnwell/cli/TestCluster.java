@@ -19,7 +19,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.Block;
 
-/** A real cluster, started and used through {@code bin/tarnwell}. */
+/** A real cluster, started and used through the command line. */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
 
@@ -64,10 +64,19 @@ final class TestCluster implements AutoCloseable {
         options);
   }
 
+  /** Returns a view of this cluster that runs every command as a process of its own. */
+  TestCluster withLauncher() {
+    TestCluster view = new TestCluster(directory, processes);
+    view.environment.put("LC_ALL", "C");
+    return view;
+  }
+
+  /** Uses the launcher if the command needs an environment or may start processes. */
   CommandRun runJoined(List<Object> arguments, Object... options) throws Exception {
-    return CommandRun.runProcess(
-        CommandRun.createBuilder(
-            environment, Stream.concat(arguments.stream(), Arrays.stream(options)).toArray()));
+    Object[] joined = Stream.concat(arguments.stream(), Arrays.stream(options)).toArray();
+    return environment.isEmpty() && !arguments.contains("up")
+        ? CommandRun.runMain(joined)
+        : CommandRun.runProcess(CommandRun.createBuilder(environment, joined));
   }
 
   /** Returns the address of a new wallet. */

@@ -98,13 +98,14 @@ class WalletIT {
   void paysAcrossLedgersAndVerifiesTheReceipt() throws Exception {
     Path key = directory.resolve("new.key");
     Path receipt = directory.resolve("receipt.json");
-    String address = cluster.createWallet(key, 2);
+    String address = cluster.withLauncher().createWallet(key, 2);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
         .isEqualTo("rw-------");
     cluster.runCluster("fund", "--to", address, "--amount", 5000).requireSuccess();
 
     CommandRun payment =
         cluster
+            .withLauncher()
             .runWallet(
                 "pay",
                 key,
@@ -113,7 +114,7 @@ class WalletIT {
                 "--amount",
                 1200,
                 "--memo",
-                "=1+1",
+                "=1+é",
                 "--receipt",
                 receipt)
             .requireSuccess();
@@ -132,11 +133,11 @@ class WalletIT {
 
     Path network = cluster.processes.getNetworkFile();
     assertThat(
-            runTarnwell("wallet", "history", "--network", network, "--key", payee, "--csv")
+            CommandRun.runMain("wallet", "history", "--network", network, "--key", payee, "--csv")
                 .requireSuccess()
                 .output())
         .hasLineCount(3)
-        .endsWith(",\"'=1+1\"\n");
+        .endsWith(",\"'=1+é\"\n");
     assertThat(
             runTarnwell("receipt", "verify", "--network", network, receipt, "--json")
                 .requireSuccess()
@@ -154,7 +155,10 @@ class WalletIT {
   void oneIdPaysOnceAcrossConcurrentAndLaterInvocations() throws Exception {
     UUID id = UUID.randomUUID();
     Callable<CommandRun> payment =
-        () -> cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 100, "--id", id);
+        () ->
+            cluster
+                .withLauncher()
+                .runWallet("pay", payer, "--to", payeeAddress, "--amount", 100, "--id", id);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Future<CommandRun> run : executor.invokeAll(List.of(payment, payment))) {
         run.get().requireSuccess();
