@@ -34,3 +34,6 @@ update as its base.
 The first screenshots changed three things. With 400 solid circles the faults and the selected quorum were hard to see,
 so healthy operators are faded. One request that waited through a takeover flattened the linear latency axis, so it is
 logarithmic. Sorting by status put harmless rotations above ledgers short of headroom.
+
+A run of the lab's `equivocate` fault with the page open showed the whole fraud timeline, and one artifact: the nodes'
+latency histogram counts immediate refusals, so p50 falls while a ledger is frozen. The plot's caption says so.

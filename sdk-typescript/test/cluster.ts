@@ -5,27 +5,27 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { NetworkClient, type OperatorRecord } from "../src/index.js";
 
 const LAUNCHER = fileURLToPath(new URL("../../bin/tarnwell", import.meta.url));
 
 export const runProgram = promisify(execFile);
 
 export async function runTarnwell(...commandArguments: string[]) {
-  return JSON.parse((await runProgram(LAUNCHER, [...commandArguments, "--json"])).stdout);
-}
-
-interface ClusterStatus {
-  chain: { url: string };
-  operators: { pid: number; url: string }[];
-  ledgers: { epoch: number; operator: number }[];
+  // The processes are too short-lived to repay the optimizing compiler.
+  const env = { ...process.env, JAVA_TOOL_OPTIONS: "-XX:TieredStopAtLevel=1" };
+  return JSON.parse((await runProgram(LAUNCHER, [...commandArguments, "--json"], { env })).stdout);
 }
 
 export class Cluster {
   readonly directory = mkdtempSync(join(tmpdir(), "tarnwell-typescript-"));
   readonly networkFile = join(this.directory, "network.json");
 
-  startCluster(): Promise<ClusterStatus> {
-    return runTarnwell(
+  #nodes: { pid: number }[] = [];
+
+  /** Returns the chain's URL. */
+  async startCluster(): Promise<string> {
+    const status = await runTarnwell(
       "cluster",
       "up",
       "--dir",
@@ -34,10 +34,16 @@ export class Cluster {
       "--quorum-size=5",
       "--block-interval=2s",
     );
+    this.#nodes = status.operators;
+    return status.chain.url;
   }
 
-  getStatus(): Promise<ClusterStatus> {
-    return runTarnwell("cluster", "status", "--dir", this.directory);
+  async getOperator(ledger: number): Promise<OperatorRecord> {
+    const route = await NetworkClient.parseNetworkFile(this.readNetworkFile()).chain.fetchRoute(
+      ledger,
+    );
+    const current = route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch);
+    return route.operators.find(({ id }) => id === current?.operator) as OperatorRecord;
   }
 
   readNetworkFile(): string {
@@ -58,9 +64,8 @@ export class Cluster {
 
   /** Returns the killed operator's id. */
   async killOperator(ledger: number): Promise<number> {
-    const { ledgers, operators } = await this.getStatus();
-    const operator = ledgers[ledger]?.operator ?? -1;
-    const pid = operators[operator]?.pid;
+    const operator = (await this.getOperator(ledger)).id;
+    const pid = this.#nodes[operator]?.pid;
     if (!pid) throw new Error(`ledger=${ledger} has no running operator`);
     process.kill(pid, "SIGKILL");
     return operator;

@@ -45,8 +45,7 @@ function formatResult(result: RequestResult): string {
 async function interceptOperator(
   respond: (sendRequest: () => Promise<Response>) => Promise<Response>,
 ): Promise<Wallet> {
-  const { ledgers, operators } = await cluster.getStatus();
-  const operatorUrl = operators[ledgers[0]?.operator ?? -1]?.url;
+  const operatorUrl = (await cluster.getOperator(0)).apiUrl;
   const interceptedClient = new NetworkClient(client.network, {
     fetch: (url, init) =>
       url === `${operatorUrl}/v1/batch` ? respond(() => fetch(url, init)) : fetch(url, init),
@@ -233,7 +232,7 @@ test("payments and the event stream follow a takeover", async () => {
     shop.pay({ to: payer.address, amount: 20n }),
   ]);
   assert.deepEqual([incoming.status, outgoing.status], ["completed", "completed"]);
-  assert.notEqual((await cluster.getStatus()).ledgers[shop.ledger]?.operator, killedOperator);
+  assert.notEqual((await cluster.getOperator(shop.ledger)).id, killedOperator);
 
   const entries = [(await nextEntry).value, (await stream.next()).value];
   assert.deepEqual(entries.map(({ id }) => id).sort(), [incoming.id, outgoing.id].sort());

@@ -21,10 +21,14 @@ let payer: Page;
 let shop: Page;
 let shopAddress: string;
 
-async function sendTraffic(wallet: Wallet, to: string): Promise<void> {
+/** Gives the plots something to show: a repeated open is a saved rejection, and needs no funds. */
+async function sendTraffic(): Promise<void> {
+  const wallet = new Wallet(
+    NetworkClient.parseNetworkFile(cluster.readNetworkFile()),
+    createKey(3),
+  );
   const { signal } = stopTraffic;
-  while (!signal.aborted)
-    await Promise.all([wallet.pay({ to, amount: 1n }, { signal }), waitForDelay(150)]);
+  while (!signal.aborted) await Promise.all([wallet.openWallet({ signal }), waitForDelay(250)]);
 }
 
 async function submitPayment(page: Page, to: string, amount: string, memo = ""): Promise<void> {
@@ -49,16 +53,10 @@ async function saveDownload(page: Page, buttonName: string): Promise<string> {
 }
 
 before(async () => {
-  const { chain } = await cluster.startCluster();
+  const chainUrl = await cluster.startCluster();
   browser = await launchBrowser();
-  explorer = await openPage(browser, chain.url, errors);
-  payer = await openPage(browser, `${chain.url}/#wallet`, errors);
-  shop = await openPage(browser, `${chain.url}/#wallet`, errors);
-  const client = NetworkClient.parseNetworkFile(cluster.readNetworkFile());
-  const [sender, recipient] = [new Wallet(client, createKey(3)), new Wallet(client, createKey(4))];
-  await Promise.all([sender.openWallet(), recipient.openWallet()]);
-  await cluster.fundWallet(sender.address, 1_000_000n);
-  traffic = sendTraffic(sender, recipient.address);
+  payer = await openPage(browser, `${chainUrl}/#wallet`, errors);
+  shop = await openPage(browser, `${chainUrl}/#wallet`, errors);
 });
 
 after(async () => {
@@ -108,6 +106,8 @@ test("a created wallet pays an imported one, and a memo stays text", async () =>
 });
 
 test("a payment applies once across a takeover and a reload, and the explorer shows the takeover", async () => {
+  explorer = await openPage(browser, new URL(payer.url()).origin, errors);
+  traffic = sendTraffic();
   const killedOperator = await cluster.killOperator(1);
   await submitPayment(payer, shopAddress, "300", "sent during the takeover");
   await payer.getByText("Payment of 300: in progress").waitFor();
@@ -130,7 +130,7 @@ test("a payment applies once across a takeover and a reload, and the explorer sh
   await waitForBalance(payer, BigInt(entries[3].balance).toLocaleString("en"));
   await saveScreenshot(payer, "wallet");
 
-  const winner = (await cluster.getStatus()).ledgers[1]?.operator;
+  const winner = (await cluster.getOperator(1)).id;
   const timeline = explorer.locator("#takeovers details", {
     hasText: `Ledger 1: operator ${killedOperator} → ${winner}`,
   });

@@ -81,7 +81,7 @@ export function Explorer({ overview, client }: { overview: Overview; client: Net
       </section>
       <section class="chart">
         <h2>
-          Latency <small>ms to answer a request, at the node</small>
+          Latency <small>ms to save or refuse a request</small>
         </h2>
         <Plot
           xValues={times}

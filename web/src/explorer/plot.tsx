@@ -71,11 +71,12 @@ export function Plot({ xValues, series, barCapacity, isLogarithmic }: Props) {
             ...AXIS_STYLE,
             size: 42,
             ...(isLogarithmic && {
-              splits: (_, __, ___, max) =>
+              splits: (_, __, min, max) =>
                 Array.from(
-                  { length: Math.round(Math.log10(max)) + 1 },
-                  (_, exponent) => 10 ** exponent,
+                  { length: Math.round(Math.log10(max / min)) + 1 },
+                  (_, exponent) => min * 10 ** exponent,
                 ),
+              filter: (_, ticks) => ticks,
             }),
             values: (_, ticks) => ticks.map(formatCompact),
           },
