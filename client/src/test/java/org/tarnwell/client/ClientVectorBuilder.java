@@ -10,6 +10,7 @@ import org.tarnwell.client.ClientVectors.RequestCase;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -212,6 +213,30 @@ final class ClientVectorBuilder {
     addInvalidCredit(
         "votes instead of co-signatures",
         replaceHeader(credit, FakeLedger.signHeader(header, Attestation.Kind.VOTE, List.of(2, 3))));
+    List<Integer> members =
+        source.epochs.get(1).members().stream().map(Seat::operator).sorted().toList();
+    receipts.add(
+        new ReceiptCase(
+            "prevotes of all members",
+            null,
+            new Receipt(
+                1,
+                debit,
+                replaceHeader(
+                    credit, FakeLedger.signHeader(header, Attestation.Kind.PREVOTE, members))),
+            true));
+    addInvalidCredit(
+        "prevotes of a majority",
+        replaceHeader(
+            credit,
+            FakeLedger.signHeader(header, Attestation.Kind.PREVOTE, members.subList(0, 2))));
+    addInvalidCredit(
+        "co-signatures of all members",
+        replaceHeader(credit, FakeLedger.signHeader(header, Attestation.Kind.COSIGN, members)));
+    addInvalidCredit(
+        "prevotes with a repeated signer",
+        replaceHeader(
+            credit, FakeLedger.signHeader(header, Attestation.Kind.PREVOTE, List.of(2, 3, 3))));
     addInvalidCredit(
         "refusal",
         destination.saveResults(new Result.Refusal(0, 1, Reason.NO_HEADROOM)).getFirst());
