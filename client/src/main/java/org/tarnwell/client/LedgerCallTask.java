@@ -3,7 +3,6 @@ package org.tarnwell.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -38,7 +37,8 @@ final class LedgerCallTask<T> {
   private boolean escalated;
   private boolean waiting;
   private String lastFailure = "no answer";
-  private @Nullable Future<?> timer;
+  private boolean isOperatorOverloaded;
+  private CoarseTimers.@Nullable Timer timer;
 
   private record Target(String nodeUrl, boolean isMember) {}
 
@@ -80,6 +80,15 @@ final class LedgerCallTask<T> {
       nextOperatorAttemptNs += timing.computeBackoffNs(0, directory.getWaitingCount());
     }
     setTimer(nextOperatorAttemptNs);
+  }
+
+  /** Timers share a thread's task, which an exception from one call's listener must not end. */
+  private void advanceOrFail() {
+    try {
+      advance();
+    } catch (RuntimeException exception) {
+      result.completeExceptionally(exception);
+    }
   }
 
   /** Sends the attempts that are due, and sets the timer for the next ones. */
@@ -134,6 +143,11 @@ final class LedgerCallTask<T> {
     }
     if (nowNs - nextEscalationNs >= 0 && !escalated && outstanding.contains(operator)) {
       nextEscalationNs = Math.max(nextEscalationNs, startNs + directory.getEscalationDelayNs());
+    }
+    if (nowNs - nextEscalationNs >= 0
+        && isOperatorOverloaded
+        && !directory.tryAcquireEscalation(nowNs)) {
+      nextEscalationNs = nowNs + Timing.addJitter(timing.blockNs());
     }
     if (nowNs - nextEscalationNs >= 0) {
       escalated = true;
@@ -206,16 +220,17 @@ final class LedgerCallTask<T> {
     if (!target.isMember && (code == ProblemCode.NOT_OPERATOR || code == ProblemCode.UNAVAILABLE)) {
       directory.avoidOperator(target.nodeUrl);
     }
-    if (!target.isMember
-        && (code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE)) {
-      postponeEscalation();
+    if (!target.isMember) {
+      setOperatorOverloaded(
+          code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE);
     }
     recordFailure(target, description, needsConfirmation || code == ProblemCode.MALFORMED);
   }
 
   /** Escalating multiplies an overload, but a censor may claim overload forever: wait one block. */
-  private synchronized void postponeEscalation() {
-    if (!escalated) {
+  private synchronized void setOperatorOverloaded(boolean isOverloaded) {
+    isOperatorOverloaded = isOverloaded;
+    if (isOverloaded && !escalated) {
       nextEscalationNs = Math.max(nextEscalationNs, startNs + timing.blockNs());
     }
   }
@@ -257,13 +272,14 @@ final class LedgerCallTask<T> {
 
   private synchronized void setTimer(long timeNs) {
     if (timer != null) {
-      timer.cancel(false);
+      timer.cancel();
     }
     if (!result.isDone()) {
       timer =
           caller
               .getScheduler()
-              .schedule(Math.min(timeNs, deadlineNs) - System.nanoTime(), this::advance);
+              .getCoarseTimers()
+              .scheduleAt(Math.min(timeNs, deadlineNs), this::advanceOrFail);
     }
   }
 
@@ -273,7 +289,7 @@ final class LedgerCallTask<T> {
 
   private synchronized void releaseResources() {
     if (timer != null) {
-      timer.cancel(false);
+      timer.cancel();
     }
     if (waiting) {
       directory.removeWaitingCall(this);

@@ -16,6 +16,9 @@ import org.tarnwell.protocol.chain.EpochRecord;
 final class LedgerDirectory {
   private static final int MAX_IDLE_BLOCKS = 10;
 
+  /** Members admit about ten times as many from all clients together. */
+  private static final int OVERLOAD_ESCALATIONS_PER_BLOCK = 64;
+
   private final int ledger;
   private final ChainClient chain;
   private final Scheduler scheduler;
@@ -34,6 +37,10 @@ final class LedgerDirectory {
 
   /** A moving average over the operator's verified answers. A lost update is harmless. */
   private volatile long answerLatencyNs;
+
+  // Guarded by this.
+  private long escalationWindowEndNs = System.nanoTime();
+  private int escalationCount;
 
   LedgerDirectory(int ledger, ChainClient chain, Scheduler scheduler, Timing timing) {
     this.ledger = ledger;
@@ -72,6 +79,15 @@ final class LedgerDirectory {
    */
   long getEscalationDelayNs() {
     return Math.clamp(4 * answerLatencyNs, timing.getEscalationDelayNs(), timing.blockNs());
+  }
+
+  /** Returns whether a call that the operator refused for overload may be escalated now. */
+  synchronized boolean tryAcquireEscalation(long nowNs) {
+    if (nowNs - escalationWindowEndNs >= 0) {
+      escalationWindowEndNs = nowNs + timing.blockNs();
+      escalationCount = 0;
+    }
+    return ++escalationCount <= OVERLOAD_ESCALATIONS_PER_BLOCK;
   }
 
   String getOperatorUrl(LedgerRoute currentRoute) {

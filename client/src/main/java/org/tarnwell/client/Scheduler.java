@@ -20,10 +20,12 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"})
 final class Scheduler {
-  /** Every call sets and cancels a timer, so a single queue's lock would serialize the client. */
+  /** Timers encode and send batches, which is more than one thread sustains. */
   private final List<ScheduledThreadPoolExecutor> timers = new ArrayList<>();
 
   private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet(4096);
+  private final CoarseTimers coarseTimers =
+      new CoarseTimers((task, delayNs) -> schedule(delayNs, task));
   private volatile boolean closed;
 
   Scheduler() {
@@ -43,6 +45,11 @@ final class Scheduler {
     return timers
         .get(ThreadLocalRandom.current().nextInt(timers.size()))
         .schedule(task, delayNs, TimeUnit.NANOSECONDS);
+  }
+
+  /** For the timers that every call sets and nearly always cancels. */
+  CoarseTimers getCoarseTimers() {
+    return coarseTimers;
   }
 
   /** Returns a future that fails when the client closes, so that no caller waits forever. */

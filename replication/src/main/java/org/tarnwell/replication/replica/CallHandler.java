@@ -23,7 +23,7 @@ import org.tarnwell.replication.storage.Location;
 
 /** Admits the wallet API's calls, and answers those that need no new update. */
 final class CallHandler {
-  /** The most requests and reads that wait for a signature check or for room in an update. */
+  /** The most requests and reads that wait for a signature check, an update or a certificate. */
   private static final int MAX_QUEUED_CALLS = 2 * Limits.MAX_UPDATE_ENTRIES;
 
   private static final int MAX_PENDING_CALLS = 65_536;
@@ -105,7 +105,9 @@ final class CallHandler {
     boolean isFull =
         proposer == null
             ? replica.escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
-            : proposer.getQueueLength() + verifyingCount >= MAX_QUEUED_CALLS;
+            : Math.max(proposer.getQueueLength(), replica.pendingCalls.getRequestCount())
+                    + verifyingCount
+                >= MAX_QUEUED_CALLS;
     if ((isNewWork && isFull) || replica.pendingCalls.getCount() >= MAX_PENDING_CALLS) {
       return createOverloaded();
     }

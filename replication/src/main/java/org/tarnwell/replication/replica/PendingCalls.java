@@ -59,6 +59,10 @@ final class PendingCalls {
     return count;
   }
 
+  int getRequestCount() {
+    return requests.getCount();
+  }
+
   void awaitRequest(RequestKey key, Consumer<Answer> reply) {
     requests.add(key, createWaiter(key, reply));
   }

@@ -42,6 +42,7 @@ public final class LedgerLog {
   private final int ledger;
   private final ResultStore results;
   private final HistoryIndex index;
+  private final LruCache<Long, HeaderProof> headerProofs = new LruCache<>(16);
   private boolean isIndexLoaded;
   private State state;
 
@@ -98,6 +99,7 @@ public final class LedgerLog {
   /** Removes the updates above height. */
   public void truncate(long height) {
     getIndex().storeOpenRuns();
+    headerProofs.clear();
     for (long removed = state.headHeight(); removed > height; removed--) {
       List<Result> removedResults = results.listResults(removed);
       index.removeResults(removedResults);
@@ -203,6 +205,10 @@ public final class LedgerLog {
 
   /** Returns proof that the update at height is saved, or null if a part of it is missing. */
   public @Nullable HeaderProof findHeaderProof(long height) {
+    return headerProofs.loadValue(height, () -> readHeaderProof(height));
+  }
+
+  private @Nullable HeaderProof readHeaderProof(long height) {
     List<Header> ancestors = new ArrayList<>();
     for (long current = height; current <= state.certifiedHeight(); current++) {
       Certificate certificate = findCertificate(current);

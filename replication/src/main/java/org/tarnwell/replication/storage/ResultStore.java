@@ -1,8 +1,8 @@
 package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.ResultProof;
 public final class ResultStore {
   private static final int BLOCK_LEVELS = 5;
   private static final int BLOCK_RESULTS = 1 << BLOCK_LEVELS;
+  private static final int CACHED_BLOCKS = 16;
 
   /**
    * An aligned range of an update's results.
@@ -29,10 +30,10 @@ public final class ResultStore {
   private final Rows rows;
   private final int ledger;
 
-  // Consecutive reads mostly fall in one block.
-  private byte[] cachedKey = new byte[0];
-  private @Nullable Block cachedBlock;
-  private @Nullable MerkleTree cachedTree;
+  /** By the location of their first result. Readers mostly go through a few blocks in order. */
+  private final LruCache<Location, Block> blocks = new LruCache<>(CACHED_BLOCKS);
+
+  private final LruCache<Location, MerkleTree> trees = new LruCache<>(CACHED_BLOCKS);
 
   ResultStore(Rows rows, int ledger) {
     this.rows = rows;
@@ -44,7 +45,6 @@ public final class ResultStore {
   }
 
   void putResults(long height, List<Result> results, MerkleTree tree) {
-    cachedBlock = null;
     for (int start = 0; start < results.size(); start += BLOCK_RESULTS) {
       List<Hash> siblings = tree.getPath(start).siblings();
       rows.put(
@@ -57,7 +57,8 @@ public final class ResultStore {
   }
 
   void deleteResults(long height, int resultCount) {
-    cachedBlock = null;
+    blocks.clear();
+    trees.clear();
     for (int start = 0; start < resultCount; start += BLOCK_RESULTS) {
       rows.delete(createKey(height, start));
     }
@@ -67,7 +68,7 @@ public final class ResultStore {
   List<Result> listResults(long height) {
     List<Result> results = new ArrayList<>();
     do {
-      Block block = findBlock(height, results.size());
+      Block block = rows.find(Block.class, createKey(height, results.size()));
       if (block == null) {
         break;
       }
@@ -77,7 +78,7 @@ public final class ResultStore {
   }
 
   public @Nullable Result findResult(Location location) {
-    Block block = findBlock(location.height(), location.index());
+    Block block = findBlock(location);
     int offset = location.index() % BLOCK_RESULTS;
     return block == null || offset >= block.results().size() ? null : block.results().get(offset);
   }
@@ -85,15 +86,15 @@ public final class ResultStore {
   /** Returns the proof of the result at location, given that of its update's header. */
   public @Nullable ResultProof findProof(Location location, HeaderProof header) {
     Result result = findResult(location);
-    Block block = cachedBlock;
+    Block block = findBlock(location);
     if (result == null || block == null) {
       return null;
     }
-    if (cachedTree == null) {
-      cachedTree = createTree(block.results());
-    }
+    MerkleTree tree =
+        Objects.requireNonNull(
+            trees.loadValue(getBlockStart(location), () -> createTree(block.results())));
     List<Hash> siblings =
-        new ArrayList<>(cachedTree.getPath(location.index() % BLOCK_RESULTS).siblings());
+        new ArrayList<>(tree.getPath(location.index() % BLOCK_RESULTS).siblings());
     // The last block of a larger tree may be too short to reach the block's level by itself.
     while (!block.upperSiblings().isEmpty() && siblings.size() < BLOCK_LEVELS) {
       siblings.add(Hash.ZERO);
@@ -102,14 +103,14 @@ public final class ResultStore {
     return new ResultProof(result, new MerklePath(location.index(), siblings), header);
   }
 
-  private @Nullable Block findBlock(long height, int index) {
-    byte[] key = createKey(height, index);
-    if (cachedBlock == null || !Arrays.equals(key, cachedKey)) {
-      cachedKey = key;
-      cachedBlock = rows.find(Block.class, key);
-      cachedTree = null;
-    }
-    return cachedBlock;
+  private @Nullable Block findBlock(Location location) {
+    return blocks.loadValue(
+        getBlockStart(location),
+        () -> rows.find(Block.class, createKey(location.height(), location.index())));
+  }
+
+  private static Location getBlockStart(Location location) {
+    return new Location(location.height(), location.index() - location.index() % BLOCK_RESULTS);
   }
 
   private byte[] createKey(long height, int index) {

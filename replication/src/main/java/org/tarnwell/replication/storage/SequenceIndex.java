@@ -44,6 +44,9 @@ final class SequenceIndex<K> {
   /** Oldest first. */
   private final LinkedHashMap<K, Run> openRuns = new LinkedHashMap<>();
 
+  /** The run last stored or read, which the next lookup of a busy owner mostly falls in. */
+  private final LruCache<K, Run> recentRuns = new LruCache<>(64);
+
   SequenceIndex(Store store, Function<K, byte[]> keyPrefixFunction) {
     this.store = store;
     this.keyPrefixFunction = keyPrefixFunction;
@@ -54,6 +57,7 @@ final class SequenceIndex<K> {
     Run run = openRuns.get(owner);
     if (run != null && (run.length == MAX_RUN_LENGTH || sequence != run.getLastSequence() + 1)) {
       storeRun(owner, run);
+      recentRuns.putValue(owner, run);
       openRuns.remove(owner);
       run = null;
     }
@@ -91,6 +95,8 @@ final class SequenceIndex<K> {
     long[] found = new long[count];
     Run open = openRuns.get(owner);
     int missingCount = count - (open == null ? 0 : copyLocations(open, firstSequence, found));
+    Run recent = recentRuns.findValue(owner);
+    missingCount -= recent == null ? 0 : copyLocations(recent, firstSequence, found);
     if (missingCount > 0) {
       byte[] fromKey = createKey(owner, firstSequence, 0);
       byte[] toKey = createKey(owner, firstSequence + count - 1 + MAX_RUN_LENGTH, 0);
@@ -100,7 +106,9 @@ final class SequenceIndex<K> {
           return null;
         }
         for (Store.Row row : rows) {
-          missingCount -= copyLocations(decodeRun(row), firstSequence, found);
+          Run run = decodeRun(row);
+          recentRuns.putValue(owner, run);
+          missingCount -= copyLocations(run, firstSequence, found);
         }
         Bytes lastKey = rows.getLast().key();
         fromKey = Arrays.copyOf(lastKey.getArray(), lastKey.getLength() + 1);
@@ -115,6 +123,7 @@ final class SequenceIndex<K> {
 
   /** Removes the owner's numbers from sequence on. No run may be open. */
   void removeFrom(K owner, long sequence) {
+    recentRuns.clear();
     byte[] toKey = createKey(owner, Long.MAX_VALUE, 0);
     for (Store.Row row : store.scan(createKey(owner, sequence, 0), toKey, Integer.MAX_VALUE)) {
       store.delete(row.key().getArray());
@@ -129,10 +138,13 @@ final class SequenceIndex<K> {
   /** Returns how many empty elements of target it filled. */
   private static int copyLocations(Run run, long firstSequence, long[] target) {
     int filledCount = 0;
-    for (int offset = 0; offset < run.length; offset++) {
-      long index = run.firstSequence + offset - firstSequence;
-      if (index >= 0 && index < target.length && target[(int) index] == 0) {
-        target[(int) index] = run.locations[offset];
+    long lastSequence = Math.min(run.getLastSequence(), firstSequence + target.length - 1);
+    for (long sequence = Math.max(firstSequence, run.firstSequence);
+        sequence <= lastSequence;
+        sequence++) {
+      int index = (int) (sequence - firstSequence);
+      if (target[index] == 0) {
+        target[index] = run.locations[(int) (sequence - run.firstSequence)];
         filledCount++;
       }
     }

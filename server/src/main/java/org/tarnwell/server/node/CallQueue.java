@@ -1,11 +1,13 @@
 package org.tarnwell.server.node;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.replication.host.NodeEvents;
@@ -14,10 +16,20 @@ import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LatencyHistogram;
 
-/** Admits client calls, and passes them to the node a few at a time, in turns among requests. */
+/**
+ * Admits client calls, and passes them to the node a few at a time. Only submissions create work,
+ * so overload refuses them first, and the other calls go ahead of them: most of those complete a
+ * transfer whose cost is already spent (journal/overload.md).
+ */
 final class CallQueue implements CoreLoop.BackgroundWork {
   private static final int SLICE_CALLS = 128;
   private static final long SLICE_NANOS = 1_000_000;
+
+  /** Well below the time after which a wallet escalates. */
+  private static final long MAX_SUBMIT_WAIT_NANOS = 500_000_000;
+
+  private static final Answer QUEUE_FULL =
+      Answer.Problem.create(ProblemCode.OVERLOADED, "the node's queue of submissions is full");
   private static final Answer SLOW_READER =
       Answer.Problem.create(ProblemCode.OVERLOADED, "the client has not read earlier answers");
 
@@ -32,16 +44,18 @@ final class CallQueue implements CoreLoop.BackgroundWork {
     final long[] problemCounts = new long[ProblemCode.values().length];
   }
 
-  private static final class Submission {
+  /** Some of the calls of one request. */
+  private static final class CallGroup {
     final Exchange exchange;
     final List<LedgerCall> calls;
+    final BitSet unstarted;
     final AnswerSink sink;
     final long startNanos = System.nanoTime();
-    int nextIndex;
 
-    Submission(Exchange exchange, List<LedgerCall> calls, AnswerSink sink) {
+    CallGroup(Exchange exchange, List<LedgerCall> calls, BitSet unstarted, AnswerSink sink) {
       this.exchange = exchange;
       this.calls = calls;
+      this.unstarted = unstarted;
       this.sink = sink;
     }
   }
@@ -50,7 +64,8 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   private final NodeEvents node;
   private final BooleanSupplier paused;
   private final int maxPendingCalls;
-  private final ArrayDeque<Submission> queue = new ArrayDeque<>();
+  private final ArrayDeque<CallGroup> submissions = new ArrayDeque<>();
+  private final ArrayDeque<CallGroup> queries = new ArrayDeque<>();
   private final Map<Class<?>, CallStatistics> statistics = new HashMap<>();
   private int pendingCalls;
 
@@ -70,67 +85,99 @@ final class CallQueue implements CoreLoop.BackgroundWork {
     return statistics;
   }
 
-  /** Queues at least one call, or throws {@link ApiException} without effect. */
+  /**
+   * Answers each of at least one call through sink, or throws {@link ApiException} without effect.
+   */
   void submitCalls(Exchange exchange, List<LedgerCall> calls, AnswerSink sink) {
-    if (pendingCalls + calls.size() > maxPendingCalls) {
+    BitSet submitIndexes = new BitSet();
+    BitSet queryIndexes = new BitSet();
+    for (int index = 0; index < calls.size(); index++) {
+      LedgerCall call = calls.get(index);
+      // A member must see escalations whatever the load of the ledgers that its node operates.
+      boolean isSubmission = call.call() instanceof Call.Submit && !call.escalate();
+      (isSubmission ? submitIndexes : queryIndexes).set(index);
+    }
+    if (pendingCalls + queryIndexes.cardinality() > maxPendingCalls) {
       throw new ApiException(
           ProblemCode.OVERLOADED,
           "pending_calls="
               + pendingCalls
               + " plus "
-              + calls.size()
+              + queryIndexes.cardinality()
               + " exceeds the limit of "
               + maxPendingCalls);
     }
+    CallGroup group = new CallGroup(exchange, calls, submitIndexes, sink);
+    boolean isFull =
+        pendingCalls > maxPendingCalls / 2
+            || pendingCalls + calls.size() > maxPendingCalls
+            || (!submissions.isEmpty()
+                && group.startNanos - submissions.element().startNanos > MAX_SUBMIT_WAIT_NANOS);
     pendingCalls += calls.size();
-    queue.add(new Submission(exchange, calls, sink));
+    if (!queryIndexes.isEmpty()) {
+      queries.add(new CallGroup(exchange, calls, queryIndexes, sink));
+    }
+    if (isFull) {
+      submitIndexes.stream().forEach(index -> finishCall(group, index, QUEUE_FULL));
+    } else if (!submitIndexes.isEmpty()) {
+      submissions.add(group);
+    }
   }
 
   @Override
   public boolean hasRunnableWork() {
-    return !queue.isEmpty() && !paused.getAsBoolean();
+    return !queries.isEmpty() || (!submissions.isEmpty() && !paused.getAsBoolean());
   }
 
   @Override
   public void runSlice() {
+    startCalls(queries);
+    // Queries differ widely in cost, so requests take turns. Submissions keep their order.
+    if (!queries.isEmpty()) {
+      queries.add(queries.remove());
+    }
+    if (!paused.getAsBoolean()) {
+      startCalls(submissions);
+    }
+  }
+
+  private void startCalls(ArrayDeque<CallGroup> queue) {
     long startNanos = System.nanoTime();
     for (int count = 0;
         count < SLICE_CALLS && !queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS;
         count++) {
-      Submission submission = queue.element();
-      int index = submission.nextIndex++;
-      if (submission.nextIndex == submission.calls.size()) {
+      CallGroup group = queue.element();
+      int index = group.unstarted.nextSetBit(0);
+      group.unstarted.clear(index);
+      if (group.unstarted.isEmpty()) {
         queue.remove();
       }
-      loop.runEvent(() -> startCall(submission, index));
-    }
-    if (!queue.isEmpty() && queue.element().nextIndex > 0) {
-      queue.add(queue.remove());
+      loop.runEvent(() -> startCall(group, index));
     }
   }
 
-  private void startCall(Submission submission, int index) {
-    if (submission.exchange.isOpen() && !submission.exchange.isWritable()) {
-      finishCall(submission, index, SLOW_READER);
+  private void startCall(CallGroup group, int index) {
+    if (group.exchange.isOpen() && !group.exchange.isWritable()) {
+      finishCall(group, index, SLOW_READER);
     } else {
-      node.onCall(submission.calls.get(index), answer -> finishCall(submission, index, answer));
+      node.onCall(group.calls.get(index), answer -> finishCall(group, index, answer));
     }
   }
 
-  private void finishCall(Submission submission, int index, Answer answer) {
+  private void finishCall(CallGroup group, int index, Answer answer) {
     pendingCalls--;
     // A retryable problem is always a correct answer, and bounds the memory of a slow reader.
     Answer delivered =
-        submission.exchange.isOpen() && !submission.exchange.isWritable() ? SLOW_READER : answer;
+        group.exchange.isOpen() && !group.exchange.isWritable() ? SLOW_READER : answer;
     CallStatistics counters =
         statistics.computeIfAbsent(
-            submission.calls.get(index).call().getClass(), _ -> new CallStatistics());
-    counters.latency.recordNanos(System.nanoTime() - submission.startNanos);
+            group.calls.get(index).call().getClass(), _ -> new CallStatistics());
+    counters.latency.recordNanos(System.nanoTime() - group.startNanos);
     if (delivered instanceof Answer.Problem problem) {
       counters.problemCounts[problem.code().ordinal()]++;
     }
-    if (submission.exchange.isOpen()) {
-      submission.sink.acceptAnswer(index, delivered);
+    if (group.exchange.isOpen()) {
+      group.sink.acceptAnswer(index, delivered);
     }
   }
 }
