@@ -10,6 +10,14 @@ import org.tarnwell.protocol.encoding.Encoding;
 /** Domain-separated SHA-256. Thread-safe. */
 public final class Hashing {
   private static final int INNER_NODE_DOMAIN = 0;
+
+  /**
+   * The JDK's SHA-256 saves a native call, but uses the processor's SHA instructions only under the
+   * C2 compiler, and is five times slower than the provider without it (journal/transfer-cpu.md).
+   */
+  private static final boolean IS_C1_ONLY =
+      System.getProperty("java.vm.info", "").contains("emulated-client");
+
   private static final ThreadLocal<Hashing> INSTANCE = ThreadLocal.withInitial(Hashing::new);
 
   private static final ClassValue<Integer> DOMAINS =
@@ -32,7 +40,10 @@ public final class Hashing {
   private Hashing() {
     innerNode[0] = INNER_NODE_DOMAIN;
     try {
-      digest = MessageDigest.getInstance("SHA-256", Corretto.PROVIDER);
+      digest =
+          IS_C1_ONLY
+              ? MessageDigest.getInstance("SHA-256", Corretto.PROVIDER)
+              : MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }
