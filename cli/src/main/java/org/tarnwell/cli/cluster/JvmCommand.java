@@ -37,6 +37,12 @@ final class JvmCommand {
   private static final List<String> INHERITED_PROPERTIES =
       List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
 
+  /**
+   * Up to this many cores a node that has its own machine gets the options that bin/tarnwell gives
+   * it.
+   */
+  private static final int MAX_DEDICATED_CORES = 4;
+
   private static final int BASE_INITIAL_HEAP_MIB = 32;
   private static final int BASE_MAXIMUM_HEAP_MIB = 2048;
   private static final int INITIAL_HEAP_BYTES_PER_WALLET = 512;
@@ -64,7 +70,15 @@ final class JvmCommand {
   }
 
   static List<String> createDensityFlags(ClusterAddresses addresses) {
-    return isDense(addresses) ? DENSE_FLAGS : List.of();
+    if (isDense(addresses)) {
+      return DENSE_FLAGS;
+    }
+    String root = System.getProperty("tarnwell.root");
+    return root != null
+            && addresses.getMaxNodesPerHost() == 1
+            && Runtime.getRuntime().availableProcessors() <= MAX_DEDICATED_CORES
+        ? List.of("@" + Path.of(root, "bin", "lib", "dedicated.options"))
+        : List.of();
   }
 
   static String getClassPath(LaunchOptions launch) {

@@ -247,8 +247,10 @@ public final class LocalCluster {
       String mainClass,
       int walletCount,
       List<String> extraFlags) {
-    List<String> flags = new ArrayList<>(densityFlags);
-    flags.addAll(JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()));
+    List<String> flags =
+        new ArrayList<>(
+            JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()));
+    flags.addAll(densityFlags);
     flags.addAll(extraFlags);
     return new ManagedProcess(
         name, files, url, JvmCommand.create(manifest.launch(), flags, mainClass, files));

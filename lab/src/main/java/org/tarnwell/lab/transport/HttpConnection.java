@@ -35,12 +35,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /**
    * Shorter than a server's idle timeout, so that a request does not race with the server's close.
    */
-  private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(20);
+  private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(100);
 
   private final Channel channel;
   private final Deque<HttpConnection> pool;
   private final long oneWayDelayNs;
-  private volatile long idleSinceNs;
+  private volatile long idleSinceNs = System.nanoTime();
   private @Nullable ActiveExchange active;
   private boolean keepAlive;
 

@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.tarnwell.client.transport.Transport;
+import org.tarnwell.server.http.Exchange;
 
 /**
  * Plain HTTP/1.1 on epoll, for load generation. Answers are decoded and verified on the event
@@ -71,9 +73,14 @@ public final class NettyTransport implements Transport {
         connection = pool.pollFirst();
       }
       if (connection == null) {
-        openConnection(pool, exchange, handler);
+        openConnection(
+            pool, exchange, opened -> opened.startExchange(exchange, handler), handler::onFailure);
       } else {
         connection.startExchange(exchange, handler);
+      }
+      // Connecting costs a round trip, so the pool grows before a call has to wait for it.
+      if (pool.peekFirst() == pool.peekLast()) {
+        openConnection(pool, exchange, pool::addLast, _ -> {});
       }
     } catch (java.util.concurrent.RejectedExecutionException exception) {
       handler.onFailure(exception);
@@ -86,9 +93,12 @@ public final class NettyTransport implements Transport {
   }
 
   private void openConnection(
-      Deque<HttpConnection> pool, Exchange exchange, ResponseHandler handler) {
+      Deque<HttpConnection> pool,
+      Exchange exchange,
+      Consumer<HttpConnection> onOpened,
+      Consumer<Throwable> onFailure) {
     if (eventLoops.isShuttingDown()) {
-      handler.onFailure(new IOException("the transport is closed"));
+      onFailure.accept(new IOException("the transport is closed"));
       return;
     }
     URI uri = exchange.uri();
@@ -117,11 +127,11 @@ public final class NettyTransport implements Transport {
                   ? connecting.channel().pipeline().get(HttpConnection.class)
                   : null;
           if (connection == null) {
-            handler.onFailure(
+            onFailure.accept(
                 new IOException(
                     "cannot connect to " + uri.getRawAuthority() + ": " + connecting.cause()));
           } else {
-            connection.startExchange(exchange, handler);
+            onOpened.accept(connection);
           }
         });
   }

@@ -16,5 +16,5 @@ public record CommitTuning(
     int minIntervalMicros,
     int roundTripPercent,
     int queueingPercent) {
-  public static final CommitTuning DEFAULTS = new CommitTuning(true, true, 4000, 50, 100);
+  public static final CommitTuning DEFAULTS = new CommitTuning(true, true, 4000, 100, 100);
 }

@@ -68,23 +68,34 @@ final class InboundChannels {
     return delivery.messages().getLast().sequence();
   }
 
-  void onDelivery(int peer, Entry.Delivery received) {
+  /** Returns whether an unverified delivery has messages that are neither processed nor held. */
+  boolean isNew(Entry.Delivery received) {
     Ledger ledger = replica.head.findLedger();
-    if (ledger == null || received.messages().isEmpty()) {
-      return;
-    }
     int source = received.getSource();
-    if (context.chain().findLedger(source) == null) {
+    if (ledger == null
+        || received.messages().isEmpty()
+        || context.chain().findLedger(source) == null) {
+      return false;
+    }
+    Held earlier = held.get(source);
+    return getLastSequence(received)
+        > (earlier != null && isLive(earlier.delivery)
+            ? getLastSequence(earlier.delivery)
+            : ledger.getInboundSequence(source));
+  }
+
+  /** Handles a delivery whose certificate's signatures are valid. */
+  void onDelivery(int peer, Entry.Delivery received) {
+    if (!isNew(received)) {
       return;
     }
+    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+    int source = received.getSource();
     Held earlier = held.get(source);
     List<ChannelMessage> messages = new ArrayList<>();
     long sequence = ledger.getInboundSequence(source);
     if (earlier != null) {
-      if (getLastSequence(received) <= getLastSequence(earlier.delivery)
-          && isLive(earlier.delivery)) {
-        return;
-      }
+
       sequence =
           appendAfter(messages, earlier.delivery.messages(), sequence, getLastSequence(received));
     }
@@ -106,7 +117,7 @@ final class InboundChannels {
       return;
     }
     Certificate certificate = delivery.proof().header().certificate();
-    if (!ledger.isDeliverable(delivery, context.chain()) || !context.verify(certificate)) {
+    if (!ledger.isDeliverable(delivery, context.chain())) {
       return;
     }
     sourceCertificates.put(source, certificate);

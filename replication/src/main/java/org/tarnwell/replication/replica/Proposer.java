@@ -152,7 +152,8 @@ final class Proposer {
   /** Schedules the next update, at the earliest after the events that are already queued. */
   void wake() {
     long now = context.getTimeMicros();
-    long delayMicros = pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount(), isLocking);
+    long delayMicros =
+        pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount(), isLocking);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     boolean isEarlier =
         scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
@@ -262,6 +263,11 @@ final class Proposer {
                 if (height > Math.max(session.getCertifiedHeight(), lockRequestedHeight)
                     && !session.isClosed()) {
                   pacer.onUnanimityTimeout();
+                  List<Integer> slowMembers =
+                      session.members.stream()
+                          .filter(member -> session.roster.getVotedHeight(member) < height)
+                          .toList();
+                  context.host().log("unanimity_timeout", replica.id, "members=" + slowMembers);
                   isLocking = true;
                   requestLock(replica.head.getHeight());
                 }

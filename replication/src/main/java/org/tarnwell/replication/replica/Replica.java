@@ -39,6 +39,7 @@ public final class Replica {
   final InboundChannels inbound;
   final PendingCalls pendingCalls;
   final Escalations escalations;
+  private final DeliveryChecks deliveryChecks;
   private final CallHandler calls;
   private final SnapshotDownload download;
   private final Backfill backfill;
@@ -61,6 +62,7 @@ public final class Replica {
     inbound = new InboundChannels(this);
     pendingCalls = new PendingCalls(this);
     escalations = new Escalations(this);
+    deliveryChecks = new DeliveryChecks(this);
     calls = new CallHandler(this);
     download = new SnapshotDownload(this);
     backfill = new Backfill(this);
@@ -266,7 +268,7 @@ public final class Replica {
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);
       case PeerMessage.History history -> backfill.onHistory(peer, history);
-      case PeerMessage.Deliver deliver -> inbound.onDelivery(peer, deliver.delivery());
+      case PeerMessage.Deliver deliver -> deliveryChecks.add(peer, deliver.delivery());
       case PeerMessage.ChannelNotice notice ->
           inbound.expect(notice.source(), notice.sequence(), peer);
 

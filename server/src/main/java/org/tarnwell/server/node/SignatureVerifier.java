@@ -19,6 +19,9 @@ final class SignatureVerifier implements AutoCloseable {
   /** About half a millisecond of work. */
   private static final int SLICE_CHECKS = 16;
 
+  /** Fewer checks than this cost less than the two thread wake-ups of a handoff. */
+  private static final int MIN_POOLED_CHECKS = 4;
+
   private static final int MAX_QUEUED_SLICES = 4096;
   private static final int BACKLOG_CHECKS_PER_THREAD = 256;
 
@@ -60,7 +63,7 @@ final class SignatureVerifier implements AutoCloseable {
   void verifyChecks(List<SignatureCheck> checks, Consumer<BitSet> callback) {
     Job job = new Job(List.copyOf(checks), callback);
     pendingChecks += checks.size();
-    if (pool == null || checks.size() <= SLICE_CHECKS) {
+    if (pool == null || checks.size() < MIN_POOLED_CHECKS) {
       loop.defer(() -> job.runInline(0));
       return;
     }

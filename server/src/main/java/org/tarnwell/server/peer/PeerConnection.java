@@ -42,6 +42,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 15;
 
   /** The kernel closes a connection whose sent data stays unacknowledged for this long. */
+  private static final int KEEPALIVE_IDLE_S = 20;
+
   private static final int USER_TIMEOUT_MS = 5000;
 
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 8 << 20);
@@ -71,6 +73,8 @@ final class PeerConnection extends ByteToMessageDecoder {
     this.dialer = dialedLink != null;
     this.tls = transport.getTls().createHandler(channel.alloc(), dialer);
     this.handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
+    // Middleboxes and tunnels forget an idle path, which would delay the next payment on it.
+    channel.config().setKeepAlive(true).setTcpKeepIdle(KEEPALIVE_IDLE_S).setTcpKeepIntvl(1);
     channel.config().setTcpUserTimeout(USER_TIMEOUT_MS).setWriteBufferWaterMark(WATER_MARK);
     channel.pipeline().addLast(tls, this);
     // Deferred, so that a link never changes state in the middle of one of its own methods.

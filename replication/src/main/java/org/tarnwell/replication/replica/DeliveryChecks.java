@@ -1,0 +1,99 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+
+/**
+ * Verifies the certificates of incoming deliveries, one batch at a time. What a peer delivers from
+ * one source meanwhile is joined, so that only the newest certificate of a backlog is checked.
+ */
+final class DeliveryChecks {
+  /** Past this many waiting messages and headers, deliveries are dropped and later pulled. */
+  private static final int MAX_WAITING_ITEMS = 4 * Limits.MAX_CHANNEL_BACKLOG;
+
+  private record Origin(int peer, int source) {}
+
+  private record Checked(int peer, Entry.Delivery delivery, int firstCheck, int endCheck) {}
+
+  private final Replica replica;
+  private final NodeContext context;
+  private final Map<Origin, Entry.Delivery> waiting = new LinkedHashMap<>();
+  private long waitingItemCount;
+  private boolean isBusy;
+
+  DeliveryChecks(Replica replica) {
+    this.replica = replica;
+    this.context = replica.context;
+  }
+
+  void add(int peer, Entry.Delivery delivery) {
+    if (waitingItemCount > MAX_WAITING_ITEMS || !replica.inbound.isNew(delivery)) {
+      return;
+    }
+    waitingItemCount += delivery.messages().size() + delivery.proof().header().ancestors().size();
+    waiting.merge(new Origin(peer, delivery.getSource()), delivery, DeliveryChecks::join);
+    if (!isBusy) {
+      isBusy = true;
+      context.host().schedule(0, this::checkWaiting);
+    }
+  }
+
+  /** Returns the delivery that ends later, extended backwards by the other if they are adjacent. */
+  private static Entry.Delivery join(Entry.Delivery first, Entry.Delivery second) {
+    boolean isSecondNewer =
+        second.messages().getLast().sequence() >= first.messages().getLast().sequence();
+    Entry.Delivery newer = isSecondNewer ? second : first;
+    List<ChannelMessage> older = (isSecondNewer ? first : second).messages();
+    long prefixLength = newer.messages().getFirst().sequence() - older.getFirst().sequence();
+    if (prefixLength <= 0 || prefixLength > older.size()) {
+      return newer;
+    }
+    List<ChannelMessage> messages = new ArrayList<>(older.subList(0, (int) prefixLength));
+    messages.addAll(newer.messages());
+    return new Entry.Delivery(messages, newer.proof());
+  }
+
+  private void checkWaiting() {
+    List<Checked> batch = new ArrayList<>();
+    List<SignatureCheck> checks = new ArrayList<>();
+    waiting.forEach(
+        (origin, delivery) -> {
+          List<SignatureCheck> own = EntryChecks.listChecks(delivery, context.chain());
+          if (own == null) {
+            // Its epoch may be in a block that has yet to arrive.
+            replica.inbound.expect(
+                origin.source(), delivery.messages().getLast().sequence(), origin.peer());
+          } else {
+            batch.add(
+                new Checked(origin.peer(), delivery, checks.size(), checks.size() + own.size()));
+            checks.addAll(own);
+          }
+        });
+    waiting.clear();
+    waitingItemCount = 0;
+    isBusy = !batch.isEmpty();
+    if (isBusy) {
+      context.host().verify(checks, passed -> onChecked(batch, passed));
+    }
+  }
+
+  private void onChecked(List<Checked> batch, BitSet passed) {
+    if (replica.isClosed()) {
+      return;
+    }
+    for (Checked checked : batch) {
+      if (passed.nextClearBit(checked.firstCheck()) >= checked.endCheck()) {
+        replica.inbound.onDelivery(checked.peer(), checked.delivery());
+      }
+    }
+    checkWaiting();
+  }
+}
