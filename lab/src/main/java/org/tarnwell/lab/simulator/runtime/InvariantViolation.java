@@ -6,6 +6,7 @@ public final class InvariantViolation extends RuntimeException {
 
   private final String invariant;
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   public InvariantViolation(String invariant, String format, Object... arguments) {
     super(invariant + ": " + format.formatted(arguments));
     this.invariant = invariant;

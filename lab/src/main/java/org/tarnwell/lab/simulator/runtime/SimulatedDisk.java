@@ -14,6 +14,7 @@ import org.tarnwell.replication.host.Store;
 /** An in-memory store that can lose its unsynced writes. */
 public final class SimulatedDisk implements Store {
   /** What undoes one write. A crash undoes all writes of an event or none. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and the arrays are never modified.
   private record Undo(long event, byte[] key, byte @Nullable [] previousValue) {}
 
   private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
