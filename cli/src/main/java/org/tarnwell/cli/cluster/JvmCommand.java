@@ -23,7 +23,7 @@ final class JvmCommand {
 
   /**
    * For a machine with more servers than cores. The optimizing compiler would take longer than all
-   * other work, and verifier threads would find no idle core. Huge pages halve the TLB misses that
+   * other work, and verifier threads would find no idle core. Huge pages reduce the TLB misses that
    * follow each switch between processes. See journal/dense-clusters.md.
    */
   private static final List<String> DENSE_FLAGS =
@@ -31,7 +31,8 @@ final class JvmCommand {
           C1_ONLY_FLAG,
           "-XX:ActiveProcessorCount=1",
           "-XX:CICompilerCount=1",
-          "-XX:+UseTransparentHugePages");
+          "-XX:+UseTransparentHugePages",
+          "-Dio.netty.leakDetection.level=disabled");
 
   /** The launcher sets these so that all processes map one copy of the native libraries. */
   private static final List<String> INHERITED_PROPERTIES =
@@ -42,6 +43,9 @@ final class JvmCommand {
    * it.
    */
   private static final int MAX_DEDICATED_CORES = 4;
+
+  private static final double WEIGHT_RATIO_PER_NICE_LEVEL = 1.25;
+  private static final int MAX_NICENESS = 10;
 
   private static final int BASE_INITIAL_HEAP_MIB = 32;
   private static final int BASE_MAXIMUM_HEAP_MIB = 2048;
@@ -79,6 +83,16 @@ final class JvmCommand {
             && Runtime.getRuntime().availableProcessors() <= MAX_DEDICATED_CORES
         ? List.of("@" + Path.of(root, "bin", "lib", "dedicated.options"))
         : List.of();
+  }
+
+  /**
+   * Returns the command prefix that weights a node's share of a saturated machine by the wallets
+   * that it hosts. With equal shares only the busiest nodes queue, so the others never batch more.
+   */
+  static List<String> createPriorityPrefix(long hostedWalletCount, long maxHostedWalletCount) {
+    double ratio = (maxHostedWalletCount + 1.0) / (hostedWalletCount + 1.0);
+    long niceness = Math.round(Math.log(ratio) / Math.log(WEIGHT_RATIO_PER_NICE_LEVEL));
+    return List.of("nice", "-n", Long.toString(Math.min(niceness, MAX_NICENESS)));
   }
 
   static String getClassPath(LaunchOptions launch) {

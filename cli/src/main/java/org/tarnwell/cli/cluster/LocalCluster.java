@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -44,6 +45,7 @@ public final class LocalCluster {
   private final Path directory;
   private final ClusterManifest manifest;
   private final NetworkDescriptor network;
+  private final boolean isDense;
   private final List<String> densityFlags;
   private final ManagedProcess chain;
   private final List<ManagedProcess> nodes;
@@ -52,6 +54,7 @@ public final class LocalCluster {
     this.directory = directory;
     this.manifest = manifest;
     this.network = network;
+    this.isDense = JvmCommand.isDense(manifest.addresses());
     this.densityFlags = JvmCommand.createDensityFlags(manifest.addresses());
     this.chain =
         createProcess(
@@ -252,8 +255,14 @@ public final class LocalCluster {
             JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()));
     flags.addAll(densityFlags);
     flags.addAll(extraFlags);
-    return new ManagedProcess(
-        name, files, url, JvmCommand.create(manifest.launch(), flags, mainClass, files));
+    List<String> command = new ArrayList<>();
+    if (isDense && !mainClass.equals(CHAIN_MAIN_CLASS)) {
+      command.addAll(
+          JvmCommand.createPriorityPrefix(
+              walletCount, Collections.max(manifest.hostedWalletCounts())));
+    }
+    command.addAll(JvmCommand.create(manifest.launch(), flags, mainClass, files));
+    return new ManagedProcess(name, files, url, command);
   }
 
   /** Runs action on all processes at once. A failure is thrown after every action has ended. */

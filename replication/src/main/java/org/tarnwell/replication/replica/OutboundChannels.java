@@ -131,22 +131,31 @@ final class OutboundChannels {
     channels.forEach(
         (destination, channel) -> {
           Head head = channel.saved;
-          if (head == null
-              || (destination + tickCount) % NodeContext.TICKS_PER_BLOCK != 0
-              || head.sequence() <= ledger.getAcknowledgedSequence(destination)) {
+          if (head == null || head.sequence() <= ledger.getAcknowledgedSequence(destination)) {
             return;
           }
           if (!session.isMember()) {
-            push(channel);
+            if (isDueInThisTick(destination)) {
+              push(channel);
+            }
           } else if (head.sequence() > channel.noticedSequence
               || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS) {
+            // The peer selects the tick, so that all replicas' notices to it share one packet.
+            List<Integer> partners = listPartners(session, destination);
+            if (partners.isEmpty() || !isDueInThisTick(partners.getFirst())) {
+              return;
+            }
             channel.noticedSequence = head.sequence();
             channel.noticedAtHeight = chainHeight;
             PeerMessage notice =
                 new PeerMessage.ChannelNotice(destination, replica.id, head.sequence());
-            listPartners(session, destination).forEach(partner -> context.send(partner, notice));
+            partners.forEach(partner -> context.send(partner, notice));
           }
         });
+  }
+
+  private boolean isDueInThisTick(int id) {
+    return (id + tickCount) % NodeContext.TICKS_PER_BLOCK == 0;
   }
 
   /**

@@ -98,7 +98,16 @@ final class NodeMetrics {
 
   static void addPeers(MetricsPage page, PeerTransport.Statistics peers) {
     page.addGauge("peer_connections", "Connected peers", peers.connectedPeers());
-    page.addCounter("peer_sent_messages", "Messages sent to peers", peers.sentMessages());
+    peers
+        .sentMessages()
+        .forEach(
+            (type, count) ->
+                page.addCounter(
+                    "peer_sent_messages",
+                    "Messages sent to peers",
+                    count,
+                    "kind",
+                    ((Shape.RecordShape) Shape.getShape(type)).getKind()));
     page.addCounter("peer_sent_bytes", "Bytes sent to peers, before TLS", peers.sentBytes());
     page.addCounter(
         "peer_received_messages", "Messages received from peers", peers.receivedMessages());

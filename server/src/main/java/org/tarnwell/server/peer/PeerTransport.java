@@ -41,7 +41,7 @@ public final class PeerTransport {
   /** Totals since the start, and the current number of connected peers. */
   public record Statistics(
       int connectedPeers,
-      long sentMessages,
+      Map<Class<?>, Long> sentMessages,
       long sentBytes,
       long receivedMessages,
       long resets,
@@ -56,12 +56,12 @@ public final class PeerTransport {
   private final Map<Integer, PeerLink> linksById = new HashMap<>();
   private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
   private final LinkedHashSet<PeerConnection> unauthenticated = new LinkedHashSet<>();
+  private final Map<Class<?>, long[]> sentMessages = new HashMap<>();
   private int ownId = -1;
   private @Nullable PeerMessage lastMessage;
   private byte[] lastFrame = new byte[0];
   private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
   private long uncheckedBytes;
-  private long sentMessages;
   private long sentBytes;
   private long receivedMessages;
   private long resets;
@@ -135,7 +135,7 @@ public final class PeerTransport {
               + lastFrame.length);
       return;
     }
-    sentMessages++;
+    sentMessages.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
     sentBytes += lastFrame.length;
     getLink(peer).sendFrame(lastFrame);
     countTraffic(lastFrame.length);
@@ -166,7 +166,9 @@ public final class PeerTransport {
 
   public Statistics getStatistics() {
     int connected = (int) linksById.values().stream().filter(PeerLink::isConnected).count();
-    return new Statistics(connected, sentMessages, sentBytes, receivedMessages, resets, rejections);
+    Map<Class<?>, Long> sentCounts = new HashMap<>();
+    sentMessages.forEach((type, count) -> sentCounts.put(type, count[0]));
+    return new Statistics(connected, sentCounts, sentBytes, receivedMessages, resets, rejections);
   }
 
   private PeerLink getLink(int peer) {
