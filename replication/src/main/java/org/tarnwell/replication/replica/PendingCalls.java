@@ -1,7 +1,10 @@
 package org.tarnwell.replication.replica;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
@@ -30,9 +33,31 @@ import org.tarnwell.replication.storage.Location;
 final class PendingCalls {
   private static final int WATCH_PAGE_ENTRIES = 100;
 
+  /** Costs are in history entries. A slice takes a few milliseconds at most. */
+  private static final int PAGE_BASE_COST = 8;
+
+  private static final int PAGE_SLICE_COST = 1024;
+
   /** A wallet's state, captured when an update was the head. */
   private record CapturedRead(
-      Call.Read read, WalletState state, MerklePath statePath, @Nullable MerklePath noncePath) {}
+      Call.Read read, WalletState state, MerklePath statePath, @Nullable MerklePath noncePath) {
+    long getAfter() {
+      return read.after() == Call.Read.LATEST
+          ? Math.max(0, state.sequence() - read.limit())
+          : Math.min(read.after(), state.sequence());
+    }
+
+    long getEntryCount() {
+      return Math.min(read.limit(), state.sequence() - getAfter());
+    }
+  }
+
+  /** A read whose update at height is saved, and whose page is not built yet. */
+  private record DuePage(long height, Waiter<CapturedRead> waiter) {
+    long getCost() {
+      return PAGE_BASE_COST + waiter.value().getEntryCount();
+    }
+  }
 
   private final Replica replica;
   private final Waiters<RequestKey, RequestKey> requests = new Waiters<>();
@@ -41,6 +66,13 @@ final class PendingCalls {
   private final Waiters<PublicKey, Call.Watch> watches = new Waiters<>();
   private final Waiters<Long, CapturedRead> captured = new Waiters<>();
   private final List<Waiters<?, ?>> tables = List.of(requests, credits, nonces, watches, captured);
+
+  /** Cheapest first, so that a flood of full pages delays no balance. */
+  private final PriorityQueue<DuePage> duePages =
+      new PriorityQueue<>(
+          Comparator.comparingLong(DuePage::getCost).thenComparingLong(DuePage::height));
+
+  private boolean sliceScheduled;
 
   PendingCalls(Replica replica) {
     this.replica = replica;
@@ -52,7 +84,7 @@ final class PendingCalls {
   }
 
   int getCount() {
-    int count = 0;
+    int count = duePages.size();
     for (Waiters<?, ?> table : tables) {
       count += table.getCount();
     }
@@ -140,11 +172,41 @@ final class PendingCalls {
     }
     for (long height : captured.listKeys()) {
       if (height <= replica.head.getCertifiedHeight()) {
-        captured
-            .take(height)
-            .forEach(waiter -> waiter.reply().accept(createPage(height, waiter.value())));
+        captured.take(height).forEach(waiter -> duePages.add(new DuePage(height, waiter)));
       }
     }
+    answerDuePages();
+  }
+
+  /**
+   * Builds one slice of pages per event. One certificate can release thousands of reads, and
+   * building them at once would silence the node for long enough to be deposed.
+   */
+  private void answerDuePages() {
+    for (long cost = 0; cost < PAGE_SLICE_COST && !duePages.isEmpty(); ) {
+      DuePage page = duePages.remove();
+      cost += page.getCost();
+      page.waiter().reply().accept(createPage(page.height(), page.waiter().value()));
+    }
+    if (!duePages.isEmpty() && !sliceScheduled) {
+      sliceScheduled = true;
+      replica
+          .context
+          .host()
+          .schedule(
+              0,
+              () -> {
+                sliceScheduled = false;
+                answerDuePages();
+              });
+    }
+  }
+
+  private void failCalls(long timeMicros, Answer.Problem problem) {
+    tables.forEach(table -> table.fail(timeMicros, problem));
+    List<DuePage> expired = new ArrayList<>();
+    duePages.removeIf(page -> page.waiter().deadlineMicros() <= timeMicros && expired.add(page));
+    expired.forEach(page -> page.waiter().reply().accept(problem));
   }
 
   private <V> void answer(List<Waiter<V>> waiters, Execution execution, int index) {
@@ -173,11 +235,8 @@ final class PendingCalls {
   private Answer createPage(long height, CapturedRead capture) {
     Call.Read read = capture.read();
     long sequence = capture.state().sequence();
-    long after =
-        read.after() == Call.Read.LATEST
-            ? Math.max(0, sequence - read.limit())
-            : Math.min(read.after(), sequence);
-    long through = Math.min(sequence, after + read.limit());
+    long after = capture.getAfter();
+    long through = after + capture.getEntryCount();
     List<HistoryRow> rows =
         through == after
             ? List.of()
@@ -236,12 +295,12 @@ final class PendingCalls {
       Answer.Problem problem =
           Answer.Problem.create(
               ProblemCode.TIMEOUT, "no result was saved within one block interval");
-      tables.forEach(table -> table.fail(replica.context.getTimeMicros(), problem));
+      failCalls(replica.context.getTimeMicros(), problem);
     }
   }
 
   void failAll(String detail) {
     Answer.Problem problem = Answer.Problem.create(ProblemCode.UNAVAILABLE, detail);
-    tables.forEach(table -> table.fail(Long.MAX_VALUE, problem));
+    failCalls(Long.MAX_VALUE, problem);
   }
 }
