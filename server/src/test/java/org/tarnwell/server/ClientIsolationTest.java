@@ -9,11 +9,24 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** A client at 127.0.0.2 takes all that it can get, and one at 127.0.0.1 must still be served. */
 class ClientIsolationTest {
@@ -77,6 +90,71 @@ class ClientIsolationTest {
     }
     waitUntil("a request is refused", this::hasRefusedRequest);
     assertThat(fixture.sendGet(fixture.apiPort, "/health").statusCode()).isEqualTo(200);
+  }
+
+  private void sendWatchBatches(int batchCount, int callCount) throws IOException {
+    LedgerCall watch =
+        new LedgerCall(7, false, new Call.Watch(fixture.accountSigner.getPublicKey(), 0));
+    String body = Json.writeString(new Batch(Collections.nCopies(callCount, watch)));
+    for (int count = 0; count < batchCount; count++) {
+      sendFromOtherAddress(createPost(body, body.length()));
+    }
+  }
+
+  @Test
+  void waitingCallsLeaveSlotsForOthers() throws Exception {
+    fixture.node.callHandler =
+        (call, reply) -> {
+          if (!(call.call() instanceof Call.Watch)) {
+            reply.accept(new Answer.UpdatePage(List.of()));
+          }
+        };
+    sendWatchBatches(40, 1024);
+    waitUntil("a batch is refused", this::hasRefusedRequest);
+    Request request =
+        new Request(
+            new Address(7, fixture.accountSigner.getPublicKey()),
+            new UUID(1, 2),
+            9,
+            new Action.Open());
+    Call submit = new Call.Submit(new SignedRequest(request, fixture.accountSigner.sign(request)));
+    for (Call call : List.of(submit, new Call.GetHead())) {
+      String body =
+          Json.writeString(new Batch(Collections.nCopies(1024, new LedgerCall(7, false, call))));
+      assertThat(ServerFixture.sendRaw(fixture.apiPort, createPost(body, body.length())))
+          .startsWith("HTTP/1.1 200")
+          .doesNotContain("overloaded");
+    }
+  }
+
+  @Test
+  void queriesTakeTurnsByAddress() throws Exception {
+    int batchCount = 1000;
+    // Each watch fills a slice until the other client's query has started.
+    AtomicLong watchNanos = new AtomicLong(1_100_000);
+    fixture.node.callHandler =
+        (call, reply) -> {
+          if (call.call() instanceof Call.Watch) {
+            LockSupport.parkNanos(watchNanos.get());
+          } else {
+            watchNanos.set(0);
+            reply.accept(new Answer.UpdatePage(List.of()));
+          }
+        };
+    sendWatchBatches(batchCount, 20);
+    waitUntil(
+        "every batch is admitted",
+        () -> ServerFixture.readMetrics(fixture.apiPort).contains("pending_calls 20000"));
+    watchNanos.set(20_000_000);
+    int startedCount = fixture.node.calls.size();
+    assertThat(fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/updates").statusCode())
+        .isEqualTo(200);
+    assertThat(
+            fixture.node.calls.stream()
+                .skip(startedCount)
+                .takeWhile(call -> call.call() instanceof Call.Watch)
+                .count())
+        .isLessThan(batchCount / 2);
   }
 
   @Test

@@ -352,7 +352,7 @@ class WalletApiTest {
         HttpResponse.BodyHandlers.discarding());
     waitUntil("both calls start", () -> replies.size() == 2);
     expectProblem(fixture.sendGet(port, "/v1/ledgers/7/updates"), 429, ProblemCode.OVERLOADED);
-    thread.runOnLoop(() -> replies.getFirst().accept(EMPTY_PAGE));
+    thread.runOnLoop(() -> replies.forEach(reply -> reply.accept(EMPTY_PAGE)));
     assertThat(fixture.sendGet(port, "/v1/ledgers/7/updates").statusCode()).isEqualTo(200);
   }
 

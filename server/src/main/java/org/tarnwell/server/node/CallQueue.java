@@ -1,11 +1,16 @@
 package org.tarnwell.server.node;
 
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
@@ -13,6 +18,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
+import org.tarnwell.server.http.SharedCapacity;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LatencyHistogram;
 
@@ -47,38 +53,47 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   /** Some of the calls of one request. */
   private static final class CallGroup {
     final Exchange exchange;
-    final List<LedgerCall> calls;
+    final @Nullable LedgerCall[] calls;
     final BitSet unstarted;
     final AnswerSink sink;
     final long startNanos = System.nanoTime();
 
-    CallGroup(Exchange exchange, List<LedgerCall> calls, BitSet unstarted, AnswerSink sink) {
+    CallGroup(Exchange exchange, @Nullable LedgerCall[] calls, BitSet unstarted, AnswerSink sink) {
       this.exchange = exchange;
       this.calls = calls;
       this.unstarted = unstarted;
       this.sink = sink;
+    }
+
+    /** Drops the reference, or one waiting call would retain its whole batch. */
+    LedgerCall takeCall(int index) {
+      LedgerCall call = Objects.requireNonNull(calls[index]);
+      calls[index] = null;
+      return call;
     }
   }
 
   private final CoreLoop loop;
   private final NodeEvents node;
   private final BooleanSupplier paused;
-  private final int maxPendingCalls;
+  private final SharedCapacity pendingCalls;
   private final ArrayDeque<CallGroup> submissions = new ArrayDeque<>();
-  private final ArrayDeque<CallGroup> queries = new ArrayDeque<>();
+  private final SequencedMap<InetAddress, ArrayDeque<CallGroup>> queriesByClient =
+      new LinkedHashMap<>();
   private final Map<Class<?>, CallStatistics> statistics = new HashMap<>();
-  private int pendingCalls;
+  private long sliceStartNanos;
+  private int sliceCallCount;
 
   CallQueue(CoreLoop loop, NodeEvents node, BooleanSupplier paused, int maxPendingCalls) {
     this.loop = loop;
     this.node = node;
     this.paused = paused;
-    this.maxPendingCalls = maxPendingCalls;
+    this.pendingCalls = new SharedCapacity(maxPendingCalls);
     loop.addBackgroundWork(this);
   }
 
-  int getPendingCalls() {
-    return pendingCalls;
+  long getPendingCalls() {
+    return pendingCalls.getUsed();
   }
 
   Map<Class<?>, CallStatistics> getStatistics() {
@@ -97,28 +112,31 @@ final class CallQueue implements CoreLoop.BackgroundWork {
       boolean isSubmission = call.call() instanceof Call.Submit && !call.escalate();
       (isSubmission ? submitIndexes : queryIndexes).set(index);
     }
-    if (pendingCalls + queryIndexes.cardinality() > maxPendingCalls) {
+    InetAddress client = exchange.getClientAddress();
+    if (!pendingCalls.hasRoom(client, queryIndexes.cardinality())) {
       throw new ApiException(
           ProblemCode.OVERLOADED,
-          "pending_calls="
-              + pendingCalls
-              + " plus "
-              + queryIndexes.cardinality()
-              + " exceeds the limit of "
-              + maxPendingCalls);
+          "this address has pending_calls=%d, which is its share of the node's free_calls=%d"
+              .formatted(pendingCalls.getHeld(client), pendingCalls.getFree()));
     }
-    CallGroup group = new CallGroup(exchange, calls, submitIndexes, sink);
+    @Nullable LedgerCall[] unstartedCalls = calls.toArray(new LedgerCall[0]);
+    CallGroup group = new CallGroup(exchange, unstartedCalls, submitIndexes, sink);
+    // For a client that is alone, the first condition is half of the capacity.
     boolean isFull =
-        pendingCalls > maxPendingCalls / 2
-            || pendingCalls + calls.size() > maxPendingCalls
+        pendingCalls.getHeld(client) > pendingCalls.getFree()
+            || !pendingCalls.hasRoom(client, calls.size())
             || (!submissions.isEmpty()
                 && group.startNanos - submissions.element().startNanos > MAX_SUBMIT_WAIT_NANOS);
-    pendingCalls += calls.size();
+    pendingCalls.addUsage(client, calls.size());
     if (!queryIndexes.isEmpty()) {
-      queries.add(new CallGroup(exchange, calls, queryIndexes, sink));
+      queriesByClient
+          .computeIfAbsent(client, _ -> new ArrayDeque<>())
+          .add(new CallGroup(exchange, unstartedCalls, queryIndexes, sink));
     }
     if (isFull) {
-      submitIndexes.stream().forEach(index -> finishCall(group, index, QUEUE_FULL));
+      submitIndexes.stream()
+          .forEach(
+              index -> finishCall(group, index, getCounters(group.takeCall(index)), QUEUE_FULL));
     } else if (!submitIndexes.isEmpty()) {
       submissions.add(group);
     }
@@ -126,26 +144,43 @@ final class CallQueue implements CoreLoop.BackgroundWork {
 
   @Override
   public boolean hasRunnableWork() {
-    return !queries.isEmpty() || (!submissions.isEmpty() && !paused.getAsBoolean());
+    return !queriesByClient.isEmpty() || (!submissions.isEmpty() && !paused.getAsBoolean());
   }
 
   @Override
   public void runSlice() {
-    startCalls(queries);
-    // Queries differ widely in cost, so requests take turns. Submissions keep their order.
-    if (!queries.isEmpty()) {
-      queries.add(queries.remove());
+    // Queries differ widely in cost, so clients take turns, and so do the requests of one client.
+    beginSlice();
+    while (!queriesByClient.isEmpty() && hasSliceBudget()) {
+      Map.Entry<InetAddress, ArrayDeque<CallGroup>> client = queriesByClient.firstEntry();
+      ArrayDeque<CallGroup> queries = client.getValue();
+      startCalls(queries);
+      if (queries.isEmpty()) {
+        queriesByClient.remove(client.getKey());
+      } else {
+        queries.add(queries.remove());
+        queriesByClient.putLast(client.getKey(), queries);
+      }
     }
     if (!paused.getAsBoolean()) {
+      beginSlice();
       startCalls(submissions);
     }
   }
 
+  private void beginSlice() {
+    sliceStartNanos = System.nanoTime();
+    sliceCallCount = 0;
+  }
+
+  /** The first call always fits, so that every slice makes progress. */
+  private boolean hasSliceBudget() {
+    return sliceCallCount == 0
+        || (sliceCallCount < SLICE_CALLS && System.nanoTime() - sliceStartNanos < SLICE_NANOS);
+  }
+
   private void startCalls(ArrayDeque<CallGroup> queue) {
-    long startNanos = System.nanoTime();
-    for (int count = 0;
-        count < SLICE_CALLS && !queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS;
-        count++) {
+    for (; !queue.isEmpty() && hasSliceBudget(); sliceCallCount++) {
       CallGroup group = queue.element();
       int index = group.unstarted.nextSetBit(0);
       group.unstarted.clear(index);
@@ -157,21 +192,24 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   }
 
   private void startCall(CallGroup group, int index) {
+    LedgerCall call = group.takeCall(index);
+    CallStatistics counters = getCounters(call);
     if (group.exchange.isOpen() && !group.exchange.isWritable()) {
-      finishCall(group, index, SLOW_READER);
+      finishCall(group, index, counters, SLOW_READER);
     } else {
-      node.onCall(group.calls.get(index), answer -> finishCall(group, index, answer));
+      node.onCall(call, answer -> finishCall(group, index, counters, answer));
     }
   }
 
-  private void finishCall(CallGroup group, int index, Answer answer) {
-    pendingCalls--;
+  private CallStatistics getCounters(LedgerCall call) {
+    return statistics.computeIfAbsent(call.call().getClass(), _ -> new CallStatistics());
+  }
+
+  private void finishCall(CallGroup group, int index, CallStatistics counters, Answer answer) {
+    pendingCalls.addUsage(group.exchange.getClientAddress(), -1);
     // A retryable problem is always a correct answer, and bounds the memory of a slow reader.
     Answer delivered =
         group.exchange.isOpen() && !group.exchange.isWritable() ? SLOW_READER : answer;
-    CallStatistics counters =
-        statistics.computeIfAbsent(
-            group.calls.get(index).call().getClass(), _ -> new CallStatistics());
     counters.latency.recordNanos(System.nanoTime() - group.startNanos);
     if (delivered instanceof Answer.Problem problem) {
       counters.problemCounts[problem.code().ordinal()]++;
