@@ -151,32 +151,31 @@ export class CheckSession {
     return Promise.all(this.operatorSigners.map((_, ledger) => this.readRemainder(ledger)));
   }
 
-  /** Repeats until all pages show one total, because late acknowledgements still add fees. */
+  /**
+   * Repeats until all pages show one total and one epoch, because late acknowledgements still add
+   * fees, and a new epoch may add an operator's wallet.
+   */
   private async readRemainder(ledger: number): Promise<LedgerRemainder> {
     for (;;) {
+      const ownPages = await Promise.all(
+        this.listWallets(ledger).map(({ address }) => this.client.readPage(address, 0, 0)),
+      );
+      // Listed after those reads, so that it covers their epoch, whose operator's wallet is open.
       const epochs = this.record.blocks
         .flatMap((block) => block.epochs)
         .filter((epoch) => epoch.ledger === ledger);
-      const operatorKeys = new Set(epochs.map((epoch) => epoch.operator_key));
-      const addresses = [
-        ...this.listWallets(ledger).map(({ address }) => address),
-        ...[...operatorKeys].map((key) => formatAddress(ledger, key)),
-      ];
-      const pages = (
+      const addresses = new Set(epochs.map((epoch) => formatAddress(ledger, epoch.operator_key)));
+      const operatorPages = (
         await Promise.all(
-          addresses.map((address, index) =>
-            this.client.findPage(address, 0, 0, index >= WALLETS_PER_LEDGER),
-          ),
+          [...addresses].map((address) => this.client.findPage(address, 0, 0, true)),
         )
       ).filter((page) => page !== null);
-      const totals = new Set(pages.map((page) => getProvenHeader(page.header).totals.balances));
-      if (totals.size === 1) {
-        const balances = pages.map((page) => page.state.balance);
-        return {
-          ledger,
-          otherBalances: BigInt(requireValue([...totals][0], "total")) - sumAmounts(balances),
-          operatorBalances: sumAmounts(balances.slice(WALLETS_PER_LEDGER)),
-        };
+      const headers = [...ownPages, ...operatorPages].map((page) => getProvenHeader(page.header));
+      if (new Set(headers.map(({ epoch, totals }) => `${epoch}/${totals.balances}`)).size === 1) {
+        const total = BigInt(requireValue(headers[0], "header").totals.balances);
+        const operatorBalances = sumAmounts(operatorPages.map((page) => page.state.balance));
+        const ownBalances = sumAmounts(ownPages.map((page) => page.state.balance));
+        return { ledger, otherBalances: total - ownBalances - operatorBalances, operatorBalances };
       }
       await sleep(100);
     }

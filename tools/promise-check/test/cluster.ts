@@ -1,7 +1,10 @@
+import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
+import { serialize } from "node:v8";
+import { checkRecord } from "../src/checks/index.js";
 import { CheckSession } from "../src/session.js";
 import { ROOT_DIRECTORY, requireValue, runLauncher, waitUntil } from "../src/support.js";
 
@@ -39,6 +42,7 @@ export class TestCluster {
   readonly directory = mkdtempSync(`${tmpdir()}/promise-check-`);
   readonly networkFile = `${this.directory}/net/network.json`;
   readonly names: ProcessName[];
+  private hasViolation = false;
   private readonly processes = new Map<ProcessName, ServerProcess>();
 
   constructor(
@@ -65,7 +69,17 @@ export class TestCluster {
 
   async stopCluster(): Promise<void> {
     await Promise.all([...this.processes.values()].map((server) => server.killProcess()));
-    rmSync(this.directory, { recursive: true });
+    if (!this.hasViolation) rmSync(this.directory, { recursive: true });
+  }
+
+  /** Ends the session and checks its record. A violation keeps the data, logs and record. */
+  async assertPromisesHeld(session: CheckSession): Promise<void> {
+    const violations = checkRecord(await session.finishRun());
+    this.hasViolation = violations.length > 0;
+    writeFileSync(`${this.directory}/record.v8`, serialize(session.record));
+    for (const [name, { log }] of this.processes)
+      writeFileSync(`${this.directory}/${name}.log`, log);
+    assert.deepEqual(violations, [], `${JSON.stringify(violations)} in ${this.directory}`);
   }
 
   createSession(seed: number): CheckSession {

@@ -13,7 +13,6 @@ import {
 } from "node:fs";
 import { after, before, test } from "node:test";
 import { formatAddress } from "../src/api/encoding.js";
-import { checkRecord } from "../src/checks/index.js";
 import type { CheckSession } from "../src/session.js";
 import { readJson, requireValue, runLauncher, waitUntil } from "../src/support.js";
 import { type ProcessName, ServerProcess, TestCluster, waitForHealth } from "./cluster.js";
@@ -215,7 +214,7 @@ test("a standby on a copied data directory forks nothing", OPTIONS, async () => 
 
 test("every promise held throughout", OPTIONS, async () => {
   await waitUntil("the load has 200 requests", 60_000, () => session.record.requests.length > 200);
-  assert.deepEqual(checkRecord(await session.finishRun()), []);
+  await cluster.assertPromisesHeld(session);
   for (const name of cluster.names)
     assert.equal(cluster.getProcess(name).child.exitCode, null, cluster.getProcess(name).log);
 });

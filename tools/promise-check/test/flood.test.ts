@@ -1,0 +1,133 @@
+// A client without any key floods an operator from its own address, 127.0.0.2. That may cost the
+// other clients time, but it must neither depose the operator nor shut them out.
+import assert from "node:assert/strict";
+import { randomInt, randomUUID } from "node:crypto";
+import { setMaxListeners } from "node:events";
+import { request } from "node:http";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { exchangeCall } from "../src/api/transport.js";
+import { executeRequest, type Wallet } from "../src/requests.js";
+import type { CheckSession } from "../src/session.js";
+import { requireValue } from "../src/support.js";
+import { TestCluster } from "./cluster.js";
+
+const CONNECTION_COUNT = 40;
+const OPTIONS = { timeout: 180_000 };
+
+const cluster = new TestCluster(4, 3);
+let session: CheckSession;
+let wallet: Wallet;
+
+function payOneself() {
+  return executeRequest(session.client, wallet, {
+    kind: "transfer",
+    recipient: wallet.address,
+    amount: "1",
+    max_fee: "1",
+    memo: "",
+  });
+}
+
+before(async () => {
+  await cluster.startCluster();
+  session = cluster.createSession(randomInt(1e9));
+  await session.startLoad(5);
+  wallet = requireValue(session.wallets[0], "wallet");
+  // 1,000 entries, which is the largest page.
+  for (let round = 0; round < 10; round++)
+    await Promise.all(Array.from({ length: 50 }, payOneself));
+});
+
+after(async () => {
+  session?.abortRun("the tests have ended");
+  await cluster.stopCluster();
+});
+
+/** Sends one full batch after another on each connection, and discards the answers. */
+async function floodOperator(url: string, createCall: () => object, signal: AbortSignal) {
+  setMaxListeners(0, signal);
+  const headers = { accept: "application/vnd.tarnwell.v1+binary" };
+  const floodConnection = async () => {
+    while (!signal.aborted) {
+      const calls = Array(1024).fill({
+        ledger: wallet.ledger,
+        escalate: false,
+        call: createCall(),
+      });
+      await new Promise((resolve) => {
+        request(
+          `${url}/v1/batch`,
+          { method: "POST", localAddress: "127.0.0.2", headers, signal },
+          (response) => response.resume(),
+        )
+          .on("error", resolve)
+          .on("close", resolve)
+          .end(JSON.stringify({ calls }));
+      });
+      await sleep(250);
+    }
+  };
+  await Promise.all(Array.from({ length: CONNECTION_COUNT }, floodConnection));
+}
+
+const FLOODS = {
+  watches: () => ({ kind: "watch", wallet: wallet.signer.key, after: "1000000" }),
+  "full history pages": () => ({
+    kind: "read",
+    wallet: wallet.signer.key,
+    nonce: randomUUID(),
+    after: "0",
+    limit: 1000,
+  }),
+};
+
+for (const [name, createCall] of Object.entries(FLOODS)) {
+  test(`payments go on during a flood of ${name}`, OPTIONS, async () => {
+    const { chain } = session;
+    const { members, operator } = chain.getCurrentEpoch(wallet.ledger);
+    const controller = new AbortController();
+    const flood = floodOperator(chain.getApiUrl(operator), createCall, controller.signal);
+    try {
+      // A late vote lets all the waiting reads become answerable in one instant.
+      const { child } = cluster.getProcess(requireValue(members[0], "member").operator);
+      child.kill("SIGSTOP");
+      await sleep(1200);
+      child.kill("SIGCONT");
+      const endHeight = chain.getHeight() + 5;
+      while (chain.getHeight() < endHeight) {
+        assert.equal((await payOneself()).status, "completed");
+        // One exchange without retries, which a refusal could hide behind.
+        const read = {
+          kind: "read",
+          wallet: wallet.signer.key,
+          nonce: randomUUID(),
+          after: "0",
+          limit: 0,
+        } as const;
+        const answer = await exchangeCall(
+          chain.getApiUrl(operator),
+          wallet.ledger,
+          read,
+          false,
+          AbortSignal.timeout(60_000),
+        );
+        assert.notEqual(answer.kind === "problem" && answer.code, "overloaded");
+      }
+    } finally {
+      controller.abort();
+      await flood;
+    }
+    await session.waitForRecovery();
+    const metrics = await (await fetch(`${chain.getApiUrl(operator)}/metrics`)).text();
+    assert.match(metrics, /"429"/, "the flood reached no limit");
+    const seizures = session.record.blocks
+      .flatMap((block) => block.stake_events)
+      .filter((event) => event.kind === "seized");
+    assert.deepEqual(seizures, []);
+  });
+}
+
+test("every promise held throughout", OPTIONS, async () => {
+  await cluster.assertPromisesHeld(session);
+});
