@@ -9,6 +9,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ed25519 (RFC 8032). Libraries disagree on unusual signatures while all replicas must agree, so
@@ -36,8 +37,18 @@ public final class Ed25519 implements SignatureScheme {
 
   private static final ThreadLocal<Engine> ENGINE = ThreadLocal.withInitial(Ed25519::createEngine);
 
+  /** Each imported key is a native object, whose release lengthens the next garbage collection. */
+  private static final int KEY_CACHE_SLOTS = 4096;
+
+  private record ImportedKey(PublicKey key, java.security.PublicKey imported) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Engine(
-      KeyFactory keyFactory, java.security.Signature signer, java.security.Signature verifier) {}
+      KeyFactory keyFactory,
+      java.security.Signature signer,
+      java.security.Signature verifier,
+      @Nullable ImportedKey[] keys,
+      int[] missedHashes) {}
 
   private Ed25519() {}
 
@@ -74,19 +85,32 @@ public final class Ed25519 implements SignatureScheme {
     }
     Engine engine = ENGINE.get();
     try {
-      engine
-          .verifier()
-          .initVerify(
-              engine
-                  .keyFactory()
-                  .generatePublic(
-                      new X509EncodedKeySpec(
-                          concatenateArrays(PUBLIC_KEY_HEADER, key.getArray()))));
+      engine.verifier().initVerify(importKey(engine, key));
       engine.verifier().update(message);
       return engine.verifier().verify(signature.getArray());
     } catch (GeneralSecurityException _) {
       return false;
     }
+  }
+
+  /** Caches a key from its second use on, so that wallets' keys seldom evict the operators'. */
+  private static java.security.PublicKey importKey(Engine engine, PublicKey key)
+      throws GeneralSecurityException {
+    int slot = key.hashCode() & (KEY_CACHE_SLOTS - 1);
+    ImportedKey cached = engine.keys()[slot];
+    if (cached != null && cached.key().equals(key)) {
+      return cached.imported();
+    }
+    java.security.PublicKey imported =
+        engine
+            .keyFactory()
+            .generatePublic(
+                new X509EncodedKeySpec(concatenateArrays(PUBLIC_KEY_HEADER, key.getArray())));
+    if (engine.missedHashes()[slot] == key.hashCode()) {
+      engine.keys()[slot] = new ImportedKey(key, imported);
+    }
+    engine.missedHashes()[slot] = key.hashCode();
+    return imported;
   }
 
   /**
@@ -117,7 +141,9 @@ public final class Ed25519 implements SignatureScheme {
       return new Engine(
           KeyFactory.getInstance(ALGORITHM, Corretto.PROVIDER),
           java.security.Signature.getInstance(ALGORITHM, Corretto.PROVIDER),
-          java.security.Signature.getInstance(ALGORITHM, Corretto.PROVIDER));
+          java.security.Signature.getInstance(ALGORITHM, Corretto.PROVIDER),
+          new ImportedKey[KEY_CACHE_SLOTS],
+          new int[KEY_CACHE_SLOTS]);
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }

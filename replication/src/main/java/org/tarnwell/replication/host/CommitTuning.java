@@ -8,7 +8,8 @@ package org.tarnwell.replication.host;
  * @param sharedChecks whether a prevote covers only the member's share of the entries' signatures
  * @param minIntervalMicros the least time between two updates of a lightly loaded ledger
  * @param roundTripPercent the interval as a percentage of the unloaded commit latency
- * @param queueingPercent the interval as a percentage of the commit latency that load adds
+ * @param queueingPercent an addition to the interval, as a percentage of the commit latency that
+ *     load adds
  */
 public record CommitTuning(
     boolean unanimousPath,
@@ -16,5 +17,5 @@ public record CommitTuning(
     int minIntervalMicros,
     int roundTripPercent,
     int queueingPercent) {
-  public static final CommitTuning DEFAULTS = new CommitTuning(true, true, 4000, 100, 100);
+  public static final CommitTuning DEFAULTS = new CommitTuning(true, true, 4000, 55, 100);
 }

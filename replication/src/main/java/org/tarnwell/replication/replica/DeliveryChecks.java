@@ -2,9 +2,13 @@ package org.tarnwell.replication.replica;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -18,6 +22,8 @@ import org.tarnwell.protocol.update.Entry;
 final class DeliveryChecks {
   /** Past this many waiting messages and headers, deliveries are dropped and later pulled. */
   private static final int MAX_WAITING_ITEMS = 4 * Limits.MAX_CHANNEL_BACKLOG;
+
+  private static final int MAX_BATCH_DELIVERIES = 32;
 
   private record Origin(int peer, int source) {}
 
@@ -35,15 +41,24 @@ final class DeliveryChecks {
   }
 
   void add(int peer, Entry.Delivery delivery) {
-    if (waitingItemCount > MAX_WAITING_ITEMS || !replica.inbound.isNew(delivery)) {
+    long limit =
+        replica.listParticipants().contains(peer) ? 2 * MAX_WAITING_ITEMS : MAX_WAITING_ITEMS;
+    if (waitingItemCount > limit || !replica.inbound.isNew(delivery)) {
       return;
     }
-    waitingItemCount += delivery.messages().size() + delivery.proof().header().ancestors().size();
-    waiting.merge(new Origin(peer, delivery.getSource()), delivery, DeliveryChecks::join);
+    Origin origin = new Origin(peer, delivery.getSource());
+    Entry.Delivery earlier = waiting.get(origin);
+    Entry.Delivery joined = earlier == null ? delivery : join(earlier, delivery);
+    waiting.put(origin, joined);
+    waitingItemCount += countItems(joined) - (earlier == null ? 0 : countItems(earlier));
     if (!isBusy) {
       isBusy = true;
       context.host().schedule(0, this::checkWaiting);
     }
+  }
+
+  private static int countItems(Entry.Delivery delivery) {
+    return delivery.messages().size() + delivery.proof().header().ancestors().size();
   }
 
   /** Returns the delivery that ends later, extended backwards by the other if they are adjacent. */
@@ -64,21 +79,32 @@ final class DeliveryChecks {
   private void checkWaiting() {
     List<Checked> batch = new ArrayList<>();
     List<SignatureCheck> checks = new ArrayList<>();
-    waiting.forEach(
-        (origin, delivery) -> {
-          List<SignatureCheck> own = EntryChecks.listChecks(delivery, context.chain());
-          if (own == null) {
-            // Its epoch may be in a block that has yet to arrive.
-            replica.inbound.expect(
-                origin.source(), delivery.messages().getLast().sequence(), origin.peer());
-          } else {
-            batch.add(
-                new Checked(origin.peer(), delivery, checks.size(), checks.size() + own.size()));
-            checks.addAll(own);
-          }
-        });
-    waiting.clear();
-    waitingItemCount = 0;
+    Set<Integer> sources = new HashSet<>();
+    // What the members forward goes first, because they time the operator on it.
+    List<Origin> origins = new ArrayList<>(waiting.keySet());
+    origins.sort(
+        Comparator.comparing(origin -> !replica.listParticipants().contains(origin.peer())));
+    for (Origin origin : origins) {
+      // Copies from other peers wait a round, after which they are usually no longer new.
+      if (batch.size() == MAX_BATCH_DELIVERIES || sources.contains(origin.source())) {
+        continue;
+      }
+      Entry.Delivery delivery = Objects.requireNonNull(waiting.remove(origin));
+      waitingItemCount -= countItems(delivery);
+      if (!replica.inbound.isNew(delivery)) {
+        continue;
+      }
+      List<SignatureCheck> own = EntryChecks.listChecks(delivery, context.chain());
+      if (own == null) {
+        // Its epoch may be in a block that has yet to arrive.
+        replica.inbound.expect(
+            origin.source(), delivery.messages().getLast().sequence(), origin.peer());
+      } else {
+        sources.add(origin.source());
+        batch.add(new Checked(origin.peer(), delivery, checks.size(), checks.size() + own.size()));
+        checks.addAll(own);
+      }
+    }
     isBusy = !batch.isEmpty();
     if (isBusy) {
       context.host().verify(checks, passed -> onChecked(batch, passed));

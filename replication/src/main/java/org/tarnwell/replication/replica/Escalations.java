@@ -95,7 +95,21 @@ final class Escalations {
                         != Admission.APPLIED);
     requests.replaceAll((_, micros) -> micros + watchedMicros);
     nonces.replaceAll((_, micros) -> micros + watchedMicros);
-    return Stream.concat(requests.values().stream(), nonces.values().stream())
-        .reduce(replica.inbound.advanceTimers(watchedMicros), Math::max);
+    long deliveryMicros = replica.inbound.advanceTimers(watchedMicros);
+    long longestMicros =
+        Stream.concat(requests.values().stream(), nonces.values().stream())
+            .reduce(deliveryMicros, Math::max);
+    long warningMicros = replica.context.getBlockMicros() / 2;
+    if (longestMicros >= warningMicros && longestMicros - watchedMicros < warningMicros) {
+      replica
+          .context
+          .host()
+          .log(
+              "escalation_overdue",
+              replica.id,
+              "requests=%d nonces=%d delivery_wait_ms=%d"
+                  .formatted(requests.size(), nonces.size(), deliveryMicros / 1000));
+    }
+    return longestMicros;
   }
 }

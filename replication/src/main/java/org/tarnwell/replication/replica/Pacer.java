@@ -42,9 +42,8 @@ final class Pacer {
     long unloadedMicros =
         Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
     long intervalMicros =
-        Math.max(
-            Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100),
-            (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100);
+        Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100)
+            + (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100;
     // Falling back must not triple the packets of a member that is only overloaded.
     intervalMicros *= isLocking ? 2 : 1;
     intervalMicros = Math.min(intervalMicros, context.getBlockMicros() / MAX_INTERVALS_PER_BLOCK);

@@ -41,9 +41,9 @@ final class PeerConnection extends ByteToMessageDecoder {
   private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 256;
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 15;
 
-  /** The kernel closes a connection whose sent data stays unacknowledged for this long. */
   private static final int KEEPALIVE_IDLE_S = 20;
 
+  /** The kernel closes a connection whose sent data stays unacknowledged for this long. */
   private static final int USER_TIMEOUT_MS = 5000;
 
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 8 << 20);

@@ -123,12 +123,16 @@ public final class CoreLoop implements AutoCloseable {
   }
 
   private void runTurn() {
+    long budgetNanos = DEFERRED_BUDGET_NANOS;
     if (hasPendingWork()) {
+      // Under overload the sockets must not take so much of each turn that queued events starve.
+      long startNanos = System.nanoTime();
       eventLoop.runNow();
+      budgetNanos = Math.max(budgetNanos, 2 * (System.nanoTime() - startNanos));
     } else {
       eventLoop.run(0);
     }
-    runDeferredAndFlush();
+    runDeferredAndFlush(budgetNanos);
     boolean ranSlice = false;
     for (BackgroundWork work : backgroundWork) {
       if (isRunning() && work.hasRunnableWork()) {
@@ -137,7 +141,7 @@ public final class CoreLoop implements AutoCloseable {
       }
     }
     if (ranSlice) {
-      runDeferredAndFlush();
+      runDeferredAndFlush(DEFERRED_BUDGET_NANOS);
     }
   }
 
@@ -150,9 +154,9 @@ public final class CoreLoop implements AutoCloseable {
     return !deferred.isEmpty() || !flushTasks.isEmpty() || !unflushedChannels.isEmpty();
   }
 
-  private void runDeferredAndFlush() {
+  private void runDeferredAndFlush(long budgetNanos) {
     long startNanos = System.nanoTime();
-    while (!deferred.isEmpty() && System.nanoTime() - startNanos < DEFERRED_BUDGET_NANOS) {
+    while (!deferred.isEmpty() && System.nanoTime() - startNanos < budgetNanos) {
       runEvent(deferred.remove());
     }
     while (!flushTasks.isEmpty()) {

@@ -22,6 +22,8 @@ final class Database implements AutoCloseable {
 
   static {
     RocksDB.loadLibrary();
+    // On a small machine a flush or compaction must not take half the core from the commit path.
+    org.rocksdb.Env.getDefault().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
   }
 
   private final Path directory;
