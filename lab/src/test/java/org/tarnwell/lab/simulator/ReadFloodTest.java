@@ -1,0 +1,46 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+
+class ReadFloodTest {
+  @Test
+  void oneCertificateReleasesItsReadsInSlicesCheapestFirst() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    SimulatedNode operator = scenario.world.getNodes().getFirst();
+    int readCount = 2000;
+    List<Answer.WalletPage> pages = new ArrayList<>();
+    AtomicInteger countAtNextEvent = new AtomicInteger();
+    Consumer<Answer> reply =
+        answer -> {
+          if (pages.isEmpty()) {
+            scenario.world.getLoop().schedule(0, () -> countAtNextEvent.set(pages.size()));
+          }
+          pages.add((Answer.WalletPage) answer);
+        };
+    operator.post(
+        node -> {
+          for (int index = 1; index <= readCount; index++) {
+            int limit = index < readCount ? 1000 : 0;
+            Call read = new Call.Read(scenario.getWallet(0).key(), new UUID(1, 1), 0, limit);
+            node.onCall(new LedgerCall(0, false, read), reply);
+          }
+        });
+    scenario.simulation.runUntil("every read is answered", 1, () -> pages.size() == readCount);
+    assertThat(countAtNextEvent.get()).isBetween(1, readCount / 4);
+    assertThat(pages.getFirst().entries()).isEmpty();
+    assertThat(pages.getLast().entries()).isNotEmpty();
+    scenario.finish();
+  }
+}
