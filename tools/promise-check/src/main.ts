@@ -8,7 +8,7 @@ import { LabNetwork } from "./faults/lab-network.js";
 import { drawRound, listByzantineOperators, ROUND_KINDS, type RoundKind } from "./faults/rounds.js";
 import { CheckSession } from "./session.js";
 import { measureLatency, summarizeRecord } from "./summary.js";
-import { requireValue, SeededRandom } from "./support.js";
+import { requireValue, runLauncher, SeededRandom } from "./support.js";
 
 const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
 Checks the promises of docs/promises.md on a temporary network under faults.
@@ -134,13 +134,19 @@ async function runCheck(options: Options): Promise<boolean> {
     process.once(signal, () => network.stopNetwork().finally(() => process.exit(130)));
   let session: CheckSession;
   try {
-    await network.startNetwork();
+    // Without the optimizing compiler, the short form's JVMs fit on two cores.
+    await network.startNetwork(options.minutes ? [] : ["-XX:TieredStopAtLevel=1"]);
     session = new CheckSession(network.networkFile, network.operatorDirectories, options.seed);
     await session.startLoad(options.ratePerSecond);
     await runRounds(network, session, options).catch((error) =>
       session.record.failures.push(String(error)),
     );
-    await session.finishRun();
+    const { failures } = await session.finishRun();
+    if (options.minutes) {
+      await runLauncher("tarnwell", "audit", "--network", network.networkFile).catch((error) =>
+        failures.push(String(error)),
+      );
+    }
   } finally {
     await network.stopNetwork();
   }

@@ -12,6 +12,7 @@ import {
   writeFileSync,
 } from "node:fs";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { formatAddress } from "../src/api/encoding.js";
 import type { CheckSession } from "../src/session.js";
 import { readJson, requireValue, runLauncher, waitUntil } from "../src/support.js";
@@ -101,6 +102,20 @@ test("wall clocks jump four hours forward and back", {
       ({ status, request }) => status === "expired" && Number(request.expiry) > blocks.length,
     );
   assert.deepEqual(expired, []);
+});
+
+test("a paused chain makes no catch-up blocks", OPTIONS, async () => {
+  const { blocks, blockIntervalMs } = session.record;
+  const { child } = cluster.getProcess("chain");
+  child.kill("SIGSTOP");
+  await sleep(3 * blockIntervalMs);
+  const firstBlock = blocks.length;
+  child.kill("SIGCONT");
+  await session.chain.waitForBlocks(3);
+  const [first = 0, , third = 0] = blocks
+    .slice(firstBlock)
+    .map((block) => Number(block.timestamp_ms));
+  assert.ok(third - first > 1.5 * blockIntervalMs, `three blocks in ${third - first} ms`);
 });
 
 test("a torn final log record needs no repair", OPTIONS, async () => {

@@ -30,15 +30,14 @@ export class LabNetwork {
     this.processDirectories = [...this.operatorDirectories, `${directory}/data/chain`];
   }
 
-  async startNetwork(): Promise<void> {
-    // Without the optimizing compiler, a dozen short-lived JVMs fit on two cores.
+  async startNetwork(jvmFlags: string[]): Promise<void> {
     await runLauncher(
       "tarnwell-lab",
       "prepare",
       this.writeWorkload(1, []),
       "--shared",
       `${this.directory}/shared`,
-      "--jvm-flag=-XX:TieredStopAtLevel=1",
+      ...jvmFlags.map((flag) => `--jvm-flag=${flag}`),
     );
     await this.runHost(1, []);
   }
