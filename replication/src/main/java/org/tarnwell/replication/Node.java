@@ -29,6 +29,7 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.Archive;
+import org.tarnwell.replication.replica.MacKeys;
 import org.tarnwell.replication.replica.NodeContext;
 import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
@@ -189,6 +190,7 @@ public final class Node implements NodeEvents {
                   host,
                   chain,
                   duties,
+                  new MacKeys(settings.signer()),
                   operator.id(),
                   startedAtMicros,
                   chain.getHeight(),

@@ -115,17 +115,39 @@ final class LedgerReplay {
       checks.add(
           new SignatureCheck(epoch.operatorKey(), Hashing.hash(proposal), update.signature()));
     }
+    int deliverySignatureCount = 0;
     for (Entry entry : update.body().entries()) {
       List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, chain);
       if (entryChecks == null) {
         return -1;
       }
-      checks.addAll(entryChecks);
+      if (!(entry instanceof Entry.Delivery delivery)) {
+        checks.addAll(entryChecks);
+      } else if (countInvalid(entryChecks) < getSourceMajority(delivery)) {
+        deliverySignatureCount += entryChecks.size();
+      } else {
+        return -1;
+      }
     }
     return Hashing.hash(update.body()).equals(header.bodyHash())
             && checks.stream().allMatch(verifier::verify)
-        ? checks.size()
+        ? checks.size() + deliverySignatureCount
         : -1;
+  }
+
+  private long countInvalid(List<SignatureCheck> checks) {
+    return checks.stream().filter(check -> !verifier.verify(check)).count();
+  }
+
+  /**
+   * Members accept a dishonest signer's invalid signature by its MAC, so a minority of a delivery's
+   * signatures may be invalid. The channel check finds a delivery that the source never saved.
+   */
+  private int getSourceMajority(Entry.Delivery delivery) {
+    Header header = delivery.proof().header().certificate().header();
+    return Objects.requireNonNull(chain.findEpoch(header.ledger(), header.epoch()))
+        .getThresholds()
+        .majority();
   }
 
   private void checkEpoch(Header header) {

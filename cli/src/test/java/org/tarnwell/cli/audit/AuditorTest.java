@@ -205,6 +205,17 @@ final class AuditorTest {
   }
 
   @Test
+  void acceptsOnlyAMinorityOfInvalidSignaturesInADelivery() throws IOException {
+    network.invalidSignatureCount = 1;
+    network.transferAmount(0, 1, 5);
+    assertThat(runAudit().findings()).isEmpty();
+
+    network.invalidSignatureCount = 2;
+    network.transferAmount(0, 1, 5);
+    assertOnlyFinding(runAudit(), Check.HISTORY, 1, 4);
+  }
+
+  @Test
   void findsInflatedBalances() throws IOException {
     replaceHead(2, 1, 1);
     assertOnlyFinding(runAudit(), Check.HISTORY, 2, 2);

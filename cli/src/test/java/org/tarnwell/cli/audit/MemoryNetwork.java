@@ -23,6 +23,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -68,6 +69,9 @@ final class MemoryNetwork implements AuditSource {
   final Chain chain;
   private final Map<Integer, Signer> signers = new HashMap<>();
   private long requestCount;
+
+  /** How many signatures of each delivery's certificate are invalid. */
+  int invalidSignatureCount;
 
   /** Ledger 0's genesis vault lacks vaultShortfall. */
   MemoryNetwork(long vaultShortfall) {
@@ -160,7 +164,7 @@ final class MemoryNetwork implements AuditSource {
     for (int index = 0; index < debit.results().size(); index++) {
       if (debit.results().get(index) instanceof Result.ChannelHead head
           && head.destination() == destination) {
-        HeaderProof header = new HeaderProof(List.of(), certifyHead(source));
+        HeaderProof header = new HeaderProof(List.of(), invalidateSignatures(certifyHead(source)));
         ResultProof proof = new ResultProof(head, debit.resultsTree().getPath(index), header);
         long cursor = ledgers.get(destination).getInboundSequence(source);
         List<ChannelMessage> messages =
@@ -168,6 +172,15 @@ final class MemoryNetwork implements AuditSource {
         saveUpdate(destination, new Entry.Delivery(messages, proof));
       }
     }
+  }
+
+  private QuorumProof.Certificate invalidateSignatures(QuorumProof.Certificate certificate) {
+    List<NodeSignature> signatures = new ArrayList<>(certificate.signatures());
+    signatures
+        .subList(0, invalidSignatureCount)
+        .replaceAll(
+            valid -> new NodeSignature(valid.signer(), Signature.wrap(new byte[Signature.LENGTH])));
+    return new QuorumProof.Certificate(certificate.header(), signatures);
   }
 
   private QuorumProof.Certificate certifyHead(int ledger) {

@@ -16,6 +16,12 @@ public enum Behavior {
   WITHHOLD_OUTBOUND,
   /** As operator, answers reads from an old state, with truncated histories. */
   SERVE_STALE,
+  /** As operator, proposes deliveries in which its own signature is invalid and has valid tags. */
+  FORGE_TAGS,
+  /** As operator, sends one honest member no tags. */
+  WITHHOLD_TAGS,
+  /** Sends invalid tags and false MAC keys. */
+  CORRUPT_TAGS,
   /** As member, votes for and co-signs every update that it is shown. */
   DOUBLE_VOTE,
   /** As member, accuses the operator without cause. */

@@ -42,6 +42,7 @@ public final class ByzantineNode implements NodeEvents {
             new FramingAttack(context),
             new VoteAttack(context),
             new ReportAttack(context),
+            new TagAttack(context),
             new MutationAttack(context),
             new ClaimCrash(context, exit));
   }
@@ -160,7 +161,14 @@ public final class ByzantineNode implements NodeEvents {
 
     @Override
     public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
-      host.verify(checks, callback);
+      host.verify(
+          checks,
+          passed -> {
+            if (!context.behaviors.isEmpty()) {
+              attacks.forEach(attack -> attack.overrideChecks(checks, passed));
+            }
+            callback.accept(passed);
+          });
     }
 
     @Override

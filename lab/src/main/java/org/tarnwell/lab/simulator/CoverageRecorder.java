@@ -63,6 +63,8 @@ final class CoverageRecorder implements SimulationObserver {
 
   @Override
   public void onLog(int node, String event, int ledger, String detail) {
+    recordIf(event.equals("invalid_delivery"), HardCase.INVALID_DELIVERY);
+    recordIf(event.equals("invalid_signature_saved"), HardCase.INVALID_SIGNATURE_SAVED);
     recordIf(event.equals("request_expired"), HardCase.EXPIRED_REQUEST);
     recordIf(event.equals("most_disks_lost"), HardCase.MOST_DISKS_LOST);
     recordIf(

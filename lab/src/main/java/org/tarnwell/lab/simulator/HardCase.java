@@ -10,6 +10,10 @@ public enum HardCase {
   VERDICT_UNRESPONSIVE,
   VERDICT_FRAUD,
   MEMBER_CONVICTED,
+  /** A member without a valid tag found an invalid signature in a delivery. */
+  INVALID_DELIVERY,
+  /** A saved delivery has an invalid signature, which members accepted by its tag. */
+  INVALID_SIGNATURE_SAVED,
   ROTATION_COMPLETED,
   /** A freeze found a registered successor, and the base was its handover. */
   HANDOVER_WON_RACE,

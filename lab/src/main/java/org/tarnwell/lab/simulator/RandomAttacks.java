@@ -28,6 +28,7 @@ final class RandomAttacks {
           Behavior.CENSOR,
           Behavior.WITHHOLD_OUTBOUND,
           Behavior.SERVE_STALE,
+          Behavior.CORRUPT_TAGS,
           Behavior.MUTATE_MESSAGES);
   private static final List<Behavior> MEMBER_BEHAVIORS =
       List.of(
@@ -36,6 +37,7 @@ final class RandomAttacks {
           Behavior.FALSE_REPORT,
           Behavior.WITHHOLD_REVEAL,
           Behavior.WITHHOLD_VOTES,
+          Behavior.CORRUPT_TAGS,
           Behavior.MUTATE_MESSAGES);
 
   /** An operator and three members must remain for the network to staff any quorum. */
@@ -57,7 +59,7 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(18)) {
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> equivocate(epoch);
       case 4, 5 -> misbehave(epoch);
@@ -66,6 +68,7 @@ final class RandomAttacks {
       case 10, 14 -> crashCandidates(epoch);
       case 11 -> prolongWindow(epoch);
       case 12 -> forge(epoch);
+      case 16, 17 -> forgeTags(epoch);
       case 13 -> rollBackAcrossEpochs(epoch);
       default -> loseDiskInTakeover(epoch);
     }
@@ -138,6 +141,36 @@ final class RandomAttacks {
   private void forge(EpochRecord epoch) {
     corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION));
     corrupt(epoch.operator(), List.of(Behavior.FORGE_TRANSFER), epoch);
+  }
+
+  /** Members that accept an invalid signature by its tag may save it before the others object. */
+  private void forgeTags(EpochRecord epoch) {
+    List<Behavior> behaviors = new ArrayList<>(List.of(Behavior.FORGE_TAGS));
+    if (random.nextBoolean()) {
+      behaviors.add(Behavior.WITHHOLD_TAGS);
+    }
+    corrupt(epoch.operator(), behaviors, epoch);
+    List<Integer> honestMembers =
+        corruptMinority(
+            epoch, MEMBER_BEHAVIORS.stream().filter(_ -> random.nextInt(3) == 0).toList());
+    if (random.nextBoolean()) {
+      faults.delayLinks(honestMembers, honestMembers, 10_000L << random.nextInt(10), 2);
+    }
+    for (int source = 0; source < world.getTopology().operatorCount(); source++) {
+      if (world.getChain().getCurrentEpoch(source).findSeat(epoch.operator()) != null) {
+        simulation.getTraffic().scheduleBurst(source);
+      }
+    }
+    if (random.nextBoolean()) {
+      world
+          .getLoop()
+          .scheduleAfterBlocks(
+              random.nextDouble(2),
+              () -> {
+                faults.crash(epoch.operator(), random.nextDouble(3, 10));
+                faults.crash(honestMembers.getFirst(), random.nextDouble(0.5));
+              });
+    }
   }
 
   /** The restored disk knows neither the newest epoch nor its own signatures in it. */

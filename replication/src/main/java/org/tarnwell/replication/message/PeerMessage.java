@@ -7,6 +7,7 @@ import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Tag;
@@ -54,13 +55,25 @@ public sealed interface PeerMessage {
   record Propose(int ledger, Update update, QuorumProof.@Nullable Certificate certificate)
       implements PeerMessage {}
 
+  /**
+   * The recipient's tag for each signature of the deliveries in the sender's next {@link Propose},
+   * concatenated. It is a message of its own so that the update is encoded once for all members.
+   */
+  @Tag(53)
+  record ProposalTags(int ledger, Bytes tags) implements PeerMessage {}
+
   /** Asks the members to take the locked path for the updates up to throughHeight. */
   @Tag(40)
   record RequestLock(int ledger, int epoch, long throughHeight) implements PeerMessage {}
 
   /** The sender's own prevote, vote or co-signature. */
   @Tag(3)
-  record Attest(int ledger, SignedAttestation attestation) implements PeerMessage {}
+  record Attest(int ledger, SignedAttestation attestation, List<ChannelTags> tags)
+      implements PeerMessage {
+    public Attest(int ledger, SignedAttestation attestation) {
+      this(ledger, attestation, List.of());
+    }
+  }
 
   @Tag(4)
   record Certified(int ledger, QuorumProof proof) implements PeerMessage {}
@@ -90,9 +103,28 @@ public sealed interface PeerMessage {
       int ledger, List<ExecutedUpdate> updates, List<QuorumProof.Certificate> certificates)
       implements PeerMessage {}
 
-  /** Channel messages for ledger, the destination. */
+  /**
+   * Channel messages for ledger, the destination.
+   *
+   * @param tags the {@link ChannelTags#tags} of each signature of the certificate, or none
+   */
   @Tag(11)
-  record Deliver(int ledger, Entry.Delivery delivery) implements PeerMessage {}
+  record Deliver(int ledger, Entry.Delivery delivery, List<Bytes> tags) implements PeerMessage {
+    public Deliver(int ledger, Entry.Delivery delivery) {
+      this(ledger, delivery, List.of());
+    }
+  }
+
+  /** Asks for the MAC key of the sender's tags for the recipient. */
+  @Tag(50)
+  record FetchKey(int ledger) implements PeerMessage {}
+
+  @Tag(51)
+  record KeyGrant(int ledger, Hash key) implements PeerMessage {}
+
+  /** An operator-signed update with an invalid signature in a delivery's certificate. */
+  @Tag(52)
+  record InvalidDelivery(int ledger, Update update) implements PeerMessage {}
 
   /** An unverified hint that source has saved messages up to sequence for ledger. */
   @Tag(12)

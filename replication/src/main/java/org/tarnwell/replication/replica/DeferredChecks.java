@@ -3,7 +3,6 @@ package org.tarnwell.replication.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Header;
@@ -11,9 +10,9 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 
 /**
- * The signature checks that a member left to the others. On the unanimous path every member
- * prevotes, so it suffices that each signature is checked by some majority, which has an honest
- * member. A vote or a report vouches for an update alone, and needs all of its checks first.
+ * The checks of requests' signatures that a member left to the others. On the unanimous path every
+ * member prevotes, so it suffices that each signature is checked by some majority, which has an
+ * honest member. A vote or a report vouches for an update alone, and needs all of its checks first.
  */
 final class DeferredChecks {
   private static final class Deferred {
@@ -64,7 +63,9 @@ final class DeferredChecks {
     }
   }
 
-  /** Treats every signature of the uncertified updates of other operators as unchecked. */
+  /**
+   * Treats every request's signature in the uncertified updates of other operators as unchecked.
+   */
   void reset() {
     byHeight.clear();
     long height = replica.head.getHeight();
@@ -77,7 +78,7 @@ final class DeferredChecks {
           || stored.header().epoch() != replica.head.getId().epoch()) {
         return;
       }
-      add(stored, proposal, Objects.requireNonNull(replica.ingest.listChecks(stored)));
+      add(stored, proposal, UpdateIngest.listRequestChecks(stored));
     }
   }
 

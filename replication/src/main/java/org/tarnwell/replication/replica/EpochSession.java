@@ -263,7 +263,7 @@ final class EpochSession {
   private void onParticipantMessage(int peer, PeerMessage message) {
     switch (message) {
       case PeerMessage.Status status when status.epoch() == epoch -> roster.onStatus(peer, status);
-      case PeerMessage.Attest attest -> onAttestation(peer, attest.attestation());
+      case PeerMessage.Attest attest -> onAttestation(peer, attest);
       case PeerMessage.Forward forward when proposer != null -> proposer.onForward(peer, forward);
       case PeerMessage.RequestLock request
           when request.epoch() == epoch && peer == operator && voter != null ->
@@ -273,11 +273,13 @@ final class EpochSession {
       case PeerMessage.Claimed claimed when claimed.epoch() == epoch -> freezer.onClaimed(peer);
       case PeerMessage.Conflict conflict -> fraud.onEvidence(conflict.evidence());
       case PeerMessage.Invalid invalid -> fraud.onVerdict(peer, invalid);
+      case PeerMessage.InvalidDelivery invalid -> fraud.inspectDeliveries(invalid.update());
       default -> {}
     }
   }
 
-  private void onAttestation(int peer, SignedAttestation signed) {
+  private void onAttestation(int peer, PeerMessage.Attest attest) {
+    SignedAttestation signed = attest.attestation();
     UpdateId update = signed.attestation().update();
     if (update.ledger() != replica.id || update.epoch() != epoch) {
       return;
@@ -287,6 +289,7 @@ final class EpochSession {
         && peer != operator) {
       roster.onAttestation(signed);
       replica.synchronizer.recordClaim(peer, update.height());
+      replica.outbound.tags.addTags(signed, attest.tags());
       collector.add(signed);
       // A member that is stuck will soon name those that have not voted, so they vote at once.
       if (signed.attestation().kind() == Attestation.Kind.VOTE

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
@@ -128,7 +132,7 @@ final class FraudMonitor {
     PeerMessage.Invalid verdict =
         new PeerMessage.Invalid(replica.id, update, context.sign(new FraudVerdict(id)));
     verdicts.put(context.self(), verdict);
-    if (evidence == null) {
+    if (!(evidence instanceof PeerMessage.Conflict)) {
       evidence = verdict;
     }
     context.broadcast(session.members, verdict);
@@ -140,9 +144,49 @@ final class FraudMonitor {
   void onVerdict(int peer, PeerMessage.Invalid verdict) {
     if (peer != session.operator && verdict.update().header().epoch() == session.epoch) {
       verdicts.put(peer, verdict);
-      replica.offerPushedUpdate(peer, verdict.update());
+      replica.offerPushedUpdate(peer, verdict.update(), Bytes.EMPTY);
       replica.deferredChecks.checkAll();
       prosecuteInvalidUpdate();
+    }
+  }
+
+  /**
+   * Handles an operator-signed update with an invalid signature in a delivery. Honest members may
+   * have accepted that signature by its tag and voted, so this node signs no {@link FraudVerdict},
+   * which would convict them. The reports convict the operator, who must check every signature.
+   */
+  void onInvalidDelivery(Update update) {
+    if (session.isMember() && !session.isClosed() && evidence == null) {
+      context.host().log("invalid_delivery", replica.id, "height=" + update.header().height());
+      evidence = new PeerMessage.InvalidDelivery(replica.id, update);
+      context.broadcast(session.members, evidence);
+      session.freezer.freeze(Verdict.FRAUD, null);
+    }
+  }
+
+  /** Checks the deliveries of a disputed update, which stays in the log if it is there. */
+  void inspectDeliveries(Update update) {
+    Header header = update.header();
+    Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
+    if (evidence != null
+        || header.ledger() != replica.id
+        || header.epoch() != session.epoch
+        || header.chainHeight() > context.chain().getHeight()
+        || !context.verify(session.operator, proposal, update.signature())
+        || !Hashing.hash(update.body()).equals(header.bodyHash())) {
+      return;
+    }
+    List<SignatureCheck> checks = replica.inboundTags.listUntaggedChecks(update, Bytes.EMPTY);
+    if (checks != null && !checks.isEmpty()) {
+      context
+          .host()
+          .verify(
+              checks,
+              passed -> {
+                if (passed.cardinality() < checks.size()) {
+                  onInvalidDelivery(update);
+                }
+              });
     }
   }
 

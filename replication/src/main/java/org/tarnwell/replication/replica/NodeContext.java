@@ -30,6 +30,7 @@ public record NodeContext(
     NodeHost host,
     ChainView chain,
     ChainDuties duties,
+    MacKeys macKeys,
     int self,
     long startedAtMicros,
     long startChainHeight,

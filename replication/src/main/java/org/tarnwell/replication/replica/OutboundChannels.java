@@ -38,6 +38,7 @@ final class OutboundChannels {
     long noticedAtHeight;
   }
 
+  final OutboundTags tags;
   private final Replica replica;
   private final NodeContext context;
   private final Deque<Head> unsaved = new ArrayDeque<>();
@@ -47,10 +48,12 @@ final class OutboundChannels {
   OutboundChannels(Replica replica) {
     this.replica = replica;
     this.context = replica.context;
+    tags = new OutboundTags(context);
   }
 
   void reset() {
     unsaved.clear();
+    tags.reset();
     channels.clear();
   }
 
@@ -59,6 +62,7 @@ final class OutboundChannels {
     Header header = execution.header();
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof Result.ChannelHead head) {
+        tags.onChannelHead(header.height(), head);
         unsaved.add(
             new Head(head.destination(), head.sequence(), header.height(), index, header.epoch()));
       }
@@ -81,6 +85,7 @@ final class OutboundChannels {
     if (replica.findProposer() != null) {
       changed.forEach(this::push);
     }
+    tags.discardThrough(replica.head.getCertifiedHeight());
   }
 
   private void push(Channel channel) {
@@ -116,7 +121,10 @@ final class OutboundChannels {
         messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
     return proof == null
         ? null
-        : new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof));
+        : new PeerMessage.Deliver(
+            head.destination(),
+            new Entry.Delivery(messages, proof),
+            tags.listTags(proof.header().certificate(), head.destination()));
   }
 
   /** Sends the notices of a tenth of the destinations, so that each is visited once a block. */

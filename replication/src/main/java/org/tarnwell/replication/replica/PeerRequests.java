@@ -36,9 +36,10 @@ public final class PeerRequests {
 
   public void onTick() {
     spentBytes.clear();
+    context.macKeys().onTick();
   }
 
-  /** Answers message if it is a request, and returns whether it is one. */
+  /** Handles message if it is a request or a key, and returns whether it is one. */
   public boolean handle(int peer, PeerMessage message, @Nullable Replica replica) {
     switch (message) {
       case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
@@ -50,6 +51,8 @@ public final class PeerRequests {
       case PeerMessage.Invite invite -> respond(peer, () -> findAcceptance(peer, invite));
       case PeerMessage.ChannelPull pull ->
           respond(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
+      case PeerMessage.FetchKey _ -> respond(peer, () -> context.macKeys().createResponse(peer));
+      case PeerMessage.KeyGrant grant -> context.macKeys().onResponse(peer, grant.key());
       default -> {
         return false;
       }

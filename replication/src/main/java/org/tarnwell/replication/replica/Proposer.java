@@ -17,6 +17,7 @@ import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -245,11 +246,12 @@ final class Proposer {
     replica.append(execution, signature);
     Update update = new Update(execution.header(), signature, execution.body());
     pacer.onProposed(execution.id().height());
-    context.host().sync(() -> send(update));
+    Map<Integer, Bytes> tags = replica.inboundTags.takeMemberTags(update, session.members);
+    context.host().sync(() -> send(update, tags));
     wake();
   }
 
-  private void send(Update update) {
+  private void send(Update update, Map<Integer, Bytes> tags) {
     long height = update.header().height();
     isLocking = !pacer.mayTryUnanimity() || (isLocking && !areAllMembersCosigning());
     if (isLocking) {
@@ -273,6 +275,8 @@ final class Proposer {
                 }
               });
     }
+    tags.forEach(
+        (member, own) -> context.send(member, new PeerMessage.ProposalTags(replica.id, own)));
     context.broadcast(
         replica.listParticipants(),
         new PeerMessage.Propose(replica.id, update, takeCertificate(CERTIFICATE_STRIDE)));

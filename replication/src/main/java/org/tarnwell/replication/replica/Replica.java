@@ -14,6 +14,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
@@ -37,6 +38,7 @@ public final class Replica {
   final Snapshotter snapshotter;
   final OutboundChannels outbound;
   final InboundChannels inbound;
+  final InboundTags inboundTags;
   final PendingCalls pendingCalls;
   final Escalations escalations;
   private final DeliveryChecks deliveryChecks;
@@ -60,6 +62,7 @@ public final class Replica {
     snapshotter = new Snapshotter(this);
     outbound = new OutboundChannels(this);
     inbound = new InboundChannels(this);
+    inboundTags = new InboundTags(context);
     pendingCalls = new PendingCalls(this);
     escalations = new Escalations(this);
     deliveryChecks = new DeliveryChecks(this);
@@ -262,13 +265,18 @@ public final class Replica {
         if (propose.certificate() != null) {
           offerProof(propose.certificate());
         }
-        offerPushedUpdate(peer, propose.update());
+        offerPushedUpdate(peer, propose.update(), inboundTags.takeProposalTags(peer));
       }
+      case PeerMessage.ProposalTags tags when participants.contains(peer) ->
+          inboundTags.onProposalTags(peer, tags.tags());
       case PeerMessage.Certified certified -> offerProof(certified.proof());
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);
       case PeerMessage.History history -> backfill.onHistory(peer, history);
-      case PeerMessage.Deliver deliver -> deliveryChecks.add(peer, deliver.delivery());
+      case PeerMessage.Deliver deliver -> {
+        inboundTags.onDeliver(peer, deliver);
+        deliveryChecks.add(peer, deliver.delivery());
+      }
       case PeerMessage.ChannelNotice notice ->
           inbound.expect(notice.source(), notice.sequence(), peer);
 
@@ -284,10 +292,10 @@ public final class Replica {
    * Ingests an update that nobody asked for, unless its epoch's end is decided. A deposed operator
    * could otherwise keep pushing a fork to a replica that is fetching the base.
    */
-  void offerPushedUpdate(int peer, Update update) {
+  void offerPushedUpdate(int peer, Update update, Bytes tags) {
     EpochRecord epoch = context.chain().findEpoch(id, update.header().epoch());
     if (epoch != null && findFinalUpdate(epoch) == null) {
-      ingest.offer(peer, update, false);
+      ingest.offer(peer, update, false, tags);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.chain.ChainView;
@@ -166,7 +167,7 @@ final class Synchronizer {
     }
     long heightBefore = replica.head.getHeight();
     for (int index = 0; index < updates.size(); index++) {
-      replica.ingest.offer(peer, updates.get(index), saved[index]);
+      replica.ingest.offer(peer, updates.get(index), saved[index], Bytes.EMPTY);
     }
     if (peer == awaitedPeer
         && (replica.head.getHeight() > heightBefore || replica.ingest.isBusy())) {

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -17,6 +15,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
@@ -40,7 +39,9 @@ final class UpdateIngest {
     WAITING_FOR_CHAIN,
     VERIFYING,
     VERIFIED,
-    BAD_SIGNATURE
+    BAD_SIGNATURE,
+    /** Only a delivery has an invalid signature, which other members may accept by its tag. */
+    BAD_DELIVERY
   }
 
   /** An update that its operator signed, whose body matches its header. */
@@ -49,6 +50,7 @@ final class UpdateIngest {
     final SignedAttestation proposal;
     Stage stage;
     long meteredBytes;
+    Bytes tags = Bytes.EMPTY;
     List<SignatureCheck> deferredChecks = List.of();
 
     Candidate(Update update, SignedAttestation proposal, Stage stage) {
@@ -73,8 +75,9 @@ final class UpdateIngest {
    * Accepts an update from any peer.
    *
    * @param saved whether a verified certificate covers it, so that its entries need no checks
+   * @param tags see {@link PeerMessage.ProposalTags}
    */
-  void offer(int peer, Update update, boolean saved) {
+  void offer(int peer, Update update, boolean saved, Bytes tags) {
     Header header = update.header();
     EpochRecord epoch = context.chain().findEpoch(replica.id, header.epoch());
     if (header.ledger() != replica.id || epoch == null || header.height() < 1) {
@@ -127,6 +130,7 @@ final class UpdateIngest {
     }
     Candidate candidate =
         new Candidate(update, proposal, saved ? Stage.VERIFIED : Stage.WAITING_FOR_CHAIN);
+    candidate.tags = tags;
     if (byParent.size() >= UNMETERED_CANDIDATES) {
       candidate.meteredBytes = Encoding.encode(UpdateBody.class, update.body()).length;
     }
@@ -152,13 +156,17 @@ final class UpdateIngest {
         || candidate.update.header().chainHeight() > context.chain().getHeight()) {
       return;
     }
-    List<SignatureCheck> checks = listChecks(candidate.update);
-    if (checks == null) {
+    List<SignatureCheck> deliveryChecks =
+        replica.inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
+    if (deliveryChecks == null) {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
     }
+    List<SignatureCheck> checks = listRequestChecks(candidate.update);
     candidate.deferredChecks =
         replica.deferredChecks.takeDeferrable(candidate.update.header(), checks);
+    int requestCheckCount = checks.size();
+    checks.addAll(deliveryChecks);
     if (checks.isEmpty()) {
       candidate.stage = Stage.VERIFIED;
       return;
@@ -169,21 +177,22 @@ final class UpdateIngest {
         .verify(
             checks,
             passed -> {
-              candidate.stage =
-                  passed.cardinality() == checks.size() ? Stage.VERIFIED : Stage.BAD_SIGNATURE;
+              int firstFailed = passed.nextClearBit(0);
+              if (firstFailed < requestCheckCount) {
+                candidate.stage = Stage.BAD_SIGNATURE;
+              } else {
+                candidate.stage = firstFailed < checks.size() ? Stage.BAD_DELIVERY : Stage.VERIFIED;
+              }
               drain();
             });
   }
 
-  /** Returns the checks of all entries, or null if an entry is invalid whatever its signatures. */
-  @Nullable List<SignatureCheck> listChecks(Update update) {
+  static List<SignatureCheck> listRequestChecks(Update update) {
     List<SignatureCheck> checks = new ArrayList<>();
     for (Entry entry : update.body().entries()) {
-      List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, context.chain());
-      if (entryChecks == null) {
-        return null;
+      if (entry instanceof Entry.Submission submission) {
+        checks.add(submission.request().createCheck());
       }
-      checks.addAll(entryChecks);
     }
     return checks;
   }
@@ -233,6 +242,15 @@ final class UpdateIngest {
     if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
       reject(
           candidate.update, candidate.proposal, "an entry's signature or the handover is invalid");
+      return false;
+    }
+    // Such an update may be saved. Once the epoch's end is decided nobody attests or reports in it,
+    // and the hash chain to that end decides whether the update stays.
+    if (candidate.stage == Stage.BAD_DELIVERY && end == null) {
+      EpochSession session = replica.findSession(header.epoch());
+      if (session != null) {
+        session.fraud.onInvalidDelivery(candidate.update);
+      }
       return false;
     }
     Execution execution;

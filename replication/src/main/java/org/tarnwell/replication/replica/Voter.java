@@ -112,7 +112,9 @@ final class Voter {
       SignedAttestation signed = session.attest(kind, id);
       newest.put(kind, signed);
       List<Integer> recipients = kind == Kind.VOTE ? session.members : List.of(session.operator);
-      context.broadcast(recipients, new PeerMessage.Attest(replica.id, signed));
+      context.broadcast(
+          recipients,
+          new PeerMessage.Attest(replica.id, signed, replica.outbound.tags.createTags(signed)));
       session.collector.add(signed);
     }
   }

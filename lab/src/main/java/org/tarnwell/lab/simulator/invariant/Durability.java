@@ -256,11 +256,26 @@ public final class Durability implements SimulationObserver {
     unsaved.forEach(this::execute);
   }
 
+  /** Only a Byzantine signer of a delivery's certificate can tag an invalid signature. */
+  private boolean isAuthentic(Entry entry, List<SignatureCheck> checks) {
+    for (int index = 0; index < checks.size(); index++) {
+      if (!world.getVerifier().verify(checks.get(index))) {
+        if (!(entry instanceof Entry.Delivery delivery)
+            || !model.isByzantine(
+                delivery.proof().header().certificate().signatures().get(index).signer())) {
+          return false;
+        }
+        world.log("invalid_signature_saved", "source=" + delivery.getSource());
+      }
+    }
+    return true;
+  }
+
   private void execute(Update update) {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       List<SignatureCheck> checks = EntryChecks.listChecks(entry, world.getChain().getReader());
-      if (checks == null || !checks.stream().allMatch(world.getVerifier()::verify)) {
+      if (checks == null || !isAuthentic(entry, checks)) {
         throw new InvariantViolation(
             "SavedUpdatesAreValid",
             "update=%s has an invalid signature in entry=%s",

@@ -58,7 +58,7 @@ public record Topology(
         random.nextInt(16) == 0,
         random.nextInt(4) != 0
             ? CommitTuning.DEFAULTS
-            : new CommitTuning(random.nextBoolean(), random.nextBoolean(), 0, 0, 0));
+            : new CommitTuning(random.nextBoolean(), random.nextBoolean(), true, 0, 0, 0));
   }
 
   public Topology withBlockCapacity(int capacity) {

@@ -1,0 +1,161 @@
+package org.tarnwell.lab.byzantine;
+
+import static org.tarnwell.protocol.crypto.MacKey.TAG_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.MacKey;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.replication.message.ChannelTags;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Abuses the tags that stand in for the signature checks of a delivery's certificate. */
+final class TagAttack implements Attack {
+  /** An invalid signature that the node's own checks accept, so that it proposes the delivery. */
+  private static final Signature FORGED_SIGNATURE = Signature.wrap(new byte[Signature.LENGTH]);
+
+  private final AttackContext context;
+  private final Map<Integer, MacKey> keysByVerifier = new HashMap<>();
+
+  TagAttack(AttackContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void advance() {
+    if (context.isEnabled(Behavior.FORGE_TAGS)) {
+      for (EpochRecord epoch : context.listHostedEpochs()) {
+        context.sendToMembers(epoch, new PeerMessage.FetchKey(-1));
+      }
+    }
+  }
+
+  @Override
+  public void overrideChecks(List<SignatureCheck> checks, BitSet passed) {
+    for (int index = 0; index < checks.size(); index++) {
+      if (context.isEnabled(Behavior.FORGE_TAGS)
+          && checks.get(index).signature().equals(FORGED_SIGNATURE)) {
+        passed.set(index);
+      }
+    }
+  }
+
+  @Override
+  public PeerMessage filterInbound(int peer, PeerMessage message) {
+    if (message instanceof PeerMessage.KeyGrant grant) {
+      keysByVerifier.put(peer, new MacKey(grant.key()));
+    }
+    return message instanceof PeerMessage.Deliver deliver
+            && !deliver.tags().isEmpty()
+            && context.appliesAsOperator(Behavior.FORGE_TAGS, deliver.ledger())
+        ? forgeSignature(deliver)
+        : message;
+  }
+
+  /** Replaces its own signature and tags that, or sometimes another signer's under the old tags. */
+  private PeerMessage forgeSignature(PeerMessage.Deliver deliver) {
+    ResultProof proof = deliver.delivery().proof();
+    QuorumProof.Certificate certificate = proof.header().certificate();
+    List<NodeSignature> signatures = new ArrayList<>(certificate.signatures());
+    List<Bytes> rows = new ArrayList<>(deliver.tags());
+    List<SignatureCheck> checks = EntryChecks.listChecks(deliver.delivery(), context.getChain());
+    EpochRecord epoch = context.findCurrentEpoch(deliver.ledger());
+    if (checks == null || epoch == null || rows.size() != signatures.size()) {
+      return deliver;
+    }
+    int index =
+        signatures.stream().map(NodeSignature::signer).toList().indexOf(context.getOperatorId());
+    if (index >= 0) {
+      ByteBuffer tags = ByteBuffer.allocate(epoch.members().size() * TAG_BYTES);
+      for (Seat seat : epoch.members()) {
+        MacKey key = keysByVerifier.get(seat.operator());
+        tags.put(
+            key == null
+                ? new byte[TAG_BYTES]
+                : key.computeTag(checks.get(index).digest(), FORGED_SIGNATURE));
+      }
+      rows.set(index, Bytes.wrap(tags.array()));
+    } else if (context.random.nextInt(16) == 0) {
+      index = context.random.nextInt(signatures.size());
+    } else {
+      return deliver;
+    }
+    signatures.set(index, new NodeSignature(signatures.get(index).signer(), FORGED_SIGNATURE));
+    HeaderProof header =
+        new HeaderProof(
+            proof.header().ancestors(),
+            new QuorumProof.Certificate(certificate.header(), signatures));
+    ResultProof forged = new ResultProof(proof.result(), proof.path(), header);
+    return new PeerMessage.Deliver(
+        deliver.ledger(), new Entry.Delivery(deliver.delivery().messages(), forged), rows);
+  }
+
+  @Override
+  public @Nullable PeerMessage filterOutbound(int peer, PeerMessage message) {
+    if (message instanceof PeerMessage.ProposalTags
+        && context.appliesAsOperator(Behavior.WITHHOLD_TAGS, message.ledger())
+        && isFirstHonestMember(message.ledger(), peer)) {
+      return null;
+    }
+    if (!context.isEnabled(Behavior.CORRUPT_TAGS)) {
+      return message;
+    }
+    return switch (message) {
+      case PeerMessage.KeyGrant grant ->
+          new PeerMessage.KeyGrant(grant.ledger(), context.createRandomHash());
+      case PeerMessage.Attest attest ->
+          new PeerMessage.Attest(
+              attest.ledger(),
+              attest.attestation(),
+              attest.tags().stream()
+                  .map(tags -> new ChannelTags(tags.destination(), corruptTags(tags.tags())))
+                  .toList());
+      case PeerMessage.Deliver deliver ->
+          new PeerMessage.Deliver(
+              deliver.ledger(),
+              deliver.delivery(),
+              deliver.tags().stream()
+                  .skip(context.random.nextInt(2))
+                  .map(this::corruptTags)
+                  .toList());
+      case PeerMessage.ProposalTags tags ->
+          new PeerMessage.ProposalTags(tags.ledger(), corruptTags(tags.tags()));
+      default -> message;
+    };
+  }
+
+  private boolean isFirstHonestMember(int ledger, int peer) {
+    EpochRecord epoch = Objects.requireNonNull(context.findCurrentEpoch(ledger));
+    return epoch.members().stream()
+        .filter(seat -> !context.collusion.isAccomplice(epoch, seat.operator()))
+        .limit(1)
+        .anyMatch(seat -> seat.operator() == peer);
+  }
+
+  /** Changes one byte, and sometimes the length. */
+  private Bytes corruptTags(Bytes tags) {
+    int length = context.random.nextInt(4) == 0 ? context.random.nextInt(200) : tags.getLength();
+    byte[] corrupted = Arrays.copyOf(tags.getArray(), length);
+    if (length > 0) {
+      corrupted[context.random.nextInt(length)]++;
+    }
+    return Bytes.wrap(corrupted);
+  }
+}

@@ -1,0 +1,107 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Operator 0 is a member of the source ledger, and tags an invalid signature of its own. */
+final class DeliveryTagScenariosTest {
+  private final Scenario scenario = new Scenario(5, 1);
+  private final List<Integer> members = scenario.listMembers();
+  private final int source =
+      IntStream.range(1, scenario.world.getNodes().size())
+          .filter(ledger -> scenario.world.getChain().getCurrentEpoch(ledger).findSeat(0) != null)
+          .findFirst()
+          .orElseThrow();
+
+  /** The first payment makes the source's members request their keys. */
+  private void corruptOperator(Behavior... behaviors) {
+    scenario.awaitOutcome(scenario.pay(source, 0, 1), 2);
+    scenario.corrupt(List.of(0), behaviors);
+    scenario.simulation.runBlocks(0.5);
+  }
+
+  private List<PeerMessage.Propose> payAndListDeliveries() {
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    scenario.pay(source, 0, 100);
+    scenario.simulation.runBlocks(0.2);
+    return proposals.stream().filter(propose -> countInvalidSignatures(propose) > 0).toList();
+  }
+
+  private long countInvalidSignatures(PeerMessage.Propose propose) {
+    ChainReader chain = scenario.world.getChain().getReader();
+    return propose.update().body().entries().stream()
+        .flatMap(entry -> Objects.requireNonNull(EntryChecks.listChecks(entry, chain)).stream())
+        .filter(check -> !scenario.world.getVerifier().verify(check))
+        .count();
+  }
+
+  private void assertSaved(PeerMessage.Propose propose) {
+    UpdateId id = propose.update().header().computeId();
+    assertThat(scenario.simulation.getInvariants().getDurability().isSaved(id)).isTrue();
+  }
+
+  @Test
+  void keepsATaggedUpdateThroughRestartsAndATakeover() {
+    corruptOperator(Behavior.FORGE_TAGS);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Certified);
+    assertSaved(payAndListDeliveries().getFirst());
+    UpdateId saved = scenario.getSavedHead();
+
+    scenario.faults.crash(0, Scenario.UNTIL_HEALED);
+    members.forEach(member -> scenario.faults.crash(member, 0.1));
+
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(saved.height());
+    scenario.finish();
+  }
+
+  @Test
+  void deposesTheOperatorAndKeepsTheSeatOfAMemberWithoutTags() {
+    corruptOperator(Behavior.FORGE_TAGS, Behavior.WITHHOLD_TAGS);
+    List<PeerMessage.Attest> attestations = scenario.recordMessages(PeerMessage.Attest.class);
+    // The other members vote and save the update before they learn of the invalid signature.
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages(
+            (_, _, message) ->
+                message instanceof PeerMessage.InvalidDelivery
+                    || message instanceof PeerMessage.FetchUpdates);
+    PeerMessage.Propose propose = payAndListDeliveries().getFirst();
+    assertSaved(propose);
+    assertThat(attestations)
+        .extracting(attest -> attest.attestation().attestation())
+        .contains(new Attestation(Attestation.Kind.VOTE, propose.update().header().computeId()));
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+
+    TakeoverOutcome outcome = scenario.awaitOutcome();
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
+    assertThat(outcome.ranking()).containsExactlyInAnyOrderElementsOf(members);
+    assertThat(scenario.isConvicted(0)).isTrue();
+    scenario.finish();
+  }
+
+  @Test
+  void fallsBackToSignaturesWhenTagsAreCorrupt() {
+    corruptOperator(Behavior.CORRUPT_TAGS);
+    long balance = scenario.getBalance(0);
+
+    scenario.awaitOutcome(scenario.pay(source, 0, 100), 1);
+    scenario.simulation.runBlocks(0.2);
+
+    assertThat(scenario.getBalance(0)).isEqualTo(balance + 100);
+    assertThat(scenario.listOutcomes()).isEmpty();
+    scenario.finish();
+  }
+}
