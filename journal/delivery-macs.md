@@ -52,5 +52,11 @@ Twelve checks fewer are about 450 µs at the roofline's unit cost. The CPU figur
 runs whose noise is about as large. At 300/s the fixed cost of updates dominates and no gain showed. A first run with 60 operators at
 600/s on 8 cores was overloaded and measured nothing. Latency was not measurable on that machine.
 
-The simulator's `FORGE_TAGS`, `WITHHOLD_TAGS` and `CORRUPT_TAGS` attack this path. Seeds 3,001 to 5,000 passed with the final code; 138 of them saved an
-invalid signature, and in 144 a member found one.
+## Simulation
+
+`FORGE_TAGS`, `FORGE_CERTIFICATE`, `WITHHOLD_TAGS` and `CORRUPT_TAGS` attack this path. Seeds 6,001 to 8,000 pass; 108 of
+them save an invalid signature, and in 147 a member finds one.
+
+Two weakened rules test the attacks. Treating an invalid delivery like any invalid update failed at seed 18, on liveness.
+Accepting every tag passed 300 seeds at first, because the attacker rarely altered another signer's signature. With
+`FORGE_CERTIFICATE` added, it fails at seed 16.

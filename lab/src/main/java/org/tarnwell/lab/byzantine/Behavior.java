@@ -18,6 +18,10 @@ public enum Behavior {
   SERVE_STALE,
   /** As operator, proposes deliveries in which its own signature is invalid and has valid tags. */
   FORGE_TAGS,
+  /**
+   * As operator, proposes deliveries in which another's signature is invalid, with the old tags.
+   */
+  FORGE_CERTIFICATE,
   /** As operator, sends one honest member no tags. */
   WITHHOLD_TAGS,
   /** Sends invalid tags and false MAC keys. */

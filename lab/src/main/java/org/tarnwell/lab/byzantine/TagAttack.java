@@ -50,7 +50,7 @@ final class TagAttack implements Attack {
   @Override
   public void overrideChecks(List<SignatureCheck> checks, BitSet passed) {
     for (int index = 0; index < checks.size(); index++) {
-      if (context.isEnabled(Behavior.FORGE_TAGS)
+      if ((context.isEnabled(Behavior.FORGE_TAGS) || context.isEnabled(Behavior.FORGE_CERTIFICATE))
           && checks.get(index).signature().equals(FORGED_SIGNATURE)) {
         passed.set(index);
       }
@@ -64,12 +64,13 @@ final class TagAttack implements Attack {
     }
     return message instanceof PeerMessage.Deliver deliver
             && !deliver.tags().isEmpty()
-            && context.appliesAsOperator(Behavior.FORGE_TAGS, deliver.ledger())
+            && (context.appliesAsOperator(Behavior.FORGE_TAGS, deliver.ledger())
+                || context.appliesAsOperator(Behavior.FORGE_CERTIFICATE, deliver.ledger()))
         ? forgeSignature(deliver)
         : message;
   }
 
-  /** Replaces its own signature and tags that, or sometimes another signer's under the old tags. */
+  /** Replaces its own signature and tags that, or another signer's under the old tags. */
   private PeerMessage forgeSignature(PeerMessage.Deliver deliver) {
     ResultProof proof = deliver.delivery().proof();
     QuorumProof.Certificate certificate = proof.header().certificate();
@@ -82,7 +83,9 @@ final class TagAttack implements Attack {
     }
     int index =
         signatures.stream().map(NodeSignature::signer).toList().indexOf(context.getOperatorId());
-    if (index >= 0) {
+    if (context.isEnabled(Behavior.FORGE_CERTIFICATE)) {
+      index = (index + 1) % signatures.size();
+    } else if (index >= 0) {
       ByteBuffer tags = ByteBuffer.allocate(epoch.members().size() * TAG_BYTES);
       for (Seat seat : epoch.members()) {
         MacKey key = keysByVerifier.get(seat.operator());
@@ -92,8 +95,7 @@ final class TagAttack implements Attack {
                 : key.computeTag(checks.get(index).digest(), FORGED_SIGNATURE));
       }
       rows.set(index, Bytes.wrap(tags.array()));
-    } else if (context.random.nextInt(16) == 0) {
-      index = context.random.nextInt(signatures.size());
+
     } else {
       return deliver;
     }

@@ -145,7 +145,9 @@ final class RandomAttacks {
 
   /** Members that accept an invalid signature by its tag may save it before the others object. */
   private void forgeTags(EpochRecord epoch) {
-    List<Behavior> behaviors = new ArrayList<>(List.of(Behavior.FORGE_TAGS));
+    List<Behavior> behaviors =
+        new ArrayList<>(
+            List.of(random.nextInt(4) == 0 ? Behavior.FORGE_CERTIFICATE : Behavior.FORGE_TAGS));
     if (random.nextBoolean()) {
       behaviors.add(Behavior.WITHHOLD_TAGS);
     }

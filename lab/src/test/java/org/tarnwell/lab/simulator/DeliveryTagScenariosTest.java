@@ -93,6 +93,18 @@ final class DeliveryTagScenariosTest {
   }
 
   @Test
+  void refusesAnAlteredSignatureOfAnHonestSigner() {
+    corruptOperator(Behavior.FORGE_CERTIFICATE);
+    long forgedHeight = payAndListDeliveries().getFirst().update().header().height();
+
+    TakeoverOutcome outcome = scenario.awaitOutcome();
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
+    assertThat(outcome.base().height()).isLessThan(forgedHeight);
+    scenario.finish();
+  }
+
+  @Test
   void fallsBackToSignaturesWhenTagsAreCorrupt() {
     corruptOperator(Behavior.CORRUPT_TAGS);
     long balance = scenario.getBalance(0);
