@@ -20,9 +20,6 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** A node behind a faulty network, with switchable Byzantine behaviors. */
 final class FaultyNode implements NodeEvents {
-  /** The host offers no way to wake its thread, so the node polls for a new state. */
-  private static final long POLL_INTERVAL_US = 50_000;
-
   private final FaultyHost host;
   private final ByzantineNode node;
   private final AtomicReference<@Nullable FaultState> newState;
@@ -54,15 +51,14 @@ final class FaultyNode implements NodeEvents {
   public void start(List<Update> genesis) {
     node.start(genesis);
     host.getState().behaviors().forEach(behavior -> node.setBehavior(behavior, true));
-    pollState();
+    applyNewState();
   }
 
-  private void pollState() {
+  void applyNewState() {
     FaultState state = newState.getAndSet(null);
     if (state != null) {
       applyState(state);
     }
-    host.schedule(POLL_INTERVAL_US, this::pollState);
   }
 
   private void applyState(FaultState state) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.server.NodeServer;
+import org.tarnwell.server.node.NodeRuntime;
 
 /** The main class of a lab network's nodes: the production server around a {@link FaultyNode}. */
 public final class LabNodeMain {
@@ -21,9 +22,14 @@ public final class LabNodeMain {
   public static void main(String[] arguments) throws Exception {
     Path configFile = Path.of(arguments[0]).toAbsolutePath();
     AtomicReference<@Nullable FaultState> newState = new AtomicReference<>();
+    AtomicReference<Runnable> stateListener = new AtomicReference<>(() -> {});
     FaultState initialState =
         new FaultChannel(Objects.requireNonNull(configFile.getParent()))
-            .startListening(newState::set);
+            .startListening(
+                state -> {
+                  newState.set(state);
+                  stateListener.get().run();
+                });
     String tuningJson = System.getProperty(TUNING_PROPERTY);
     CommitTuning tuning =
         tuningJson == null
@@ -31,12 +37,16 @@ public final class LabNodeMain {
             : Json.read(CommitTuning.class, tuningJson.getBytes(StandardCharsets.UTF_8));
     NodeServer.run(
         configFile,
-        (settings, store, host) ->
-            new FaultyNode(
-                settings.withTuning(tuning),
-                store,
-                new FaultyHost(host, initialState),
-                newState,
-                () -> Runtime.getRuntime().halt(CRASH_AFTER_WIN_EXIT_CODE)));
+        (settings, store, host) -> {
+          FaultyNode node =
+              new FaultyNode(
+                  settings.withTuning(tuning),
+                  store,
+                  new FaultyHost(host, initialState),
+                  newState,
+                  () -> Runtime.getRuntime().halt(CRASH_AFTER_WIN_EXIT_CODE));
+          stateListener.set(() -> ((NodeRuntime) host).postEvent(node::applyNewState));
+          return node;
+        });
   }
 }

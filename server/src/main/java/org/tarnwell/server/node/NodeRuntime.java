@@ -106,6 +106,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     follower.pollBlocks();
   }
 
+  /** Runs event on the state machine's thread. Thread-safe. */
+  public void postEvent(Runnable event) {
+    loop.post(event);
+  }
+
   /** Returns "METHOD template" for each route of both listeners. */
   public List<String> listRoutes() {
     return Stream.concat(apiRouter.listRoutes().stream(), adminRouter.listRoutes().stream())
