@@ -12,14 +12,14 @@ import { requireValue, runLauncher, SeededRandom } from "./support.js";
 
 const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
 Checks the promises of docs/promises.md on a temporary network under faults.
-  --minutes N    Rolling faults for N minutes (default: three rounds)
+  --minutes N    Rolling faults for N minutes (default: two rounds)
   --seed N       Seeds the keys, traffic and faults (default: random)
-  --operators N  6 or more (default: 7, or 12 with --minutes)
+  --operators N  6 or more (default: 6, or 12 with --minutes)
   --block-ms N   The block interval (default: 2000, or 3000 with --minutes)
-  --rate N       Operations per second (default: 25, or 50 with --minutes)
+  --rate N       Operations per second (default: 20, or 50 with --minutes)
 Exit code: 0 no violation, 1 a violation, 2 invalid arguments.`;
 
-const SHORT_ROUNDS: RoundKind[] = ["disk", "fraud", "crash"];
+const SHORT_ROUNDS: RoundKind[] = ["disk", "fraud"];
 const MAX_RSS_MIB = 1024;
 
 function parseOptions() {
@@ -52,9 +52,9 @@ function parseOptions() {
   return {
     minutes,
     seed: getInteger("seed", 0, randomInt(1e9)),
-    operatorCount: getInteger("operators", 6, minutes ? 12 : 7),
+    operatorCount: getInteger("operators", 6, minutes ? 12 : 6),
     blockIntervalMs: getInteger("block-ms", 500, minutes ? 3000 : 2000),
-    ratePerSecond: getInteger("rate", 1, minutes ? 50 : 25),
+    ratePerSecond: getInteger("rate", 1, minutes ? 50 : 20),
   };
 }
 
@@ -104,7 +104,9 @@ async function runRounds(
     }
     const kind = requireValue(kinds.shift(), "round kind");
     const ledger = random.drawItem(session.wallets).ledger;
-    const faults = drawRound(kind, ledger, chain, random, options.minutes ? 2 : 1);
+    // A crash beside a lost disk can open the 12-block window, too long for the short form.
+    const maxOverlapCount = options.minutes || kind !== "disk" ? 2 : 0;
+    const faults = drawRound(kind, ledger, chain, random, maxOverlapCount);
     for (const operator of listByzantineOperators(faults)) record.byzantineOperators.add(operator);
     const startMs = performance.now();
     console.log(

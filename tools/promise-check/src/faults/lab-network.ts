@@ -59,8 +59,9 @@ export class LabNetwork {
         );
       } catch (error) {
         // The command refuses to start late, before it applies any fault.
-        if (this.leadMs > 30_000 || !String(error).includes("after --start-at")) throw error;
-        this.leadMs += 2000;
+        const lateMs = /(\d+) ms after --start-at/.exec(String(error))?.[1];
+        if (!lateMs || this.leadMs > 60_000) throw error;
+        this.leadMs += Number(lateMs) + 1000;
       }
     }
   }
