@@ -19,6 +19,7 @@ const BYZANTINE_ACTIONS = [
 export const ROUND_KINDS = [
   "crash",
   "disk",
+  "disks",
   "fraud",
   "evasion",
   "takeover",
@@ -110,12 +111,18 @@ export function drawRound(
           drawDuration(),
         );
       case "disk":
+      case "disks": {
+        const targets =
+          kind === "disk"
+            ? [random.drawItem([operator, operator, random.drawItem(members)])]
+            : selectMinority([]);
         return createFaults(
           random.drawItem(DISK_ACTIONS),
-          random.drawItem([[operator], selectMinority([])]),
+          targets,
           startBlocks,
           drawDuration() / 2,
         );
+      }
       case "fraud":
         return [
           ...createFaults("double_vote", selectMinority([operator]), 0, 4),
