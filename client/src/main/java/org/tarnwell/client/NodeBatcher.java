@@ -36,6 +36,11 @@ final class NodeBatcher {
   /** Each multiple of this many batches in flight to all nodes adds one batchSpacing. */
   private static final int SHARED_BATCHES_PER_SPACING = 16;
 
+  /** Past this many batches to all nodes, a node gets only its reserved batches. */
+  private static final int MAX_SHARED_BATCHES = 3072;
+
+  private static final int RESERVED_BATCHES = 4;
+
   private final String nodeUrl;
   private final URI batchUri;
   private final Transport transport;
@@ -102,6 +107,9 @@ final class NodeBatcher {
   /** Returns the calls to send now, or none after arranging a later flush. */
   private synchronized List<Attempt> takeBatch() {
     if (queue.isEmpty() || inFlightCount >= MAX_IN_FLIGHT_BATCHES) {
+      return List.of();
+    }
+    if (inFlightCount >= RESERVED_BATCHES && sharedInFlightCount.get() >= MAX_SHARED_BATCHES) {
       return List.of();
     }
     long nowNs = System.nanoTime();

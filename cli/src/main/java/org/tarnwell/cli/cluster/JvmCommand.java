@@ -31,6 +31,7 @@ final class JvmCommand {
           C1_ONLY_FLAG,
           "-XX:ActiveProcessorCount=1",
           "-XX:CICompilerCount=1",
+          "-XX:CompileThresholdScaling=0.1",
           "-XX:+UseTransparentHugePages",
           "-Dio.netty.leakDetection.level=disabled");
 

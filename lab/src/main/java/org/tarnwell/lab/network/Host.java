@@ -45,9 +45,9 @@ public final class Host {
 
   /** Starts the processes that are down, and waits until all are ready. */
   public void startProcesses(Duration timeout) throws IOException, InterruptedException {
-    for (FaultInjector injector : injectors) {
-      injector.startProcess();
-    }
+    // In sequence, each start would queue behind the running JVMs, and the last nodes would miss
+    // their quorums' start grace.
+    Tasks.runAll(injectors.stream().<Tasks.Step>map(injector -> injector::startProcess).toList());
     LocalCluster.waitUntilReady(
         indexes.stream().map(index -> SharedFiles.getProcess(cluster, index)).toList(), timeout);
   }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.server.http.Exchange;
@@ -31,6 +32,10 @@ import org.tarnwell.server.http.Exchange;
 public final class NettyTransport implements Transport {
   private static final int DEFAULT_PORT = 80;
 
+  /** With this many connections no spare ones are opened, because file descriptors are limited. */
+  private static final int SPARE_CONNECTION_LIMIT = 4096;
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private final EventLoopGroup eventLoops;
   private final Bootstrap bootstrap;
   private final long oneWayDelayNs;
@@ -79,7 +84,7 @@ public final class NettyTransport implements Transport {
         connection.startExchange(exchange, handler);
       }
       // Connecting costs a round trip, so the pool grows before a call has to wait for it.
-      if (pool.peekFirst() == pool.peekLast()) {
+      if (pool.peekFirst() == pool.peekLast() && connectionCount.get() < SPARE_CONNECTION_LIMIT) {
         openConnection(pool, exchange, pool::addLast, _ -> {});
       }
     } catch (java.util.concurrent.RejectedExecutionException exception) {
@@ -120,6 +125,8 @@ public final class NettyTransport implements Transport {
                   }
                 })
             .connect(uri.getHost(), uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort());
+    connectionCount.incrementAndGet();
+    connecting.channel().closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     connecting.addListener(
         _ -> {
           HttpConnection connection =
