@@ -13,6 +13,9 @@ final class Pacer {
   /** A queue of this many entries halves the interval, since it amortizes the fixed cost. */
   private static final int HALVING_QUEUE_LENGTH = 64;
 
+  /** Without a limit, a busy ledger would propose ever more often as its machines saturate. */
+  private static final int MAX_COUNTED_QUEUE_LENGTH = 2 * HALVING_QUEUE_LENGTH;
+
   private static final int MAX_INTERVALS_PER_BLOCK = 32;
 
   /** The locked path takes three times the packets, so a short pause of a member is waited out. */
@@ -47,7 +50,10 @@ final class Pacer {
     // Falling back must not triple the packets of a member that is only overloaded.
     intervalMicros *= isLocking ? 2 : 1;
     intervalMicros = Math.min(intervalMicros, context.getBlockMicros() / MAX_INTERVALS_PER_BLOCK);
-    intervalMicros = intervalMicros * HALVING_QUEUE_LENGTH / (HALVING_QUEUE_LENGTH + queueLength);
+    intervalMicros =
+        intervalMicros
+            * HALVING_QUEUE_LENGTH
+            / (HALVING_QUEUE_LENGTH + Math.min(queueLength, MAX_COUNTED_QUEUE_LENGTH));
     return Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
   }
 

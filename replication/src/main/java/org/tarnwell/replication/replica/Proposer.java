@@ -34,6 +34,9 @@ final class Proposer {
   /** Members verify only every so many certificates; that keeps their voting window open. */
   private static final int CERTIFICATE_STRIDE = 12;
 
+  /** Keeping an update of this size in memory costs a member more than checking a certificate. */
+  private static final int LARGE_UPDATE_ENTRIES = 128;
+
   /** An idle ledger saves an empty update after this many ticks. */
   private static final int IDLE_TICKS = 3;
 
@@ -279,7 +282,11 @@ final class Proposer {
         (member, own) -> context.send(member, new PeerMessage.ProposalTags(replica.id, own)));
     context.broadcast(
         replica.listParticipants(),
-        new PeerMessage.Propose(replica.id, update, takeCertificate(CERTIFICATE_STRIDE)));
+        new PeerMessage.Propose(
+            replica.id,
+            update,
+            takeCertificate(
+                update.body().entries().size() < LARGE_UPDATE_ENTRIES ? CERTIFICATE_STRIDE : 1)));
   }
 
   private void requestLock(long height) {
