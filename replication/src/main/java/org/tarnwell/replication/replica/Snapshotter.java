@@ -17,7 +17,12 @@ final class Snapshotter {
 
   private static final int MIN_REPLAY_WORK = 1000;
 
-  /** Replaying one result costs about as much as storing this many bytes of snapshot. */
+  /** About two seconds of a restart, unless that would exceed MAX_BYTES_PER_WORK. */
+  private static final int MAX_REPLAY_WORK = 400_000;
+
+  private static final int MAX_BYTES_PER_WORK = 256;
+
+  /** Snapshots add this many written bytes to the 300 that a result takes with its input. */
   private static final int BYTES_PER_WORK = 32;
 
   /** Above this much replay work, a newcomer is better served by a fresh snapshot. */
@@ -67,7 +72,11 @@ final class Snapshotter {
       snapshotBytes = 80L * Objects.requireNonNull(replica.head.findLedger()).getWalletCount();
     }
     // The replicas of a ledger use different thresholds, so that they do not all pause at once.
-    long threshold = Math.max(MIN_REPLAY_WORK, snapshotBytes / BYTES_PER_WORK);
+    long threshold =
+        Math.clamp(
+            snapshotBytes / BYTES_PER_WORK,
+            MIN_REPLAY_WORK,
+            Math.max(MAX_REPLAY_WORK, snapshotBytes / MAX_BYTES_PER_WORK));
     if (pending == null
         && replayWork >= threshold + threshold * (replica.context.self() % 17) / 32) {
       create();
