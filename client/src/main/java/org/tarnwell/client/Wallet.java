@@ -66,12 +66,12 @@ public final class Wallet {
 
   /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
   public CompletableFuture<RequestResult> open() {
-    return submitAction(UUID.randomUUID(), new Action.Open());
+    return submitAction(RequestIds.createId(), new Action.Open());
   }
 
-  /** Pays under a random id. */
+  /** Pays under a new id. */
   public CompletableFuture<RequestResult> pay(Address recipient, long amount, String memo) {
-    return preparePayment(UUID.randomUUID(), recipient, amount, memo).thenCompose(client::send);
+    return preparePayment(RequestIds.createId(), recipient, amount, memo).thenCompose(client::send);
   }
 
   /**

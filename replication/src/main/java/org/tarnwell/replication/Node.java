@@ -38,7 +38,7 @@ import org.tarnwell.replication.storage.Table;
 
 /** One operator's state machine: follows the chain, and routes events to its replicas. */
 public final class Node implements NodeEvents {
-  private static final int STORAGE_VERSION = 2;
+  private static final int STORAGE_VERSION = 3;
 
   /** The amnesia height of a node that has not yet seen the chain's tip since it lost its disk. */
   private static final long UNKNOWN_HEIGHT = -1;

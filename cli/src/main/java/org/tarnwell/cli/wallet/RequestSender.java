@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.ConflictException;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
@@ -51,7 +52,7 @@ public final class RequestSender {
 
   /** Sends action under chosenId, or under a random id if that is null. */
   public RequestResult sendAction(@Nullable UUID chosenId, Action action) throws IOException {
-    UUID id = chosenId != null ? chosenId : UUID.randomUUID();
+    UUID id = chosenId != null ? chosenId : RequestIds.createId();
     // Storing precedes the lookup: if a concurrent command has just deleted its request, the lookup
     // finds that request's outcome.
     SignedRequest signed = pending.storeRequest(wallet.prepareRequest(id, action).join(), null);

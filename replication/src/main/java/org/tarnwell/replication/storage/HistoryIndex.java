@@ -8,8 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.crypto.Domain;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -23,13 +21,12 @@ public final class HistoryIndex {
   private static final int MAX_OPEN_WORK = 100_000;
 
   private static final int UPDATE_WORK = 32;
-  private static final int FINGERPRINT_BYTES = 16;
+  private static final int WALLET_PREFIX_BYTES = 16;
 
   /** A history entry and its position. */
   public record HistoryRow(Location location, Result.WalletEntry entry) {}
 
   /** Identifies a request. */
-  @Domain(45)
   public record RequestKey(PublicKey wallet, UUID id) {
     /** Returns the request whose outcome is result, or null if it is no outcome. */
     public static @Nullable RequestKey findForResult(Result result) {
@@ -179,10 +176,13 @@ public final class HistoryIndex {
     return rows;
   }
 
+  /** The id comes first, so that time-ordered ids touch only the newest part of the index. */
   private byte[] createRequestKey(RequestKey request) {
     return Table.REQUEST_INDEX
-        .beginKey(ledger, FINGERPRINT_BYTES)
-        .put(Hashing.hash(request).getArray(), 0, FINGERPRINT_BYTES)
+        .beginKey(ledger, 2 * Long.BYTES + WALLET_PREFIX_BYTES)
+        .putLong(request.id().getMostSignificantBits())
+        .putLong(request.id().getLeastSignificantBits())
+        .put(request.wallet().getArray(), 0, WALLET_PREFIX_BYTES)
         .array();
   }
 }

@@ -22,6 +22,14 @@ public enum Table {
   EPOCH_STATE,
   RESULT_BLOCK;
 
+  /**
+   * Returns whether key is in a table of large values that are written once, read by key only, and
+   * deleted only by a rollback. A store need not include such keys in a scan.
+   */
+  public static boolean isArchiveKey(byte[] key) {
+    return key.length > 0 && (key[0] == BODY.ordinal() || key[0] == RESULT_BLOCK.ordinal());
+  }
+
   /** Returns a buffer for a key of this table with columnBytes bytes after the id. */
   public ByteBuffer beginKey(int id, int columnBytes) {
     return ByteBuffer.allocate(5 + columnBytes).put((byte) ordinal()).putInt(id);

@@ -2,8 +2,10 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,11 +13,23 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.*;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.ResourceLimits;
 
-/** One RocksDB instance. Reads are thread-safe; one thread writes at a time. */
+/**
+ * One RocksDB instance. Update bodies and results have a column family of their own, whose large
+ * values go to blob files that no compaction rewrites. Reads are thread-safe; one thread writes at
+ * a time.
+ */
 final class Database implements AutoCloseable {
   private static final long MIB = 1024 * 1024;
+  private static final byte[] ARCHIVE_FAMILY = "archive".getBytes(StandardCharsets.US_ASCII);
+  private static final int MIN_BLOB_BYTES = 1024;
+  private static final int MAX_LOG_FILES = 4;
 
   /** Marks a deletion in a map of writes, by identity. */
   static final byte[] TOMBSTONE = new byte[0];
@@ -30,7 +44,10 @@ final class Database implements AutoCloseable {
   private final SyncMarker marker;
   private final LRUCache cache;
   private final BloomFilter filter = new BloomFilter(10);
-  private final Options options = new Options();
+  private final DBOptions options = new DBOptions();
+  private final ColumnFamilyOptions indexOptions;
+  private final ColumnFamilyOptions archiveOptions;
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
   private final WriteOptions unsyncedWrite = new WriteOptions();
   private final RocksDB rocks;
@@ -40,13 +57,27 @@ final class Database implements AutoCloseable {
     DurableFiles.syncParent(directory);
     marker = new SyncMarker(directory);
     cache = new LRUCache(limits.getBlockCacheMib() * MIB, 0, false, 0.5);
-    configureOptions(limits.getMemtableMib() * MIB);
+    long memtableBytes = limits.getMemtableMib() * MIB;
+    configureOptions(memtableBytes);
+    indexOptions =
+        createFamilyOptions(memtableBytes)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true);
+    archiveOptions =
+        createFamilyOptions(memtableBytes).setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_BYTES);
     List<String> logFiles = listLogFiles();
     if (marker.getSequence() > 0 && !Files.exists(directory.resolve("CURRENT"))) {
       throw new CorruptStoreException(directory, "file=CURRENT is missing", null);
     }
     try {
-      rocks = RocksDB.open(options, directory.toString());
+      rocks =
+          RocksDB.open(
+              options,
+              directory.toString(),
+              List.of(
+                  new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, indexOptions),
+                  new ColumnFamilyDescriptor(ARCHIVE_FAMILY, archiveOptions)),
+              families);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
@@ -69,19 +100,12 @@ final class Database implements AutoCloseable {
   private void configureOptions(long memtableBytes) {
     options
         .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         // Overwriting an old log file needs no metadata sync.
-        .setRecycleLogFileNum(2)
-        .setWriteBufferSize(memtableBytes)
-        .setMaxWriteBufferNumber(3)
-        .setMemtablePrefixBloomSizeRatio(0.02)
-        .setMemtableWholeKeyFiltering(true)
-        // Keys, hashes and signatures do not compress. Universal compaction rewrites history least.
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(8)
-        .setLevel0SlowdownWritesTrigger(32)
-        .setLevel0StopWritesTrigger(48)
+        .setRecycleLogFileNum(MAX_LOG_FILES)
+        .setMaxTotalWalSize(MAX_LOG_FILES * memtableBytes)
+        .setMaxOpenFiles(1024)
         .setMaxBackgroundJobs(2)
         .setMaxFileOpeningThreads(1)
         .setAllowConcurrentMemtableWrite(false)
@@ -89,7 +113,19 @@ final class Database implements AutoCloseable {
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(4)
-        .setManifestPreallocationSize(64 * 1024)
+        .setManifestPreallocationSize(64 * 1024);
+  }
+
+  private ColumnFamilyOptions createFamilyOptions(long memtableBytes) {
+    return new ColumnFamilyOptions()
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(3)
+        // Keys, hashes and signatures do not compress. Universal compaction rewrites history least.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0SlowdownWritesTrigger(32)
+        .setLevel0StopWritesTrigger(48)
         // Partitioned indexes and filters live in the cache, so memory does not grow with history.
         .setTableFormatConfig(
             new BlockBasedTableConfig()
@@ -113,19 +149,26 @@ final class Database implements AutoCloseable {
     }
   }
 
+  private ColumnFamilyHandle getFamily(byte[] key) {
+    return families.get(Table.isArchiveKey(key) ? 1 : 0);
+  }
+
   boolean isEmpty() {
     return rocks.getLatestSequenceNumber() == 0;
   }
 
   byte @Nullable [] readValue(byte[] key) {
     try {
-      return rocks.get(key);
+      return rocks.get(getFamily(key), key);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
   }
 
-  /** Visits the rows with fromKey <= key < toKey in order, until visitor returns false. */
+  /**
+   * Visits the rows, except archive rows, with fromKey <= key < toKey in order, until visitor
+   * returns false.
+   */
   void visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     try (Slice upperBound = new Slice(toKey);
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
@@ -145,9 +188,9 @@ final class Database implements AutoCloseable {
     try (WriteBatch batch = new WriteBatch()) {
       for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
         if (isTombstone(write.getValue())) {
-          batch.delete(write.getKey());
+          batch.delete(getFamily(write.getKey()), write.getKey());
         } else {
-          batch.put(write.getKey(), write.getValue());
+          batch.put(getFamily(write.getKey()), write.getKey(), write.getValue());
         }
       }
       if (!writes.isEmpty()) {
@@ -190,10 +233,13 @@ final class Database implements AutoCloseable {
 
   @Override
   public void close() {
+    families.forEach(ColumnFamilyHandle::close);
     rocks.close();
     syncedWrite.close();
     unsyncedWrite.close();
     options.close();
+    indexOptions.close();
+    archiveOptions.close();
     filter.close();
     cache.close();
   }
