@@ -1,6 +1,7 @@
 package org.tarnwell.lab;
 
 import org.tarnwell.cli.common.Errors;
+import org.tarnwell.lab.command.AgeCommand;
 import org.tarnwell.lab.command.HostCommand;
 import org.tarnwell.lab.command.LoadCommand;
 import org.tarnwell.lab.command.MergeCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       HostCommand.class,
       LoadCommand.class,
       MergeCommand.class,
+      AgeCommand.class,
       SimulateCommand.class
     })
 public final class Main {
