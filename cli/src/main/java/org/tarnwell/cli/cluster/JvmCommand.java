@@ -53,20 +53,34 @@ final class JvmCommand {
   private static final int INITIAL_HEAP_BYTES_PER_WALLET = 512;
   private static final int MAXIMUM_HEAP_BYTES_PER_WALLET = 2048;
 
+  private static final int YOUNG_BYTES_PER_WALLET = 8192;
+  private static final int MAX_YOUNG_MIB = 256;
+
   private JvmCommand() {}
 
   /**
    * Sizes the heap. The serial collector commits only what it needs, so the maximum is generous: a
    * takeover or rotation can add the largest ledger to any node.
    */
-  static List<String> createHeapFlags(long hostedWalletCount, long largestLedgerWalletCount) {
+  static List<String> createHeapFlags(
+      ClusterAddresses addresses, long hostedWalletCount, long largestLedgerWalletCount) {
     long initialMib =
         BASE_INITIAL_HEAP_MIB + ((hostedWalletCount * INITIAL_HEAP_BYTES_PER_WALLET) >> 20);
     long maximumMib =
         BASE_MAXIMUM_HEAP_MIB
             + (((hostedWalletCount + largestLedgerWalletCount) * MAXIMUM_HEAP_BYTES_PER_WALLET)
                 >> 20);
-    return List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m");
+    long youngMib = Math.min(MAX_YOUNG_MIB, (hostedWalletCount * YOUNG_BYTES_PER_WALLET) >> 20);
+    if (isDense(addresses)
+        || addresses.getMaxNodesPerHost() == 1
+        || youngMib < BASE_INITIAL_HEAP_MIB) {
+      return List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m");
+    }
+    // Transfers in flight must die young, or collections take a tenth of all CPU and pause commits.
+    return List.of(
+        "-Xmn" + youngMib + "m",
+        "-Xms" + (initialMib + 2 * youngMib) + "m",
+        "-Xmx" + (maximumMib + youngMib) + "m");
   }
 
   /** Returns whether more nodes share one host than this machine has cores. */

@@ -252,7 +252,8 @@ public final class LocalCluster {
       List<String> extraFlags) {
     List<String> flags =
         new ArrayList<>(
-            JvmCommand.createHeapFlags(walletCount, manifest.largestLedgerWalletCount()));
+            JvmCommand.createHeapFlags(
+                manifest.addresses(), walletCount, manifest.largestLedgerWalletCount()));
     flags.addAll(densityFlags);
     flags.addAll(extraFlags);
     List<String> command = new ArrayList<>();
