@@ -33,15 +33,15 @@ public final class AgeBenchmark {
   private static final int QUORUM_SIZE = 3;
 
   /** Short blocks make the 63-block replay window a small part of the history, as it is in use. */
-  private static final int BLOCK_INTERVAL_MS = 1000;
+  private static final int BLOCK_INTERVAL_MS = 2000;
 
   private static final long OPENING_BALANCE = 1_000_000_000;
   private static final int RESTART_COUNT = 3;
 
   /** Separates the restarts, so that they find the newest snapshot at different distances. */
-  private static final int TRANSFERS_BETWEEN_RESTARTS = 100_000;
+  private static final int TRANSFERS_BETWEEN_RESTARTS = 70_000;
 
-  private static final int READ_COUNT = 1000;
+  private static final int READ_COUNT = 300;
   private static final int PAGE_ENTRIES = 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Seeds SEEDS = new Seeds(1);

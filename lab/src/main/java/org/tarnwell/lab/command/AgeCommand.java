@@ -23,7 +23,7 @@ public final class AgeCommand implements Callable<Integer> {
       names = "--transfers",
       paramLabel = "N",
       split = ",",
-      defaultValue = "1000000,10000000",
+      defaultValue = "500000,5000000",
       description =
           "The history lengths, each at least twice the one before (default: ${DEFAULT-VALUE}). A million take about 3 GB.")
   private List<Integer> transferCounts = new ArrayList<>();

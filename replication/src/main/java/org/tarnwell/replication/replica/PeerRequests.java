@@ -82,11 +82,11 @@ public final class PeerRequests {
     }
   }
 
-  /** Waits at most one tick, which is less than the requester's timeout. */
+  /** Gives up after a tick, by when the requester has asked again. */
   private void runAfterSnapshot(Replica replica, int remainingPollCount, Runnable task) {
-    if (remainingPollCount == 0 || !replica.snapshotter.hasten()) {
+    if (!replica.snapshotter.hasten()) {
       task.run();
-    } else {
+    } else if (remainingPollCount > 0) {
       context
           .host()
           .schedule(

@@ -51,6 +51,7 @@ final class Snapshotter {
   private final Replica replica;
   private long replayWork;
   private long snapshotBytes = -1;
+  private long freshUntilMicros = Long.MIN_VALUE;
   private @Nullable Pending pending;
 
   Snapshotter(Replica replica) {
@@ -85,8 +86,10 @@ final class Snapshotter {
 
   /** Begins a snapshot for a newcomer if the stored one is old. Returns whether one is imminent. */
   boolean refresh() {
-    if (pending == null
-        && (replayWork > REFRESH_WORK || replica.head.getSnapshots().findManifest() == null)) {
+    // Under load a snapshot is old at once, and a requester would wait for one after another.
+    boolean isOld =
+        replayWork > REFRESH_WORK && replica.context.getTimeMicros() >= freshUntilMicros;
+    if (pending == null && (isOld || replica.head.getSnapshots().findManifest() == null)) {
       create();
     }
     return hasten();
@@ -146,6 +149,7 @@ final class Snapshotter {
           .getSnapshots()
           .commitSnapshot(new SnapshotManifest(pending.header, proof, pending.chunkCount));
       pending = null;
+      freshUntilMicros = replica.context.getTimeMicros() + replica.context.getBlockMicros();
     }
   }
 }

@@ -22,10 +22,7 @@ public enum Table {
   EPOCH_STATE,
   RESULT_BLOCK;
 
-  /**
-   * Returns whether key is in a table of large values that are written once, read by key only, and
-   * deleted only by a rollback. A store need not include such keys in a scan.
-   */
+  /** Returns whether key is in a table of large values that only a rollback ever deletes. */
   public static boolean isArchiveKey(byte[] key) {
     return key.length > 0 && (key[0] == BODY.ordinal() || key[0] == RESULT_BLOCK.ordinal());
   }

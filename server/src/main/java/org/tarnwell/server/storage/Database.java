@@ -165,19 +165,33 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /**
-   * Visits the rows, except archive rows, with fromKey <= key < toKey in order, until visitor
-   * returns false.
-   */
+  /** Visits the rows with fromKey <= key < toKey in order, until visitor returns false. */
   void visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    // A key's first byte selects its column family.
+    byte[] startKey = fromKey;
+    int firstByte = fromKey.length == 0 ? -1 : Byte.toUnsignedInt(fromKey[0]);
+    for (int next = firstByte + 1; next <= Byte.toUnsignedInt(toKey[0]); next++) {
+      byte[] endKey = {(byte) next};
+      if (!visitFamilyRows(startKey, endKey, visitor)) {
+        return;
+      }
+      startKey = endKey;
+    }
+    visitFamilyRows(startKey, toKey, visitor);
+  }
+
+  /** Returns whether it visited the whole range. */
+  private boolean visitFamilyRows(
+      byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     try (Slice upperBound = new Slice(toKey);
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
-        RocksIterator iterator = rocks.newIterator(readOptions)) {
+        RocksIterator iterator = rocks.newIterator(getFamily(fromKey), readOptions)) {
       iterator.seek(fromKey);
       while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
         iterator.next();
       }
       iterator.status();
+      return !iterator.isValid();
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
