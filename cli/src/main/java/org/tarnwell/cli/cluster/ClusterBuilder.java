@@ -16,6 +16,7 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.ChainConfig;
 import org.tarnwell.server.GenesisFiles;
 import org.tarnwell.server.NodeConfig;
+import org.tarnwell.server.ResourceLimits;
 
 /**
  * Writes the keys, configuration and genesis data of a new cluster. It leaves no process running.
@@ -25,6 +26,10 @@ public final class ClusterBuilder {
 
   /** Fewer nodes start sooner without the training run. */
   private static final int MIN_AOT_OPERATOR_COUNT = 48;
+
+  /** All wallets of a test cluster share a few addresses, so only the node's own limits apply. */
+  private static final ResourceLimits LIMITS =
+      new ResourceLimits(null, null, 1_000_000, null, null, null, null, null);
 
   private final ClusterSpec spec;
   private LaunchOptions launch = LaunchOptions.DEFAULT;
@@ -138,7 +143,9 @@ public final class ClusterBuilder {
                 node.peer(),
                 node.api(),
                 node.admin(),
-                ProcessFiles.ADMIN_TOKEN_FILE)));
+                ProcessFiles.ADMIN_TOKEN_FILE,
+                null,
+                LIMITS)));
   }
 
   /**
