@@ -48,7 +48,4 @@ wallets alone and 137 to 266 ms with the fingerprints; restoring took 0.8 to 1.1
 - `paidToPool` is cumulative and grows on acknowledgements and stale draws, neither of which can be refused. The overflow
   check therefore sits on the debit and counts both in advance, which is why the state holds a draw limit.
 
-## Open
-
-`createSnapshot` blocks its caller, and the index rebuilds in one step when it doubles. If either shows in the tail
-latency of a large ledger, the pages allow a copy-on-write snapshot that another thread encodes.
+The pauses of snapshots and of index growth were removed later: [snapshots.md](snapshots.md).

@@ -49,3 +49,4 @@ Indexes and bloom filters are partitioned and live in the block cache, so memory
 history. Compression is off, because the values are mostly keys, hashes and signatures. Universal
 compaction was chosen for its lower write amplification; it was not compared with leveled
 compaction, and it can need twice the data size on disk.
+Bodies and results are exempt from compaction: [history-index.md](history-index.md).

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -354,6 +355,29 @@ class WalletApiTest {
     expectProblem(fixture.sendGet(port, "/v1/ledgers/7/updates"), 429, ProblemCode.OVERLOADED);
     thread.runOnLoop(() -> replies.forEach(reply -> reply.accept(EMPTY_PAGE)));
     assertThat(fixture.sendGet(port, "/v1/ledgers/7/updates").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesOnlyTheSubmissionsOfABatchUnderOverload() throws Exception {
+    restartNode(new ResourceLimits(null, null, null, 64, null, null, null, null));
+    fixture.node.callHandler = (_, reply) -> reply.accept(EMPTY_PAGE);
+    List<LedgerCall> calls =
+        new ArrayList<>(
+            Collections.nCopies(100, new LedgerCall(0, false, new Call.Submit(createTransfer(1)))));
+    calls.add(new LedgerCall(0, false, new Call.GetCredit(1, 1)));
+    InputStream body =
+        fixture
+            .client
+            .send(
+                ServerFixture.createRequest(
+                    port, "POST", "/v1/batch", Json.write(new Batch(calls))),
+                HttpResponse.BodyHandlers.ofInputStream())
+            .body();
+    List<String> lines = new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+    assertThat(lines).hasSize(101);
+    assertThat(lines.stream().filter(line -> !line.contains("overloaded")))
+        .containsExactly(
+            new String(Json.write(new Batch.Item(100, EMPTY_PAGE)), StandardCharsets.UTF_8));
   }
 
   @Test
