@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * Runs an asynchronous query for many wallet or ledger indexes, with a bounded number outstanding.
  */
 final class QuerySweep {
-  private static final int MAX_OUTSTANDING_QUERIES = 4096;
+  private static final int MAX_OUTSTANDING_QUERIES = 1024;
 
   private QuerySweep() {}
 

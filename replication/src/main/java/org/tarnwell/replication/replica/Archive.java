@@ -22,7 +22,7 @@ import org.tarnwell.replication.storage.SnapshotStore;
 /** Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. */
 public final class Archive {
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  static final int MAX_HISTORY_UPDATES = 256;
+  static final int MAX_HISTORY_UPDATES = 64;
 
   private final NodeContext context;
 

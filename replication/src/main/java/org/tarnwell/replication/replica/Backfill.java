@@ -18,8 +18,13 @@ import org.tarnwell.replication.storage.ResultStore;
 
 /** Fetches, newest first, the history that a snapshot skipped. */
 final class Backfill {
-  /** The pause between batches, which leaves the node time for its live work. */
-  private static final long PAUSE_MICROS = 20_000;
+  /** A batch is followed by a pause this many times as long, which is left to the live work. */
+  private static final int PAUSE_FACTOR = 15;
+
+  private static final long MIN_PAUSE_MICROS = 10_000;
+
+  /** An operator holds a certificate for each update; checking them all would double the work. */
+  private static final int CERTIFICATE_STRIDE = 12;
 
   /** A peer's turn ends after this many ticks, so that a slow one delays only its own share. */
   private static final int TURN_TICKS = 2 * NodeContext.TICKS_PER_BLOCK;
@@ -78,6 +83,7 @@ final class Backfill {
     if (sender != peer || history.updates().size() > Archive.MAX_HISTORY_UPDATES) {
       return;
     }
+    long startMicros = context.getTimeMicros();
     LedgerLog log = replica.head.getLog();
     Set<Header> stored = new HashSet<>();
     for (ExecutedUpdate executed : history.updates()) {
@@ -91,8 +97,12 @@ final class Backfill {
     }
     boolean progressed = !stored.isEmpty();
     updatesWithoutCertificate += stored.size();
+    long nextHeight = 0;
     for (QuorumProof.Certificate certificate : history.certificates()) {
-      if (stored.remove(certificate.header()) && context.verify(certificate)) {
+      if (certificate.header().height() >= nextHeight
+          && stored.remove(certificate.header())
+          && context.verify(certificate)) {
+        nextHeight = certificate.header().height() + CERTIFICATE_STRIDE;
         updatesWithoutCertificate =
             Math.min(
                 updatesWithoutCertificate,
@@ -109,7 +119,9 @@ final class Backfill {
     }
     if (progressed) {
       requestedAtMicros = context.getTimeMicros();
-      context.host().schedule(PAUSE_MICROS, this::request);
+      long pauseMicros =
+          Math.max(MIN_PAUSE_MICROS, PAUSE_FACTOR * (requestedAtMicros - startMicros));
+      context.host().schedule(Math.min(pauseMicros, context.getTickMicros()), this::request);
     }
   }
 

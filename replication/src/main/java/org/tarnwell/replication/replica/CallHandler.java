@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
@@ -131,6 +132,15 @@ final class CallHandler {
           .accept(
               Answer.Problem.create(
                   ProblemCode.MALFORMED, "the request's wallet is not on ledger=" + replica.id));
+      return;
+    }
+    // Retries pile up while a destination is frozen, and must not cost a signature check each.
+    Request request = submission.request().request();
+    Admission admission =
+        Objects.requireNonNull(replica.head.findLedger()).checkRequest(request, context.chain());
+    if (admission == Admission.DESTINATION_UNAVAILABLE
+        && replica.head.getLog().getIndex().findRequest(RequestKey.create(request)) == null) {
+      submission.reply().accept(PendingCalls.createProblem(request, admission));
       return;
     }
     verifyingCount++;

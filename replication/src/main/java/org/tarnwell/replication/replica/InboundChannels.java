@@ -230,7 +230,11 @@ final class InboundChannels {
     if (ledger == null || session == null) {
       return;
     }
-    expectations.entrySet().removeIf(entry -> !pursue(entry.getKey(), entry.getValue(), ledger));
+    // Without a live operator nothing can be included, and the next epoch is sent every backlog.
+    boolean isServing = !session.isFrozen() && session.roster.isAlive(session.operator);
+    if (isServing) {
+      expectations.entrySet().removeIf(entry -> !pursue(entry.getKey(), entry.getValue(), ledger));
+    }
     for (Map.Entry<Integer, Held> entry : List.copyOf(held.entrySet())) {
       int source = entry.getKey();
       Held waiting = entry.getValue();
@@ -242,7 +246,7 @@ final class InboundChannels {
         expect(source, getLastSequence(waiting.delivery), -1);
       } else if (sequence >= waiting.firstSequence) {
         held.put(source, new Held(waiting.delivery));
-      } else if (session.isMember() && !session.isFrozen() && ++waiting.tickCount % 3 == 2) {
+      } else if (session.isMember() && isServing && ++waiting.tickCount % 3 == 2) {
         // The other members must time the operator too, since only a majority can depose it.
         context.broadcast(
             session.participants, new PeerMessage.Deliver(replica.id, waiting.delivery));
