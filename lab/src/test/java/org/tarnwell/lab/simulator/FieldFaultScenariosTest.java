@@ -182,11 +182,8 @@ class FieldFaultScenariosTest {
   void oneStoppedMemberCostsNothingAndStoppedMajorityGivesNoAnswer() {
     Scenario scenario = new Scenario(5, 10);
     scenario.faults.crash(1, UNTIL_HEALED);
-    // The first update waits 150 ms for the missing prevote. The next takes the locked path at
-    // once.
-    SimulatedRequest first = scenario.payLocally();
-    scenario.simulation.runBlocks(0.018);
-    assertThat(first.getState()).isEqualTo(State.COMPLETED);
+    // The kernel closes a stopped process's connections.
+    scenario.world.getNode(0).post(events -> events.onPeerReset(1));
     SimulatedRequest unaffected = scenario.payLocally();
     scenario.simulation.runBlocks(0.005);
     assertThat(unaffected.getState()).isEqualTo(State.COMPLETED);
@@ -197,6 +194,23 @@ class FieldFaultScenariosTest {
     assertThat(blocked.getState()).isEqualTo(State.PENDING);
     scenario.finish();
     assertThat(blocked.getState()).isEqualTo(State.COMPLETED);
+  }
+
+  /** No connection closes, so only the unanimity timeout of 150 ms reveals the fault. */
+  @Test
+  void silentMemberDelaysOneUpdateByTheUnanimityTimeout() {
+    Scenario scenario = new Scenario(5, 10);
+    scenario.faults.pause(1, UNTIL_HEALED);
+    SimulatedRequest first = scenario.payLocally();
+    scenario.simulation.runBlocks(0.018);
+    assertThat(first.getState()).isEqualTo(State.COMPLETED);
+
+    for (int round = 0; round < 20; round++) {
+      SimulatedRequest later = scenario.payLocally();
+      scenario.simulation.runBlocks(0.005);
+      assertThat(later.getState()).isEqualTo(State.COMPLETED);
+      scenario.simulation.runBlocks(0.1);
+    }
   }
 
   /** The wallets compare every accepted page with the saved history. */

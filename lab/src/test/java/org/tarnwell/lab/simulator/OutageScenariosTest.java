@@ -3,6 +3,7 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -22,15 +23,20 @@ class OutageScenariosTest {
   private static final List<Double> OFFSET_BLOCKS = List.of(0.05, 0.3, 0.48, 0.55, 0.8);
 
   @ParameterizedTest
-  @EnumSource(names = {"FORGE_TRANSFER", "INFLATE_BALANCE"})
+  @EnumSource(names = {"FORGE_TRANSFER", "INFLATE_BALANCE", "EQUIVOCATE"})
   void fraudCostsTwoBlocks(Behavior behavior) {
     checkOutage(5, 2, scenario -> scenario.corrupt(List.of(0), behavior));
   }
 
-  /** Reports can miss the next block, and a winner on the losing fork claims one block later. */
-  @Test
-  void equivocationCostsTwoBlocksAndTheTimeToReport() {
-    checkOutage(5, 2.25, scenario -> scenario.corrupt(List.of(0), Behavior.EQUIVOCATE));
+  /** The reports miss the next block, and in some seeds the winner is on the losing fork. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void equivocationJustBeforeABlockCostsTwoBlocks(int quorumSize) {
+    checkOutage(
+        quorumSize,
+        2,
+        Collections.nCopies(12, 0.48),
+        scenario -> scenario.corrupt(List.of(0), Behavior.EQUIVOCATE));
   }
 
   @ParameterizedTest
@@ -88,9 +94,14 @@ class OutageScenariosTest {
   }
 
   private static void checkOutage(int quorumSize, double maxBlocks, Consumer<Scenario> fault) {
-    for (int index = 0; index < OFFSET_BLOCKS.size(); index++) {
+    checkOutage(quorumSize, maxBlocks, OFFSET_BLOCKS, fault);
+  }
+
+  private static void checkOutage(
+      int quorumSize, double maxBlocks, List<Double> offsetBlocks, Consumer<Scenario> fault) {
+    for (int index = 0; index < offsetBlocks.size(); index++) {
       Scenario scenario = new Scenario(quorumSize, index);
-      scenario.simulation.runBlocks(OFFSET_BLOCKS.get(index));
+      scenario.simulation.runBlocks(offsetBlocks.get(index));
       fault.accept(scenario);
 
       long startMicros = scenario.world.getLoop().getTimeMicros();

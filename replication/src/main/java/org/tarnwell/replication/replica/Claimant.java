@@ -122,10 +122,18 @@ final class Claimant {
     }
     TakeoverOutcome outcome = session.freezer.findOutcome();
     int rank = outcome == null ? -1 : outcome.ranking().indexOf(context.self());
-    return outcome != null
-        && rank >= 0
-        && session.freezer.isTurnOpen(outcome, rank)
-        && outcome.base().equals(base)
-        && replica.head.contains(base);
+    if (outcome == null
+        || rank < 0
+        || !session.freezer.isTurnOpen(outcome, rank)
+        || !outcome.base().equals(base)) {
+      return false;
+    }
+    if (replica.head.contains(base) || replica.predictedBase.isHeld(base)) {
+      return true;
+    }
+    if (session.getRecord().state() == EpochRecord.State.ACTIVE) {
+      replica.predictedBase.fetch(base, session.members);
+    }
+    return false;
   }
 }

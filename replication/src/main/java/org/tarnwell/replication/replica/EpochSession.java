@@ -36,7 +36,7 @@ final class EpochSession {
   final @Nullable Voter voter;
   final @Nullable FaultDetector detector;
   final Reconfigurer reconfigurer;
-  private final Claimant claimant;
+  final Claimant claimant;
   private final Rows rows;
   private EpochRecord record;
   private EpochState state;

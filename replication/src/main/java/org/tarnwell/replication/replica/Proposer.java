@@ -61,6 +61,7 @@ final class Proposer {
   private long scheduledAtMicros = Long.MAX_VALUE;
   private long passedOnHeight;
   private long lockRequestedHeight;
+  private long minCosignedHeight = 1;
   private boolean isLocking = true;
   private boolean isHeartbeatDue = true;
   private boolean areAcknowledgementsDue;
@@ -289,6 +290,19 @@ final class Proposer {
                 update.body().entries().size() < LARGE_UPDATE_ENTRIES ? CERTIFICATE_STRIDE : 1)));
   }
 
+  /** A member whose connection closed may have stopped, so the timeout is not waited out. */
+  void onPeerReset(int peer) {
+    if (!session.members.contains(peer)) {
+      return;
+    }
+    long height = replica.head.getHeight();
+    minCosignedHeight = height + 1;
+    if (!isLocking && height > session.getCertifiedHeight()) {
+      requestLock(height);
+    }
+    isLocking = true;
+  }
+
   private void requestLock(long height) {
     lockRequestedHeight = Math.max(lockRequestedHeight, height);
     context.broadcast(
@@ -297,7 +311,7 @@ final class Proposer {
 
   /** Returns whether the locked path shows that no member is dead or lagging. */
   private boolean areAllMembersCosigning() {
-    long expectedHeight = Math.max(1, session.getCertifiedHeight() - 1);
+    long expectedHeight = Math.max(minCosignedHeight, session.getCertifiedHeight() - 1);
     return session.members.stream()
         .allMatch(member -> session.roster.getVotedHeight(member) >= expectedHeight);
   }

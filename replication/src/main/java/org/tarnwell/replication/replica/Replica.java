@@ -35,6 +35,7 @@ public final class Replica {
   final UpdateIngest ingest;
   final DeferredChecks deferredChecks;
   final Synchronizer synchronizer;
+  final PredictedBase predictedBase;
   final Snapshotter snapshotter;
   final OutboundChannels outbound;
   final InboundChannels inbound;
@@ -59,6 +60,7 @@ public final class Replica {
     ingest = new UpdateIngest(this);
     deferredChecks = new DeferredChecks(this);
     synchronizer = new Synchronizer(this);
+    predictedBase = new PredictedBase(this);
     snapshotter = new Snapshotter(this);
     outbound = new OutboundChannels(this);
     inbound = new InboundChannels(this);
@@ -88,6 +90,7 @@ public final class Replica {
       }
     }
     discardVoidUpdates();
+    predictedBase.onChainAdvanced();
     UpdateId start = open.getFirst().start();
     if (start != null && head.contains(start)) {
       deferredChecks.discardThrough(start.height());
@@ -270,7 +273,7 @@ public final class Replica {
       case PeerMessage.ProposalTags tags when participants.contains(peer) ->
           inboundTags.onProposalTags(peer, tags.tags());
       case PeerMessage.Certified certified -> offerProof(certified.proof());
-      case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
+      case PeerMessage.Updates updates -> onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);
       case PeerMessage.History history -> backfill.onHistory(peer, history);
       case PeerMessage.Deliver deliver -> {
@@ -285,6 +288,16 @@ public final class Replica {
           session.onMessage(peer, message);
         }
       }
+    }
+  }
+
+  private void onUpdates(int peer, PeerMessage.Updates response) {
+    synchronizer.onUpdates(peer, response);
+    EpochSession session = sessions.get(getRecord().currentEpoch());
+    if (session != null
+        && session.members.contains(peer)
+        && predictedBase.onUpdates(peer, response.updates())) {
+      session.claimant.submit();
     }
   }
 
@@ -305,6 +318,10 @@ public final class Replica {
 
   public void onPeerReset(int peer) {
     outbound.onPeerReset(peer);
+    Proposer proposer = findProposer();
+    if (proposer != null) {
+      proposer.onPeerReset(peer);
+    }
   }
 
   /** Reacts to a change of any ledger's epoch. */
