@@ -45,7 +45,18 @@ The mutant that closes on a bare majority of agreeing reports survived 800 seeds
 certificates that they held. Half of the hidden-head attacks now cut every honest node off from the chain. The mutant that
 ignores voted heads is harmless on the locked path alone, and was caught once the unanimous path existed.
 
-## Known miss
+## Two limits that the tests had given up
 
-Equivocation in the last twentieth of a block interval can cost slightly more than 2 blocks (2.02 plus the payment in one
-run). The reports miss the next block, and a winner on the losing fork may not discard it before the chain has decided the base.
+**Equivocation in the last twentieth of a block interval** cost 2.02 blocks plus the payment, and the test allowed 2.25. The
+reports miss the next block, and a winner on the losing fork could not claim before the chain had decided the base.
+
+| option | result |
+| --- | --- |
+| Report sooner | Narrows the interval and cannot close it |
+| The winner discards its fork on the predicted outcome | Not built. A member that signs a second report can make that fork the base, and the winner may be its only honest holder |
+| The winner claims on the endorsers' copies alone | Not built. It breaks the rule that a claimant holds the data |
+| **The winner holds the base's updates beside its log** (`PredictedBase`) | Chosen. One transaction; the limit is 2 blocks again, on 36 runs that start 0.02 blocks before a block |
+
+**A stopped member** cost the first payment the unanimity timeout, and the test allowed 180 ms in place of 50. The operator
+now takes the locked path when the member's connection closes. A paused or unplugged member closes nothing and still costs
+one timeout, which has its own test.
