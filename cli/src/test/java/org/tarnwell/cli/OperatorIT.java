@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
-import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.cluster.PortReservations;
 import org.tarnwell.cli.cluster.ProcessFiles;
@@ -35,7 +34,6 @@ class OperatorIT {
   private static final String PASSWORD = "test-only";
   private static final int CUSTOMER_COUNT = 500;
   private static final int JOINED_LEDGER = 5;
-  private static final int BLOCK_INTERVAL_MS = 3000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -55,9 +53,8 @@ class OperatorIT {
 
   @Test
   void walkThroughRunsFromInitToResignation() throws Exception {
-    cluster =
-        TestCluster.start(
-            directory, ClusterSpec.create(JOINED_LEDGER, 3).withBlockIntervalMs(BLOCK_INTERVAL_MS));
+    // The real block interval: the move to a new host must fit in two blocks of silence.
+    cluster = TestCluster.start(directory, ClusterSpec.create(JOINED_LEDGER, 3));
     createCertificate();
     assignHost("first-host");
     cluster.environment.putAll(
@@ -165,17 +162,8 @@ class OperatorIT {
       config = config.replace(":" + previous.get(port), ":" + cluster.environment.get(port));
     }
     Files.writeString(configFile, config);
-    // Silence is counted in blocks, and a JVM's start on a busy machine can outlast two short ones.
-    // With the chain stopped meanwhile, a seizure can only come from the restore itself.
-    cluster.processes.getChain().stop();
     node.stop();
     startNode();
-    while (!Files.readString(node.getFiles().getLogFile()).contains("node_started")) {
-      node.requireRunning();
-      Thread.sleep(50);
-    }
-    cluster.processes.getChain().start();
-    LocalCluster.waitUntilReady(List.of(cluster.processes.getChain()), TestCluster.TIMEOUT);
     runSection("Change the address").requireSuccess();
   }
 

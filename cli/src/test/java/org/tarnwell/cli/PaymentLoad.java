@@ -17,8 +17,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.tarnwell.cli.cluster.LedgerSpec;
-import org.tarnwell.cli.cluster.ManagedProcess;
-import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
@@ -50,17 +48,8 @@ final class PaymentLoad implements AutoCloseable {
 
   PaymentLoad(TestCluster cluster) throws IOException {
     client = cluster.openClient();
-    for (ManagedProcess node : cluster.processes.getNodes()) {
-      Wallet wallet = client.getWallet(wallets.size(), KeyFiles.generateSeed());
-      assertThat(wallet.open().join().status()).isEqualTo(Status.COMPLETED);
-      assertThat(
-              client
-                  .loadWallet(node.getFiles().getKeyFile())
-                  .pay(wallet.getAddress(), OPENING_BALANCE, "")
-                  .join()
-                  .status())
-          .isEqualTo(Status.COMPLETED);
-      wallets.add(wallet);
+    for (int ledger = 0; ledger < cluster.processes.getNodes().size(); ledger++) {
+      wallets.add(cluster.openWallet(client, ledger, OPENING_BALANCE));
     }
     for (int seed = 0; seed < SENDER_COUNT; seed++) {
       SplittableRandom random = new SplittableRandom(seed);

@@ -1,5 +1,7 @@
 package org.tarnwell.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +16,10 @@ import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LaunchOptions;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.Block;
@@ -96,6 +101,18 @@ final class TestCluster implements AutoCloseable {
     return NetworkClient.open(
         processes.getNetworkFile(),
         ClientOptions.DEFAULTS.withTimeout(TIMEOUT).withExpiryBlocks(Limits.MAX_EXPIRY_BLOCKS));
+  }
+
+  /** Opens a new wallet, and pays it balance from the wallet of the ledger's first operator. */
+  Wallet openWallet(NetworkClient client, int ledger, long balance) throws IOException {
+    Wallet wallet = client.getWallet(ledger, KeyFiles.generateSeed());
+    assertThat(wallet.open().join().status()).isEqualTo(Status.COMPLETED);
+    if (balance > 0) {
+      Wallet operator = client.loadWallet(processes.getNode(ledger).getFiles().getKeyFile());
+      assertThat(operator.pay(wallet.getAddress(), balance, "").join().status())
+          .isEqualTo(Status.COMPLETED);
+    }
+    return wallet;
   }
 
   static List<Block> listBlocks(NetworkClient client) {

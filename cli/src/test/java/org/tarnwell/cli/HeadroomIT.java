@@ -1,0 +1,125 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.wallet.Reason;
+
+/** A hot recipient on ledger 0, which has little liquidity. */
+class HeadroomIT {
+  private static final int OPERATOR_COUNT = 4;
+  private static final long LIQUIDITY = 10_000;
+  private static final long AMOUNT = 1_000;
+  private static final long OPENING_BALANCE = 1_000_000_000;
+  private static final long PAUSE_MS = 50;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void creditsAreRefundedUntilAnchorsMoveReserves() throws Exception {
+    ClusterSpec spec = ClusterSpec.create(OPERATOR_COUNT, 3).withBlockIntervalMs(3000);
+    spec = spec.withLedger(0, spec.ledgers().getFirst().withLiquidity(LIQUIDITY));
+    try (TestCluster cluster = TestCluster.start(directory, spec);
+        NetworkClient client = cluster.openClient()) {
+      Wallet recipient = cluster.openWallet(client, 0, 0);
+      List<Wallet> payers = new ArrayList<>();
+      for (int ledger = 1; ledger < OPERATOR_COUNT; ledger++) {
+        payers.add(cluster.openWallet(client, ledger, OPENING_BALANCE));
+      }
+
+      List<RequestResult> results = payUntilCredited(payers, recipient, 3 * LIQUIDITY);
+
+      assertThat(results)
+          .extracting(RequestResult::status)
+          .containsOnly(Status.COMPLETED, Status.REFUNDED)
+          .containsSubsequence(Status.COMPLETED, Status.REFUNDED, Status.COMPLETED);
+      assertThat(results)
+          .filteredOn(result -> result.status() == Status.REFUNDED)
+          .extracting(RequestResult::getReason)
+          .containsOnly(Reason.NO_HEADROOM);
+      long creditCount = countCredits(results);
+      assertThat(recipient.getBalance().join().getBalance()).isEqualTo(creditCount * AMOUNT);
+      waitForTotalBalance(
+          payers,
+          payers.size() * OPENING_BALANCE - creditCount * (AMOUNT + LedgerSpec.DEFAULT_FEE));
+
+      List<Block> blocks = TestCluster.listBlocks(client);
+      assertThat(getVault(blocks, 0, blocks.size()).drawnFromPool())
+          .isGreaterThanOrEqualTo(creditCount * AMOUNT - LIQUIDITY);
+      results.stream()
+          .flatMap(result -> Stream.of(result.outcome(), result.decision()))
+          .forEach(proof -> requireSolvency(proof.header().getHeader(), blocks));
+      cluster.requireCleanAudit();
+    }
+  }
+
+  private static List<RequestResult> payUntilCredited(
+      List<Wallet> payers, Wallet recipient, long totalAmount) throws InterruptedException {
+    Instant deadline = Instant.now().plus(TestCluster.TIMEOUT);
+    List<RequestResult> results = new ArrayList<>();
+    while (countCredits(results) * AMOUNT < totalAmount) {
+      assertThat(Instant.now()).as("credits resume").isBefore(deadline);
+      // One round exceeds the headroom, so refunds do not depend on the speed of the machine.
+      List<CompletableFuture<RequestResult>> round = new ArrayList<>();
+      for (int index = 0; index < 2 * LIQUIDITY / AMOUNT; index++) {
+        round.add(payers.get(index % payers.size()).pay(recipient.getAddress(), AMOUNT, ""));
+      }
+      round.forEach(payment -> results.add(payment.join()));
+      Thread.sleep(PAUSE_MS);
+    }
+    return results;
+  }
+
+  private static long countCredits(List<RequestResult> results) {
+    return results.stream().filter(result -> result.status() == Status.COMPLETED).count();
+  }
+
+  /** A refund reaches the payer's balance after the payer has seen the refusal. */
+  private static void waitForTotalBalance(List<Wallet> wallets, long expectedBalance)
+      throws InterruptedException {
+    Instant deadline = Instant.now().plus(TestCluster.TIMEOUT);
+    while (sumBalances(wallets) < expectedBalance && Instant.now().isBefore(deadline)) {
+      Thread.sleep(PAUSE_MS);
+    }
+    assertThat(sumBalances(wallets)).isEqualTo(expectedBalance);
+  }
+
+  private static long sumBalances(List<Wallet> wallets) {
+    return wallets.stream().mapToLong(wallet -> wallet.getBalance().join().getBalance()).sum();
+  }
+
+  /** Checks P4 against the vault in the newest block that the header has booked. */
+  private static void requireSolvency(Header header, List<Block> blocks) {
+    assertThat(header.totals().balances() + header.totals().pendingOutbound())
+        .as("liabilities of %s", header)
+        .isLessThanOrEqualTo(getVault(blocks, header.ledger(), header.chainHeight()).balance());
+  }
+
+  private static Vault getVault(List<Block> blocks, int ledger, long chainHeight) {
+    return blocks.stream()
+        .limit(chainHeight)
+        .flatMap(block -> block.ledgers().stream())
+        .filter(record -> record.id() == ledger)
+        .toList()
+        .getLast()
+        .vault();
+  }
+}
