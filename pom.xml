@@ -110,7 +110,14 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <!-- Cluster tests mostly wait for blocks: one class at a time per 8 cores, and within a
+               class marked CONCURRENT one method at a time per 10 cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.1</junit.jupiter.execution.parallel.config.dynamic.factor>
+            <!-- Without this limit, a test that blocks on a future lets the pool start another. -->
+            <junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>1</junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>
             <tarnwell.root>${maven.multiModuleProjectDirectory}</tarnwell.root>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
           </systemPropertyVariables>

@@ -12,10 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs workloads on real processes. No assertion depends on speed. */
+@Execution(ExecutionMode.CONCURRENT)
 class WorkloadIT {
   /** The optimizing compiler would take most of a two-core machine for the length of a test. */
   private static final String FAST_START_FLAG = "--jvm-flag=-XX:TieredStopAtLevel=1";

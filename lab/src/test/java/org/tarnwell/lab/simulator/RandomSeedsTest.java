@@ -9,10 +9,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomSeedsTest {
   private static final int SEED_COUNT = 300;
+  private static final int THREAD_COUNT =
+      Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
 
   @Test
   void randomFaultsBreakNoInvariantAndReachEveryHardCase() throws InterruptedException {
-    SeedRunner.Summary summary = new SeedRunner(5, _ -> {}).runSeeds(1, SEED_COUNT, 2);
+    SeedRunner.Summary summary = new SeedRunner(5, _ -> {}).runSeeds(1, SEED_COUNT, THREAD_COUNT);
 
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.hardCases())
