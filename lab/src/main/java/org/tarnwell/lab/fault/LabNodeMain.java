@@ -28,7 +28,7 @@ public final class LabNodeMain {
             .startListening(
                 state -> {
                   newState.set(state);
-                  stateListener.get().run();
+                  Objects.requireNonNull(stateListener.get()).run();
                 });
     String tuningJson = System.getProperty(TUNING_PROPERTY);
     CommitTuning tuning =
