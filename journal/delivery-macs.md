@@ -28,8 +28,9 @@ A dishonest source member can tag an invalid signature of its own, and a dishone
 2. **Real checks before a vote are not enough to keep honest members from conviction.** A member also votes for a
    certified head, which it may have fetched unchecked, and co-signs the ancestors of a lock. Each would need its own
    list of unchecked signatures. Instead nobody signs a verdict for this fault. The price: a member that votes for a
-   forged delivery keeps its stake, as it already did if it only prevoted, and an operator can get the same for the
-   voters on any invalid update by adding an invalid delivery signature. The operator is convicted by the reports, so not if an honest member
+   forged delivery keeps its stake, as it already did if it only prevoted. At first an operator could get the same for the
+   voters on any invalid update by adding an invalid delivery signature; members now execute such an update before they
+   refuse it ([protocol-review.md](protocol-review.md#second-review)). The operator is convicted by the reports, so not if an honest member
    had already reported another verdict and the dishonest ones withhold theirs.
 3. **The audit** would have failed such a ledger for good. It now allows a minority of invalid signatures per delivery.
    Its channel check compares the delivered header with the source's history, which no signature can replace.

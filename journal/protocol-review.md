@@ -44,6 +44,24 @@ refuses a prevote as evidence of an invalid update. The review found two regress
 | A frozen member skipped the rollback check, because a frozen log may drop an invalid update. A member that restarted from an old disk into a frozen epoch froze first, and its stale report counted as intact. | A signature is explained only up to the height that the disk held at start or that this process has signed. | yes |
 | Members voted only after 3 ticks of their own, so one that got an update early could name the others as not voting after 5. | A vote takes its recipients onto the locked path, and the slack is 7 ticks. | no |
 
+## Second review
+
+Another model read the later changes: the certificate of prevotes, deferred checks, delivery tags, batched delivery checks,
+sliced snapshots and the history index in runs. It found no way within the fault model to lose or fork a saved update or to
+convict an honest node, and no input that crashes one. This too is a reading. Both tests below fail before their fix.
+
+| finding | fix | test |
+| --- | --- | --- |
+| One invalid signature in a delivery protected the voters on an update that was invalid in any other way, because members refused it unexecuted. | A member executes it once, reloads its state, and signs the verdict if execution failed. Requests needed no change: an honest member has each in its share, and the others check all once frozen. | `DeliveryTagScenariosTest` |
+| Deliveries that waited for their checks shared one limit. One oversized delivery from any operator made an honest operator drop what its members forwarded and timed it on, so a lasting flood could have it accused of censorship. | Each participant has its own limit. | `DeliveryFloodTest`, the drop only |
+
+Two further changes were rejected.
+
+- Convicting the voters when most of a delivery's signatures are invalid. A source quorum without an honest majority could
+  tag such signatures, and so take the stakes of honest members of other ledgers.
+- Refusing old ids during a backfill. An id does not show its age, so the operator would have to refuse every wallet whose
+  history is incomplete, or ask its members about each request.
+
 ## Fuzzing
 
 `NodeFuzzTest` draws 12,000 peer messages and as many calls per seed. They are arbitrary or mutated from live traffic, and

@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -12,7 +13,10 @@ import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -102,6 +106,53 @@ final class DeliveryTagScenariosTest {
     assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
     assertThat(outcome.base().height()).isLessThan(forgedHeight);
     scenario.finish();
+  }
+
+  @Test
+  void convictsTheVotersOnAnInvalidUpdateThatAlsoHasAnInvalidDelivery() {
+    corruptOperator(Behavior.FORGE_CERTIFICATE);
+    List<Integer> accomplices = members.subList(3, 5);
+    scenario.corrupt(accomplices, Behavior.DOUBLE_VOTE);
+    // Members see only the altered update, so that nobody is convicted of equivocation.
+    List<Update> altered = new ArrayList<>();
+    scenario.dropMessages(
+        (sender, _, message) -> {
+          if (altered.isEmpty()
+              && message instanceof PeerMessage.Propose propose
+              && countInvalidSignatures(propose) > 0) {
+            altered.add(alterStateRoot(propose.update()));
+            PeerMessage forged = new PeerMessage.Propose(0, altered.getFirst(), null);
+            members.forEach(member -> scenario.injectMessage(0, member, forged));
+          }
+          return sender == 0 && !altered.isEmpty();
+        });
+    scenario.pay(source, 0, 100);
+
+    scenario.simulation.runUntil(
+        "the conviction of the voters",
+        3,
+        () -> accomplices.stream().allMatch(scenario::isConvicted));
+    assertThat(scenario.isConvicted(0)).isTrue();
+    assertThat(members.subList(0, 3)).noneMatch(scenario::isConvicted);
+  }
+
+  private Update alterStateRoot(Update update) {
+    Header valid = update.header();
+    Header header =
+        new Header(
+            valid.ledger(),
+            valid.epoch(),
+            valid.height(),
+            valid.parent(),
+            valid.chainHeight(),
+            valid.bodyHash(),
+            valid.resultsRoot(),
+            Hash.ZERO,
+            valid.readsRoot(),
+            valid.totals(),
+            0);
+    Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
+    return new Update(header, scenario.world.getNode(0).getSigner().sign(proposal), update.body());
   }
 
   @Test

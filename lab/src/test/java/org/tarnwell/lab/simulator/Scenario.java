@@ -128,6 +128,14 @@ final class Scenario {
     return scoped;
   }
 
+  /** Hands message to recipient at once, past the network and its filters. */
+  void injectMessage(int sender, int recipient, PeerMessage message) {
+    world
+        .getLoop()
+        .schedule(
+            0, () -> world.getNode(recipient).post(node -> node.onPeerMessage(sender, message)));
+  }
+
   void blockChainAccess(Collection<Integer> nodes) {
     faults.blockLinks(nodes, List.of(world.getNetwork().getChainEndpoint()), UNTIL_HEALED);
   }

@@ -3,6 +3,7 @@ package org.tarnwell.replication.replica;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,19 +21,25 @@ import org.tarnwell.protocol.update.Entry;
  * one source meanwhile is joined, so that only the newest certificate of a backlog is checked.
  */
 final class DeliveryChecks {
-  /** Past this many waiting messages and headers, deliveries are dropped and later pulled. */
+  /** Past this many waiting messages and headers of one quota, deliveries are dropped. */
   private static final int MAX_WAITING_ITEMS = 4 * Limits.MAX_CHANNEL_BACKLOG;
 
   private static final int MAX_BATCH_DELIVERIES = 32;
 
-  private record Origin(int peer, int source) {}
+  /**
+   * The quota of all peers but the participants. Each of those has its own, so that no flood makes
+   * the operator drop a delivery on which a member is timing it.
+   */
+  private static final int SHARED_QUOTA = -1;
+
+  private record Origin(int peer, int source, int quota) {}
 
   private record Checked(int peer, Entry.Delivery delivery, int firstCheck, int endCheck) {}
 
   private final Replica replica;
   private final NodeContext context;
   private final Map<Origin, Entry.Delivery> waiting = new LinkedHashMap<>();
-  private long waitingItemCount;
+  private final Map<Integer, Integer> itemCountsByQuota = new HashMap<>();
   private boolean isBusy;
 
   DeliveryChecks(Replica replica) {
@@ -41,16 +48,17 @@ final class DeliveryChecks {
   }
 
   void add(int peer, Entry.Delivery delivery) {
-    long limit =
-        replica.listParticipants().contains(peer) ? 2 * MAX_WAITING_ITEMS : MAX_WAITING_ITEMS;
-    if (waitingItemCount > limit || !replica.inbound.isNew(delivery)) {
+    int quota = replica.listParticipants().contains(peer) ? peer : SHARED_QUOTA;
+    if (itemCountsByQuota.getOrDefault(quota, 0) > MAX_WAITING_ITEMS
+        || !replica.inbound.isNew(delivery)) {
       return;
     }
-    Origin origin = new Origin(peer, delivery.getSource());
+    Origin origin = new Origin(peer, delivery.getSource(), quota);
     Entry.Delivery earlier = waiting.get(origin);
     Entry.Delivery joined = earlier == null ? delivery : join(earlier, delivery);
     waiting.put(origin, joined);
-    waitingItemCount += countItems(joined) - (earlier == null ? 0 : countItems(earlier));
+    itemCountsByQuota.merge(
+        quota, countItems(joined) - (earlier == null ? 0 : countItems(earlier)), Integer::sum);
     if (!isBusy) {
       isBusy = true;
       context.host().schedule(0, this::checkWaiting);
@@ -82,15 +90,14 @@ final class DeliveryChecks {
     Set<Integer> sources = new HashSet<>();
     // What the members forward goes first, because they time the operator on it.
     List<Origin> origins = new ArrayList<>(waiting.keySet());
-    origins.sort(
-        Comparator.comparing(origin -> !replica.listParticipants().contains(origin.peer())));
+    origins.sort(Comparator.comparing(origin -> origin.quota() == SHARED_QUOTA));
     for (Origin origin : origins) {
       // Copies from other peers wait a round, after which they are usually no longer new.
       if (batch.size() == MAX_BATCH_DELIVERIES || sources.contains(origin.source())) {
         continue;
       }
       Entry.Delivery delivery = Objects.requireNonNull(waiting.remove(origin));
-      waitingItemCount -= countItems(delivery);
+      itemCountsByQuota.merge(origin.quota(), -countItems(delivery), Integer::sum);
       if (!replica.inbound.isNew(delivery)) {
         continue;
       }

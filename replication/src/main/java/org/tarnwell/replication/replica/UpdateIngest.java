@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -64,6 +65,7 @@ final class UpdateIngest {
   private final NodeContext context;
   private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
   private final Set<Hash> invalidHashes = new HashSet<>();
+  private final Set<Hash> refusedHashes = new HashSet<>();
   private boolean draining;
 
   UpdateIngest(Replica replica) {
@@ -247,23 +249,51 @@ final class UpdateIngest {
     // Such an update may be saved. Once the epoch's end is decided nobody attests or reports in it,
     // and the hash chain to that end decides whether the update stays.
     if (candidate.stage == Stage.BAD_DELIVERY && end == null) {
-      EpochSession session = replica.findSession(header.epoch());
-      if (session != null) {
-        session.fraud.onInvalidDelivery(candidate.update);
-      }
+      refuseDelivery(ledger, candidate);
       return false;
     }
-    Execution execution;
-    try {
-      execution = ledger.execute(candidate.update, context.chain());
-    } catch (InvalidUpdateException exception) {
-      replica.reload();
-      reject(candidate.update, candidate.proposal, String.valueOf(exception.getMessage()));
+    Execution execution = executeOrReject(ledger, candidate);
+    if (execution == null) {
       return false;
     }
     replica.deferredChecks.add(candidate.update, candidate.proposal, candidate.deferredChecks);
     replica.append(execution, candidate.update.signature());
     return true;
+  }
+
+  /** Returns null, with the state reloaded, if the update is invalid. */
+  private @Nullable Execution executeOrReject(Ledger ledger, Candidate candidate) {
+    try {
+      return ledger.execute(candidate.update, context.chain());
+    } catch (InvalidUpdateException exception) {
+      replica.reload();
+      reject(candidate.update, candidate.proposal, String.valueOf(exception.getMessage()));
+      return null;
+    }
+  }
+
+  /**
+   * Refuses an update with an invalid signature in a delivery. A member still executes it, once:
+   * otherwise that signature would protect the voters on an update that is invalid in any way.
+   */
+  private void refuseDelivery(Ledger ledger, Candidate candidate) {
+    UpdateId id = candidate.proposal.attestation().update();
+    EpochSession session = replica.findSession(id.epoch());
+    if (session == null || !session.isMember() || !addBounded(refusedHashes, id.hash())) {
+      return;
+    }
+    if (executeOrReject(ledger, candidate) != null) {
+      replica.reload();
+      session.fraud.onInvalidDelivery(candidate.update);
+    }
+  }
+
+  /** Returns whether hash is new to hashes, which is emptied when it reaches WINDOW elements. */
+  private static boolean addBounded(Set<Hash> hashes, Hash hash) {
+    if (hashes.size() >= WINDOW) {
+      hashes.clear();
+    }
+    return hashes.add(hash);
   }
 
   /** Bounds what a dishonest operator can make this node store. */
@@ -287,10 +317,7 @@ final class UpdateIngest {
   void reject(Update update, SignedAttestation proposal, String reason) {
     UpdateId id = proposal.attestation().update();
     context.host().log("invalid_update", replica.id, "height=" + id.height() + " reason=" + reason);
-    if (invalidHashes.size() >= WINDOW) {
-      invalidHashes.clear();
-    }
-    invalidHashes.add(id.hash());
+    addBounded(invalidHashes, id.hash());
     EpochSession session = replica.findSession(id.epoch());
     if (session != null) {
       session.fraud.onInvalidUpdate(update, proposal);
