@@ -203,12 +203,22 @@ public final class Node implements NodeEvents {
     return context;
   }
 
+  /**
+   * With an update period, returns the delay to the multiple of a tick nearest to one tick later.
+   */
+  private long getTickDelayMicros(long now) {
+    long tickMicros = getTickMicros();
+    return settings.updatePeriodMicros() > 0
+        ? tickMicros * 3 / 2 - Math.floorMod(now + tickMicros / 2, tickMicros)
+        : tickMicros;
+  }
+
   private void onTick() {
     long now = host.getTimeMicros();
     // A late tick means that the process was paused or starved, which no peer is blamed for.
     long elapsedMicros = Math.min(now - lastTickMicros, getTickMicros() * 5 / 4);
     lastTickMicros = now;
-    host.schedule(getTickMicros(), this::onTick);
+    host.schedule(getTickDelayMicros(now), this::onTick);
     peersAhead.values().removeIf(height -> height <= chain.getHeight());
     if (wasBehindAtLastTick && !peersAhead.isEmpty()) {
       List<Integer> peers = List.copyOf(peersAhead.keySet());

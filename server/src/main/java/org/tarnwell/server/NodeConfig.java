@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peerListen host:port, or a port alone for loopback; likewise the other listeners
  * @param apiTls serves the wallet API and the admin listener over TLS
+ * @param updatePeriodMs for a machine with far more nodes than cores (docs/configuration.md)
  */
 public record NodeConfig(
     int version,
@@ -18,13 +19,19 @@ public record NodeConfig(
     @Nullable String adminListen,
     @Nullable String adminTokenFile,
     @Nullable TlsConfig apiTls,
-    @Nullable ResourceLimits limits) {
+    @Nullable ResourceLimits limits,
+    @Nullable Integer updatePeriodMs) {
   public static final int VERSION = 1;
+  public static final int MAX_UPDATE_PERIOD_MS = 250;
 
   public NodeConfig {
     if (version != VERSION) {
       throw new IllegalArgumentException(
           "version=" + version + " is unsupported; expected " + VERSION);
+    }
+    if (updatePeriodMs != null && (updatePeriodMs < 1 || updatePeriodMs > MAX_UPDATE_PERIOD_MS)) {
+      throw new IllegalArgumentException(
+          "update_period_ms=" + updatePeriodMs + " must be within 1.." + MAX_UPDATE_PERIOD_MS);
     }
     if (adminListen != null && adminTokenFile == null) {
       throw new IllegalArgumentException("admin_listen requires admin_token_file");
@@ -50,6 +57,7 @@ public record NodeConfig(
         apiListen,
         adminListen,
         adminTokenFile,
+        null,
         null,
         null);
   }

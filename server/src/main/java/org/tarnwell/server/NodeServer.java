@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -30,6 +31,7 @@ import org.tarnwell.server.storage.RocksStore;
 public final class NodeServer {
   private static final String STORE_DIRECTORY = "store";
   private static final String RESTORED_FILE = "restored";
+  private static final int WAKES_PER_UPDATE_PERIOD = 16;
 
   private final Path configFile;
   private final NodeConfig config;
@@ -87,17 +89,20 @@ public final class NodeServer {
       throws IOException {
     Path restoredFile = dataDirectory.resolve(RESTORED_FILE);
     boolean restored = Files.exists(restoredFile);
+    int periodMs = Objects.requireNonNullElse(config.updatePeriodMs(), 0);
     NodeSettings settings =
         new NodeSettings(
-            network,
-            signer,
-            new Verifier(Ed25519.SCHEME, network.networkId()),
-            new SecureRandom().nextLong(),
-            restored);
+                network,
+                signer,
+                new Verifier(Ed25519.SCHEME, network.networkId()),
+                new SecureRandom().nextLong(),
+                restored)
+            .withUpdatePeriod(periodMs * 1000L);
     ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
     try (CoreLoop loop = new CoreLoop();
         RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
+      loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
       runtime.startNode(
           store.isEmpty() && !restored ? GenesisFiles.read(dataDirectory) : List.of());
       // Nothing is sent before the loop runs, so these deletions precede the node's first

@@ -125,7 +125,8 @@ final class ServerFixture implements AutoCloseable {
             "" + adminPort,
             "token",
             tls,
-            limits));
+            limits,
+            null));
   }
 
   void writeJson(String name, Record value) throws IOException {

@@ -24,8 +24,10 @@ import org.tarnwell.server.ResourceLimits;
 public final class ClusterBuilder {
   public static final String GENESIS_FILE = "genesis.json";
 
-  /** Fewer nodes start sooner without the training run. */
-  private static final int MIN_AOT_OPERATOR_COUNT = 48;
+  /** Fewer nodes start sooner without the AOT training run, and need no update period. */
+  private static final int MIN_LARGE_OPERATOR_COUNT = 48;
+
+  private static final int UPDATES_PER_CORE_SECOND = 50;
 
   /** All wallets of a test cluster share a few addresses, so only the node's own limits apply. */
   private static final ResourceLimits LIMITS =
@@ -74,7 +76,7 @@ public final class ClusterBuilder {
     runInParallel(
         index -> writeNode(LocalCluster.getNodeFiles(directory, index), index, genesis, assigned));
     linkGenesisFiles(directory, genesis);
-    if (spec.getOperatorCount() >= MIN_AOT_OPERATOR_COUNT
+    if (spec.getOperatorCount() >= MIN_LARGE_OPERATOR_COUNT
         && JvmCommand.isDense(assigned)
         && AotCache.isSupported(launch)) {
       try {
@@ -145,7 +147,21 @@ public final class ClusterBuilder {
                 node.admin(),
                 ProcessFiles.ADMIN_TOKEN_FILE,
                 null,
-                LIMITS)));
+                LIMITS,
+                chooseUpdatePeriodMs(assigned))));
+  }
+
+  /**
+   * Returns the period that gives each core of a dense host the same number of updates, or null.
+   */
+  private static @Nullable Integer chooseUpdatePeriodMs(ClusterAddresses assigned) {
+    int nodeCount = assigned.getMaxNodesPerHost();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    if (nodeCount < MIN_LARGE_OPERATOR_COUNT || nodeCount < 2 * coreCount) {
+      return null;
+    }
+    return Math.min(
+        NodeConfig.MAX_UPDATE_PERIOD_MS, 1000 * nodeCount / (UPDATES_PER_CORE_SECOND * coreCount));
   }
 
   /**

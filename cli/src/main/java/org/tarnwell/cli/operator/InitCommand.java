@@ -145,6 +145,7 @@ final class InitCommand extends OperatorSubcommand {
         OperatorDirectory.requireHostAndPort("--admin-listen", adminListen),
         ProcessFiles.ADMIN_TOKEN_FILE,
         tls == null ? null : tls.createConfig(),
+        null,
         null);
   }
 }

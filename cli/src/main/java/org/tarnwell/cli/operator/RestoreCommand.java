@@ -139,7 +139,8 @@ final class RestoreCommand extends OperatorSubcommand {
             saved.adminListen(),
             ProcessFiles.ADMIN_TOKEN_FILE,
             saved.apiTls(),
-            saved.limits());
+            saved.limits(),
+            saved.updatePeriodMs());
     DurableFiles.syncPath(Files.writeString(files.getConfigFile(), Json.writeIndented(config)));
     DurableFiles.syncPath(files.directory());
   }

@@ -9,6 +9,10 @@ import org.tarnwell.protocol.crypto.Verifier;
  *
  * @param incarnation a random value that differs at every start
  * @param restored whether the data directory came from a backup, which implies amnesia
+ * @param updatePeriodMicros if positive, updates and ticks fall on multiples of a period of the
+ *     host's clock, so that the nodes of one machine handle their messages in bursts. That saves
+ *     cache misses and syncs where nodes far outnumber cores, and elsewhere only adds latency
+ *     (journal/dense-clusters.md).
  */
 public record NodeSettings(
     NetworkDescriptor network,
@@ -16,17 +20,23 @@ public record NodeSettings(
     Verifier verifier,
     long incarnation,
     boolean restored,
-    CommitTuning tuning) {
+    CommitTuning tuning,
+    long updatePeriodMicros) {
   public NodeSettings(
       NetworkDescriptor network,
       Signer signer,
       Verifier verifier,
       long incarnation,
       boolean restored) {
-    this(network, signer, verifier, incarnation, restored, CommitTuning.DEFAULTS);
+    this(network, signer, verifier, incarnation, restored, CommitTuning.DEFAULTS, 0);
   }
 
   public NodeSettings withTuning(CommitTuning next) {
-    return new NodeSettings(network, signer, verifier, incarnation, restored, next);
+    return new NodeSettings(
+        network, signer, verifier, incarnation, restored, next, updatePeriodMicros);
+  }
+
+  public NodeSettings withUpdatePeriod(long periodMicros) {
+    return new NodeSettings(network, signer, verifier, incarnation, restored, tuning, periodMicros);
   }
 }

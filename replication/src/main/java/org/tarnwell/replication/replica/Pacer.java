@@ -16,6 +16,7 @@ final class Pacer {
   /** Without a limit, a busy ledger would propose ever more often as its machines saturate. */
   private static final int MAX_COUNTED_QUEUE_LENGTH = 2 * HALVING_QUEUE_LENGTH;
 
+  private static final int MIN_PERIODS_PER_TICK = 4;
   private static final int MAX_INTERVALS_PER_BLOCK = 32;
 
   /** The locked path takes three times the packets, so a short pause of a member is waited out. */
@@ -23,6 +24,7 @@ final class Pacer {
 
   private final NodeContext context;
   private final CommitTuning tuning;
+  private final long periodMicros;
   private final NavigableMap<Long, Long> proposedAtMicros = new TreeMap<>();
   private long lastProposedAtMicros;
   private long latencyMicros;
@@ -36,12 +38,19 @@ final class Pacer {
   Pacer(NodeContext context) {
     this.context = context;
     this.tuning = context.settings().tuning();
+    periodMicros =
+        Math.min(
+            context.settings().updatePeriodMicros(),
+            context.getTickMicros() / MIN_PERIODS_PER_TICK);
     lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
     lockedUntilMicros = lastProposedAtMicros;
   }
 
   /** Returns how much longer the next update should wait for more entries. */
   long getDelayMicros(int queueLength, boolean isLocking) {
+    if (periodMicros > 0) {
+      return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
+    }
     long unloadedMicros =
         Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
     long intervalMicros =
@@ -89,9 +98,11 @@ final class Pacer {
 
   /** Returns how long an update may wait for unanimity before it takes the locked path. */
   long getUnanimityTimeoutMicros() {
+    // A burst queues for most of a period, and for longer when it coincides with a tick.
+    long minTimeoutMicros = Math.max(MIN_TIMEOUT_MICROS, MIN_PERIODS_PER_TICK * periodMicros);
     return Math.min(
         context.getTickMicros(),
-        latencyMicros + Math.max(MIN_TIMEOUT_MICROS, Math.max(latencyMicros, 4 * deviationMicros)));
+        latencyMicros + Math.max(minTimeoutMicros, Math.max(latencyMicros, 4 * deviationMicros)));
   }
 
   /** Keeps to the locked path for a while, and for longer each time that unanimity fails again. */

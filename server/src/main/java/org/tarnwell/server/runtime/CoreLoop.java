@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +43,20 @@ public final class CoreLoop implements AutoCloseable {
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
   private final List<BackgroundWork> backgroundWork = new ArrayList<>();
+  private long minWakeIntervalNanos;
+  private long lastWakeNanos = System.nanoTime();
   private volatile boolean stopped;
   private volatile @Nullable Throwable failure;
 
   public EventLoop getEventLoop() {
     return eventLoop;
+  }
+
+  /**
+   * Makes an idle loop wait at least this long between polls, so that one turn serves more events.
+   */
+  public void setMinWakeInterval(Duration interval) {
+    minWakeIntervalNanos = interval.toNanos();
   }
 
   public void addBackgroundWork(BackgroundWork work) {
@@ -130,7 +141,12 @@ public final class CoreLoop implements AutoCloseable {
       eventLoop.runNow();
       budgetNanos = Math.max(budgetNanos, 2 * (System.nanoTime() - startNanos));
     } else {
+      long pauseNanos = lastWakeNanos + minWakeIntervalNanos - System.nanoTime();
+      if (pauseNanos > 0) {
+        LockSupport.parkNanos(pauseNanos);
+      }
       eventLoop.run(0);
+      lastWakeNanos = System.nanoTime();
     }
     runDeferredAndFlush(budgetNanos);
     boolean ranSlice = false;

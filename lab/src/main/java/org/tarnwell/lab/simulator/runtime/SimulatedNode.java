@@ -205,7 +205,8 @@ public final class SimulatedNode {
               world.getVerifier(),
               world.getRandom().nextLong(),
               restoreMarkerPresent,
-              world.getTopology().tuning());
+              world.getTopology().tuning(),
+              world.getTopology().getUpdatePeriodMicros());
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 

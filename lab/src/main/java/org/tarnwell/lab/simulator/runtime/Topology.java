@@ -89,6 +89,11 @@ public record Topology(
         tuning);
   }
 
+  /** The longest period, for a share of the topologies that vary the commit settings. */
+  long getUpdatePeriodMicros() {
+    return tuning.minIntervalMicros() == 0 && tuning.sharedChecks() ? Long.MAX_VALUE : 0;
+  }
+
   List<Integer> listGenesisMembers(int ledger) {
     return IntStream.rangeClosed(1, ledger == 0 ? quorumSize : otherQuorumSize)
         .mapToObj(offset -> (ledger + offset) % operatorCount)
