@@ -15,3 +15,16 @@ work in a copied tree that has no Maven repository.
 A rebuild took 8 to 13 s on a shared 32-core machine when only the protocol module had code.
 
 The first version unpacked every jar with `linux` in its name, and shipped libraries for four other architectures.
+
+## Start-up of a command
+
+`wallet pay` on a busy 32-core machine, two or three runs each:
+
+| option | seconds | cost |
+| --- | --- | --- |
+| as shipped | 1.5 to 2.2 | |
+| the cryptography provider's jar without its signature | 1.6 to 1.7, against 2.1 to 2.2 | repackages a vendor's signed jar |
+| that and an AOT cache | 1.2, against 2.1 to 2.2 | 7.5 s per build, and a running network to train on |
+| `-XX:+AutoCreateSharedArchive` | 1.2 to 1.4, against 1.5 to 1.8 | the first command takes 3.3 s |
+
+None was kept: each saves a few tenths of a second, and the two caches delay the first use, which matters most.
