@@ -9,6 +9,8 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Arrays;
 import java.util.HexFormat;
+import javax.security.auth.DestroyFailedException;
+import javax.security.auth.Destroyable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,32 +87,54 @@ public final class Ed25519 implements SignatureScheme {
     }
     Engine engine = ENGINE.get();
     try {
-      engine.verifier().initVerify(importKey(engine, key));
-      engine.verifier().update(message);
-      return engine.verifier().verify(signature.getArray());
+      int slot = key.hashCode() & (KEY_CACHE_SLOTS - 1);
+      ImportedKey cached = engine.keys()[slot];
+      ImportedKey current =
+          cached != null && cached.key().equals(key) ? cached : importKey(engine, key);
+      try {
+        engine.verifier().initVerify(current.imported());
+        engine.verifier().update(message);
+        return engine.verifier().verify(signature.getArray());
+      } finally {
+        if (cached == null || !cached.key().equals(key)) {
+          cacheOrDestroy(engine, slot, current);
+        }
+      }
     } catch (GeneralSecurityException _) {
       return false;
     }
   }
 
-  /** Caches a key from its second use on, so that wallets' keys seldom evict the operators'. */
-  private static java.security.PublicKey importKey(Engine engine, PublicKey key)
+  /** Returns a native key that belongs to the calling thread. */
+  private static ImportedKey importKey(Engine engine, PublicKey key)
       throws GeneralSecurityException {
-    int slot = key.hashCode() & (KEY_CACHE_SLOTS - 1);
-    ImportedKey cached = engine.keys()[slot];
-    if (cached != null && cached.key().equals(key)) {
-      return cached.imported();
-    }
-    java.security.PublicKey imported =
+    return new ImportedKey(
+        key,
         engine
             .keyFactory()
             .generatePublic(
-                new X509EncodedKeySpec(concatenateArrays(PUBLIC_KEY_HEADER, key.getArray())));
-    if (engine.missedHashes()[slot] == key.hashCode()) {
-      engine.keys()[slot] = new ImportedKey(key, imported);
+                new X509EncodedKeySpec(concatenateArrays(PUBLIC_KEY_HEADER, key.getArray()))));
+  }
+
+  /**
+   * Caches a key from its second use on, so that wallets' keys seldom evict the operators'. A key
+   * that is left to the provider's cleaner survives a collection, and holds native memory until
+   * then.
+   */
+  private static void cacheOrDestroy(Engine engine, int slot, ImportedKey current) {
+    ImportedKey unused = current;
+    if (engine.missedHashes()[slot] == current.key().hashCode()) {
+      unused = engine.keys()[slot];
+      engine.keys()[slot] = current;
     }
-    engine.missedHashes()[slot] = key.hashCode();
-    return imported;
+    engine.missedHashes()[slot] = current.key().hashCode();
+    if (unused != null) {
+      try {
+        ((Destroyable) unused.imported()).destroy();
+      } catch (DestroyFailedException exception) {
+        throw new IllegalStateException("cannot release key=" + unused.key(), exception);
+      }
+    }
   }
 
   /**
