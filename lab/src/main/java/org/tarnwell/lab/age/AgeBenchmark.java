@@ -32,8 +32,10 @@ public final class AgeBenchmark {
   private static final int OPERATOR_COUNT = 6;
   private static final int QUORUM_SIZE = 3;
 
-  /** Short blocks make the 63-block replay window a small part of the history, as it is in use. */
-  private static final int BLOCK_INTERVAL_MS = 2000;
+  /** Short blocks let the 63-block replay window pass within the run. */
+  private static final int BLOCK_INTERVAL_MS = 3000;
+
+  private static final Duration REPLAY_WINDOW = Duration.ofMillis(64L * BLOCK_INTERVAL_MS);
 
   private static final long OPENING_BALANCE = 1_000_000_000;
   private static final int RESTART_COUNT = 3;
@@ -98,6 +100,8 @@ public final class AgeBenchmark {
       filler.fillTo(transferCount - remaining * stepCount);
       restartS.add(measureRestartS());
     }
+    // The unexpired ids are part of the state. Their number follows the rate, not the history.
+    Thread.sleep(REPLAY_WINDOW);
     filler.fillTo(transferCount);
     SplittableRandom random = SEEDS.createRandom("reads", transferCount);
     double balanceMs =

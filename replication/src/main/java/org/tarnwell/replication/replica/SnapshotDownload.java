@@ -24,10 +24,10 @@ final class SnapshotDownload {
    * Chunks cannot be verified before the last one arrives, so the first round of peers may offer
    * only this many. The limit, and the time that a peer gets, double with every round that fails.
    */
-  private static final int INITIAL_CHUNK_LIMIT = 64;
+  private static final int INITIAL_CHUNK_LIMIT = 128;
 
   private static final int MAX_CHUNK_LIMIT = 2048;
-  private static final int MIN_CHUNKS_PER_TICK = 4;
+  private static final int MIN_CHUNKS_PER_TICK = 8;
   private static final int ATTEMPTS_PER_PEER = 3;
 
   private final Replica replica;
