@@ -33,8 +33,8 @@ final class NodeBatcher {
   private static final int MAX_QUEUED_CALLS = 64 * Limits.MAX_BATCH_CALLS;
   private static final int MAX_ITEM_BYTES = 4 << 20;
 
-  /** Each multiple of this many batches in flight to all nodes adds one batchSpacing. */
-  private static final int SHARED_BATCHES_PER_SPACING = 16;
+  /** Past this many batches in flight to all nodes, the spacing grows with their square. */
+  private static final int SHARED_BATCH_THRESHOLD = 160;
 
   /** Past this many batches to all nodes, a node gets only its reserved batches. */
   private static final int MAX_SHARED_BATCHES = 3072;
@@ -113,7 +113,8 @@ final class NodeBatcher {
       return List.of();
     }
     long nowNs = System.nanoTime();
-    int spacingFactor = Math.max(1, sharedInFlightCount.get() / SHARED_BATCHES_PER_SPACING);
+    double sharedLoad = (double) sharedInFlightCount.get() / SHARED_BATCH_THRESHOLD;
+    long spacingFactor = Math.max(1, (long) (sharedLoad * sharedLoad));
     long waitNs = lastSendNs + spacingNs * inFlightCount * spacingFactor - nowNs;
     if (waitNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
       if (!flushScheduled) {

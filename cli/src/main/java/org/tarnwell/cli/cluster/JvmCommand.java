@@ -45,6 +45,8 @@ final class JvmCommand {
    */
   private static final int MAX_DEDICATED_CORES = 4;
 
+  private static final int MAX_C1_ONLY_CORES = 2;
+
   private static final double WEIGHT_RATIO_PER_NICE_LEVEL = 1.25;
   private static final int MAX_NICENESS = 10;
 
@@ -93,11 +95,12 @@ final class JvmCommand {
       return DENSE_FLAGS;
     }
     String root = System.getProperty("tarnwell.root");
-    return root != null
-            && addresses.getMaxNodesPerHost() == 1
-            && Runtime.getRuntime().availableProcessors() <= MAX_DEDICATED_CORES
-        ? List.of("@" + Path.of(root, "bin", "lib", "dedicated.options"))
-        : List.of();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    if (root == null || addresses.getMaxNodesPerHost() > 1 || coreCount > MAX_DEDICATED_CORES) {
+      return List.of();
+    }
+    String options = "@" + Path.of(root, "bin", "lib", "dedicated.options");
+    return coreCount > MAX_C1_ONLY_CORES ? List.of(options) : List.of(options, C1_ONLY_FLAG);
   }
 
   /**

@@ -20,5 +20,5 @@ public record CommitTuning(
     int minIntervalMicros,
     int roundTripPercent,
     int queueingPercent) {
-  public static final CommitTuning DEFAULTS = new CommitTuning(true, true, true, 4000, 55, 100);
+  public static final CommitTuning DEFAULTS = new CommitTuning(true, true, true, 4000, 55, 70);
 }
