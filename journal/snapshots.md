@@ -35,3 +35,15 @@ A peer waited at most one tick for the fresh snapshot and then sent its old one.
 age benchmark always got the old one, replayed 3,000 updates, and its epoch was frozen for a stall before its first vote.
 Now the peer stays silent while the snapshot makes progress, and refreshes at most once a block, so that a busy ledger
 cannot keep a requester waiting for one snapshot after another.
+
+## Open: the first vote at 10 million entries
+
+| run | first vote at 1 million entries | at 10 million | restarts |
+| --- | --- | --- | --- |
+| 2 s blocks, full replay window | 12.8 s | 36.9 s | 6.6 to 8.4 s, then 8.5 to 10.3 s |
+| 3 s blocks, emptied window, limit of 128 chunks | 5.3 s | 24.1 s | 6.9 to 7.0 s, then 11.7 to 26.0 s |
+
+In the first run's smaller case, the newcomer restored its snapshot in one event of 2.3 s, passed the three blocks that a
+new epoch gets, and lost its seat to a second newcomer. The larger cases were not profiled. The guess that the replay
+window explains the growth was not confirmed, since emptying it left most of the difference. Candidates are a repeated
+unseating, and a download of the older, larger snapshot.

@@ -1,0 +1,47 @@
+# CPU per transfer
+
+The target is 70,000 transfers a second on 16 cores at 160 µs of server CPU each. It is missed: the efficiency network
+saturates near 40,000 a second at 313 to 328 µs.
+
+Runs are single ones on 16 cores of an idle 32-core AMD EPYC virtual machine, load generator included: 15 s of warm-up
+at half the rate, then 20 s, with at most 100,000 in flight. Thread times come from `/proc`. Two similar runs can differ
+by 20%, so only the larger differences count.
+
+## What the cost consists of
+
+| part | µs per transfer |
+| --- | --- |
+| 3.1 to 3.3 signature checks | 149 to 166 |
+| core threads: execution, indexes, encoding, TLS, HTTP | 67 to 81 |
+| C2 compiler | 42 to 47; 17 after a minute |
+| synced writes | 13 to 16 |
+| flushes and compactions | 12 to 21 |
+| garbage collection | 6 to 12 |
+| load generator, not counted in the target | 53 to 70 |
+
+A check costs 50 µs on these machines, also in a bare loop on a shared one, where the [roofline](roofline.md) assumed 36.
+The operator and two of three members must check each request, so the checks alone take the whole budget. Only batch
+verification would lower that, and no maintained library has it. The core threads' profile is flat: execution is 30% of
+it, appending to the log and indexes 12%, and the request lookup 6%.
+
+## Experiments
+
+| change | offered/s | completed/s | µs | verdict |
+| --- | --- | --- | --- | --- |
+| Heap of 32 MiB plus 512 bytes per wallet | 40,000 | 15,842 | 648 | |
+| Young generation of 256 MiB | 40,000 | 39,171, p99 631 ms | 328 | Kept; the rows below include it. |
+| C2 only for per-entry packages, by compiler directives | 40,000 | 35,518 | 347 | Halves compile time, but slows the core threads. Dropped. |
+| C1 only | 40,000 | 20,243 | 534 | Dropped. |
+| Less inlining and higher C2 thresholds | 40,000 | 21,022 | 494 | Dropped. |
+| 60 s of warm-up | 50,000 | 37,131 | 313 | Warm-up is not the limit. |
+| 3 verifier threads, huge pages | 42,000 | 30,949 | 403 | Dropped. |
+| Lowest priority for verifier threads, huge pages | 42,000 | 40,462 | 320 | Within the noise, and needs `-XX:ThreadPriorityPolicy=1`. Dropped. |
+
+- **SHA-256.** The JDK's replaces the provider's when C2 runs: debit and credit fell from 7.9 and 5.6 µs to 5.5 and 3.8 µs
+  in one pair of `LedgerBenchmark` runs on a busy machine.
+- **Native keys.** Young collections took 100 to 290 ms at saturation. Every imported wallet key waited for the
+  provider's cleaner, and so survived one. Destroying it after the check cut the pauses of a loop of checks from 39 to
+  66 ms to 1 ms. This came after the runs above, and its effect on a network is not measured.
+- **Pacing.** A long queue shortens the update interval to a third at most, and large updates carry the previous
+  certificate so that members can release them. Both were in all runs above; neither was measured by itself.
+- **Storage.** See [history-index.md](history-index.md).
