@@ -22,6 +22,9 @@ Any two sets of `vote_threshold` members share an honest one, so only one fork g
 votes tell a takeover which. The price is one more message delay, and a ledger that pauses when two members are down
 (with three members, one).
 
+The unanimous case later became one round: the prevotes of all members are themselves a certificate. The model already
+covered it, as the case in which every honest member holds the update and none holds a lock.
+
 ## Evidence
 
 `tools/check_commit_rule.py` enumerates a fork tree of depth 2 for one epoch, without rotation, disk loss or timing. It

@@ -85,11 +85,6 @@ public final class Ledger {
     return state.wallets.getWalletCount();
   }
 
-  /** Returns the liquidity that provider has posted and neither released nor forfeited. */
-  public long getLiquidityDebt(PublicKey provider) {
-    return state.books.getDebt(provider);
-  }
-
   /** Starts the operator's next update and books the vault events up to chainHeight. */
   public UpdateBuilder beginUpdate(int epoch, long chainHeight, ChainReader chain) {
     requireStateAtHead();

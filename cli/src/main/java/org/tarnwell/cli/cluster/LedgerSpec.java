@@ -49,8 +49,4 @@ public record LedgerSpec(
   public LedgerSpec withLiquidity(long newLiquidity) {
     return new LedgerSpec(members, wallets, operatorBalance, newLiquidity, fee, minimumHeadroom);
   }
-
-  public LedgerSpec withFee(long newFee) {
-    return new LedgerSpec(members, wallets, operatorBalance, liquidity, newFee, minimumHeadroom);
-  }
 }

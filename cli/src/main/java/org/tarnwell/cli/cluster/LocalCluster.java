@@ -109,10 +109,6 @@ public final class LocalCluster {
     return network;
   }
 
-  public ClusterAddresses getAddresses() {
-    return manifest.addresses();
-  }
-
   public ManagedProcess getChain() {
     return chain;
   }

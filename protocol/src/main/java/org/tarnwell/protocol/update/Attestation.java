@@ -11,7 +11,7 @@ public record Attestation(Kind kind, UpdateId update) {
     VOTE,
     COSIGN,
     /**
-     * Vouches only for the signer's share of the entries' signatures, so it counts only if
+     * Vouches only for the signer's share of the requests' signatures, so it counts only if
      * unanimous.
      */
     PREVOTE

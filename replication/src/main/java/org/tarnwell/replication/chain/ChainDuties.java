@@ -49,14 +49,14 @@ public final class ChainDuties {
   }
 
   /** Submits verified evidence against an operator until the chain shows the conviction. */
-  public void prosecute(int operator, Transaction evidence) {
-    if (!isProsecuted(operator)) {
+  public void submitEvidence(int operator, Transaction evidence) {
+    if (!isEvidenceSubmitted(operator)) {
       convictions.put(operator, new Conviction(evidence, chain.getHeight()));
       host.submit(evidence);
     }
   }
 
-  public boolean isProsecuted(int operator) {
+  public boolean isEvidenceSubmitted(int operator) {
     return isConvicted(operator) || convictions.containsKey(operator);
   }
 

@@ -66,7 +66,7 @@ public sealed interface PeerMessage {
   @Tag(40)
   record RequestLock(int ledger, int epoch, long throughHeight) implements PeerMessage {}
 
-  /** The sender's own prevote, vote or co-signature. */
+  /** The sender's own prevote, vote or co-signature; or the operator's, to expose a fork. */
   @Tag(3)
   record Attest(int ledger, SignedAttestation attestation, List<ChannelTags> tags)
       implements PeerMessage {
@@ -81,7 +81,7 @@ public sealed interface PeerMessage {
   @Tag(5)
   record FetchUpdates(int ledger, long fromHeight) implements PeerMessage {}
 
-  /** Consecutive updates, saved or not, and the sender's newest certificate. */
+  /** Consecutive updates, saved or not, and their last certificate or else the sender's newest. */
   @Tag(6)
   record Updates(int ledger, List<Update> updates, QuorumProof.@Nullable Certificate certificate)
       implements PeerMessage {}
@@ -160,7 +160,7 @@ public sealed interface PeerMessage {
   @Tag(20)
   record Accept(int ledger, List<SignedAcceptance> acceptances) implements PeerMessage {}
 
-  /** The sender's endorsement, to the configuration's operator. */
+  /** The sender's endorsement, to all participants. */
   @Tag(21)
   record Endorse(int ledger, Configuration configuration, Signature signature)
       implements PeerMessage {}

@@ -206,7 +206,7 @@ final class EpochSession {
       freezer.report();
     }
     if (proposer != null) {
-      proposer.wake();
+      proposer.scheduleProposal();
     }
   }
 
@@ -216,7 +216,7 @@ final class EpochSession {
       detector.onProgress(execution.header());
       voter.vote();
     }
-    collector.evaluate(execution.id().height());
+    collector.assembleProof(execution.id().height());
   }
 
   /** Applies a verified lock or certificate of this epoch. */
@@ -300,7 +300,7 @@ final class EpochSession {
         voter.requestLock(update.height());
       }
     }
-    fraud.inspect(peer, signed);
+    fraud.inspectAttestation(peer, signed);
   }
 
   /** Handles an endorsement by this node itself. */
@@ -318,7 +318,7 @@ final class EpochSession {
       }
     }
     if (voter != null && detector != null) {
-      voter.repair();
+      voter.retryStuckUpdates();
       detector.onTick(elapsedMicros, isHeartbeat);
     }
     if (proposer != null) {

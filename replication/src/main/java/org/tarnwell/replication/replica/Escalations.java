@@ -83,7 +83,7 @@ final class Escalations {
       nonces.replaceAll((_, _) -> 0L);
     }
     Ledger ledger = replica.head.findLedger();
-    // The state forgets an id at its first request's expiry, but the operator's index does not.
+    // The state forgets an id after its replay window, but the operator's index does not.
     HistoryIndex index = replica.head.getLog().getIndex();
     requests
         .keySet()

@@ -96,7 +96,7 @@ final class FaultDetector {
       return;
     }
     timeMembers(elapsedMicros);
-    observed = observe(elapsedMicros);
+    observed = detectFault(elapsedMicros);
     if (isHeartbeat && session == replica.findLiveSession()) {
       replica.escalations.forwardAll(session.operator);
     }
@@ -105,7 +105,7 @@ final class FaultDetector {
     }
   }
 
-  private Accusation.@Nullable Kind observe(long elapsedMicros) {
+  private Accusation.@Nullable Kind detectFault(long elapsedMicros) {
     long blockMicros = context.getBlockMicros();
     PeerMessage.Status operator = session.roster.findRecentStatus(session.operator);
     // An operator that is alive and waits for votes, answers or a freeze could not have proposed.

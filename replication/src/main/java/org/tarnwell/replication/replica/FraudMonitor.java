@@ -44,12 +44,12 @@ final class FraudMonitor {
   }
 
   /** Compares an unverified attestation from peer with the log. */
-  void inspect(int peer, SignedAttestation signed) {
+  void inspectAttestation(int peer, SignedAttestation signed) {
     UpdateId update = signed.attestation().update();
     if (signed.attestation().kind() != Attestation.Kind.PROPOSE) {
       compareHead(peer, update);
       if (invalidProposal != null && invalidProposal.attestation().update().equals(update)) {
-        prosecuteInvalidUpdate();
+        submitInvalidUpdate();
       }
       return;
     }
@@ -109,7 +109,7 @@ final class FraudMonitor {
       return;
     }
     Transaction.Equivocation equivocation = new Transaction.Equivocation(first, second);
-    context.duties().prosecute(signer, equivocation);
+    context.duties().submitEvidence(signer, equivocation);
     if (signer == session.operator && !(evidence instanceof PeerMessage.Conflict)) {
       context.host().log("equivocation", replica.id, "operator=" + signer);
       evidence = new PeerMessage.Conflict(replica.id, equivocation);
@@ -137,7 +137,7 @@ final class FraudMonitor {
     }
     context.broadcast(session.members, verdict);
     session.freezer.freeze(Verdict.FRAUD, id);
-    prosecuteInvalidUpdate();
+    submitInvalidUpdate();
   }
 
   /** Executes an update that a member calls invalid; its verdict alone proves nothing. */
@@ -146,7 +146,7 @@ final class FraudMonitor {
       verdicts.put(peer, verdict);
       replica.offerPushedUpdate(peer, verdict.update(), Bytes.EMPTY);
       replica.deferredChecks.checkAll();
-      prosecuteInvalidUpdate();
+      submitInvalidUpdate();
     }
   }
 
@@ -198,7 +198,7 @@ final class FraudMonitor {
     }
   }
 
-  private void prosecuteInvalidUpdate() {
+  private void submitInvalidUpdate() {
     if (invalidProposal == null || verdicts.size() < session.thresholds.majority()) {
       return;
     }
@@ -206,7 +206,7 @@ final class FraudMonitor {
     List<SignedAttestation> accused = new ArrayList<>(List.of(invalidProposal));
     accused.addAll(session.collector.listAttestations(verdict.invalidUpdate()));
     accused.removeIf(
-        signed -> context.duties().isProsecuted(signed.signer()) || !context.verify(signed));
+        signed -> context.duties().isEvidenceSubmitted(signed.signer()) || !context.verify(signed));
     if (accused.isEmpty()) {
       return;
     }
@@ -221,7 +221,7 @@ final class FraudMonitor {
       List<NodeSignature> majority = signatures.subList(0, session.thresholds.majority());
       Transaction transaction =
           new Transaction.InvalidUpdate(verdict, List.copyOf(majority), List.copyOf(accused));
-      accused.forEach(signed -> context.duties().prosecute(signed.signer(), transaction));
+      accused.forEach(signed -> context.duties().submitEvidence(signed.signer(), transaction));
     }
   }
 

@@ -129,7 +129,7 @@ final class InboundChannels {
     }
     EpochSession session = replica.findLiveSession();
     if (session != null && session.proposer != null) {
-      session.proposer.wake();
+      session.proposer.scheduleProposal();
     } else if (session != null) {
       context.send(session.operator, new PeerMessage.Deliver(replica.id, delivery));
     }
@@ -233,7 +233,9 @@ final class InboundChannels {
     // Without a live operator nothing can be included, and the next epoch is sent every backlog.
     boolean isServing = !session.isFrozen() && session.roster.isAlive(session.operator);
     if (isServing) {
-      expectations.entrySet().removeIf(entry -> !pursue(entry.getKey(), entry.getValue(), ledger));
+      expectations
+          .entrySet()
+          .removeIf(entry -> !pullIfOverdue(entry.getKey(), entry.getValue(), ledger));
     }
     for (Map.Entry<Integer, Held> entry : List.copyOf(held.entrySet())) {
       int source = entry.getKey();
@@ -255,7 +257,7 @@ final class InboundChannels {
   }
 
   /** Pulls for an expectation that has waited a whole tick. Returns whether it is still open. */
-  private boolean pursue(int source, Expectation expectation, Ledger ledger) {
+  private boolean pullIfOverdue(int source, Expectation expectation, Ledger ledger) {
     Held waiting = held.get(source);
     long sequence =
         waiting == null ? ledger.getInboundSequence(source) : getLastSequence(waiting.delivery);

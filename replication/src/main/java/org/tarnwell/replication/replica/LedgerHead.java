@@ -81,7 +81,7 @@ final class LedgerHead {
         throw new IllegalStateException("ledger=" + ledgerId + " lacks stored height=" + height);
       }
       Execution execution = restored.execute(stored, context.chain());
-      remember(execution);
+      cacheExecution(execution);
       listener.accept(execution);
     }
   }
@@ -96,10 +96,10 @@ final class LedgerHead {
   void append(Execution execution, Signature signature) {
     Update update = new Update(execution.header(), signature, execution.body());
     log.append(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
-    remember(execution);
+    cacheExecution(execution);
   }
 
-  private void remember(Execution execution) {
+  private void cacheExecution(Execution execution) {
     recent.put(execution.id().height(), execution);
     while (recent.size() > MAX_RECENT_UPDATES || recent.firstKey() < getCertifiedHeight()) {
       recent.pollFirstEntry();

@@ -75,7 +75,7 @@ public final class PeerRequests {
     if (fetch.height() == 0
         && replica != null
         && admitRequest(peer)
-        && replica.snapshotter.refresh()) {
+        && replica.snapshotter.refreshSnapshot()) {
       runAfterSnapshot(replica, SNAPSHOT_POLLS_PER_TICK, send);
     } else {
       send.run();
@@ -84,7 +84,7 @@ public final class PeerRequests {
 
   /** Gives up after a tick, by when the requester has asked again. */
   private void runAfterSnapshot(Replica replica, int remainingPollCount, Runnable task) {
-    if (!replica.snapshotter.hasten()) {
+    if (!replica.snapshotter.prioritizeSnapshot()) {
       task.run();
     } else if (remainingPollCount > 0) {
       context

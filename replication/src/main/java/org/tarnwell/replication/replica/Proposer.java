@@ -77,7 +77,7 @@ final class Proposer {
     chainHeight = context.chain().getHeight();
   }
 
-  /** Returns whether this node can make the ledger's next update, or is handing over to itself. */
+  /** Returns whether this node may propose, and holds the state that its epoch starts from. */
   boolean isServing() {
     return session.isReady();
   }
@@ -89,12 +89,12 @@ final class Proposer {
   /** Queues a request whose signature has been verified. */
   void addRequest(SignedRequest request) {
     requests.add(request);
-    wake();
+    scheduleProposal();
   }
 
   void addNonce(ReadNonce nonce) {
     nonces.add(nonce);
-    wake();
+    scheduleProposal();
   }
 
   void onForward(int member, PeerMessage.Forward forward) {
@@ -116,7 +116,7 @@ final class Proposer {
     if (escalatedNonces.size() < Limits.MAX_UPDATE_ENTRIES / 2) {
       escalatedNonces.addAll(forward.nonces());
     }
-    wake();
+    scheduleProposal();
   }
 
   void onChainAdvanced() {
@@ -129,7 +129,7 @@ final class Proposer {
             () -> {
               isHeartbeatDue |= height > chainHeight;
               chainHeight = Math.max(chainHeight, height);
-              wake();
+              scheduleProposal();
             });
   }
 
@@ -151,11 +151,11 @@ final class Proposer {
     if (session.isFrozen() || session.getState().amnesia()) {
       dropQueues();
     }
-    wake();
+    scheduleProposal();
   }
 
   /** Schedules the next update, at the earliest after the events that are already queued. */
-  void wake() {
+  void scheduleProposal() {
     long now = context.getTimeMicros();
     long delayMicros =
         pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount(), isLocking);
@@ -252,7 +252,7 @@ final class Proposer {
     pacer.onProposed(execution.id().height());
     Map<Integer, Bytes> tags = replica.inboundTags.takeMemberTags(update, session.members);
     context.host().sync(() -> send(update, tags));
-    wake();
+    scheduleProposal();
   }
 
   private void send(Update update, Map<Integer, Bytes> tags) {

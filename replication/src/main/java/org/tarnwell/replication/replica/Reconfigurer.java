@@ -262,7 +262,7 @@ final class Reconfigurer {
       seats.removeLast();
     }
     seats.sort(Comparator.comparingInt(seat -> seat.acceptance().operator()));
-    if (plan.base() == null && plan.operator() == session.operator && changesNothing(seats)) {
+    if (plan.base() == null && plan.operator() == session.operator && isQuorumUnchanged(seats)) {
       return;
     }
     Configuration configuration =
@@ -277,7 +277,7 @@ final class Reconfigurer {
   }
 
   /** Returns whether seats are the current members, none of which needs a new epoch to vote. */
-  private boolean changesNothing(List<SignedAcceptance> seats) {
+  private boolean isQuorumUnchanged(List<SignedAcceptance> seats) {
     return seats.stream().map(seat -> seat.acceptance().operator()).toList().equals(session.members)
         && !session.getState().amnesia()
         && session.members.stream()

@@ -54,7 +54,7 @@ final class SignatureCollector {
     Received earlier = bySigner.get(signed.signer());
     if (earlier == null) {
       bySigner.put(signed.signer(), new Received(signed, signed.signer() == context.self()));
-      evaluate(height);
+      assembleProof(height);
     } else if (!earlier.signed.attestation().equals(signed.attestation())) {
       session.fraud.onEvidence(new Transaction.Equivocation(earlier.signed, signed));
     }
@@ -69,7 +69,7 @@ final class SignatureCollector {
   }
 
   /** Forms a certificate or a lock for the log's update at height if enough signatures match. */
-  void evaluate(long height) {
+  void assembleProof(long height) {
     UpdateId id = height <= session.getCertifiedHeight() ? null : replica.head.findId(height);
     if (id == null || id.epoch() != session.epoch) {
       return;

@@ -85,18 +85,18 @@ final class Snapshotter {
   }
 
   /** Begins a snapshot for a newcomer if the stored one is old. Returns whether one is imminent. */
-  boolean refresh() {
+  boolean refreshSnapshot() {
     // Under load a snapshot is old at once, and a requester would wait for one after another.
     boolean isOld =
         replayWork > REFRESH_WORK && replica.context.getTimeMicros() >= freshUntilMicros;
     if (pending == null && (isOld || replica.head.getSnapshots().findManifest() == null)) {
       create();
     }
-    return hasten();
+    return prioritizeSnapshot();
   }
 
   /** Speeds up the snapshot in progress. Returns whether there is one, and it is not stuck. */
-  boolean hasten() {
+  boolean prioritizeSnapshot() {
     if (pending == null) {
       return false;
     }

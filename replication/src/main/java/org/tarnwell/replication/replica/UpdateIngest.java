@@ -99,7 +99,7 @@ final class UpdateIngest {
     long headHeight = replica.head.getHeight();
     if (header.height() <= headHeight) {
       if (session != null) {
-        session.fraud.inspect(peer, proposal);
+        session.fraud.inspectAttestation(peer, proposal);
       }
       return;
     }

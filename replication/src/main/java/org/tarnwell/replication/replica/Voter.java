@@ -134,7 +134,7 @@ final class Voter {
   }
 
   /** Takes the locked path, and repeats its signatures to everyone, for a stuck update. */
-  void repair() {
+  void retryStuckUpdates() {
     UpdateId head = replica.head.getId();
     headHeightsAtTicks.addLast(head.epoch() == session.epoch ? head.height() : 0);
     if (headHeightsAtTicks.size() < STUCK_TICKS

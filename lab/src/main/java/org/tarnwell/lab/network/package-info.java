@@ -1,0 +1,2 @@
+/** Prepares a workload's network, and runs and observes its server processes. */
+package org.tarnwell.lab.network;

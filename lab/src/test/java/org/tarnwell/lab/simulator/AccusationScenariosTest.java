@@ -1,0 +1,168 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.replication.host.CommitTuning;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.Accusation;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Who is accused, deposed or unseated when a ledger stalls. */
+class AccusationScenariosTest {
+  private static final List<Integer> ACCOMPLICES = List.of(4, 5);
+
+  @Test
+  void restartWithOneMemberDownFreezesWithoutBlame() {
+    Scenario scenario = new Scenario(3, 1);
+    assertThat(scenario.faults.terminate(3)).isTrue();
+    Stream.of(0, 1, 2).forEach(node -> scenario.faults.crash(node, 0.5));
+
+    assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.BLAMELESS);
+    scenario.finish();
+    assertThat(scenario.getEpoch().operator()).isZero();
+    assertThat(scenario.listMembers()).contains(1, 2).doesNotContain(3);
+  }
+
+  @Test
+  void mixedAccusationsAddUp() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corrupt(ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.WITHHOLD_REVEAL);
+    scenario.dropMessages(
+        (sender, _, message) ->
+            ACCOMPLICES.contains(sender) && message instanceof PeerMessage.Accuse);
+    List<Accusation.Kind> kinds = List.of(Accusation.Kind.values());
+    for (int member = 1; member <= 3; member++) {
+      deliverAccusation(scenario, member, kinds.get(member - 1), List.of(1, 2, 3));
+    }
+    scenario.simulation.runBlocks(1);
+
+    assertThat(scenario.getEpoch().state()).isEqualTo(EpochRecord.State.FROZEN);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
+    scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void ledgerRecoversWhenOneMemberFreezesAlone(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 1 && message instanceof PeerMessage.Accuse);
+    for (int member = 2; member <= 2 + quorumSize / 2; member++) {
+      deliverAccusation(scenario, member, Accusation.Kind.STALL, List.of(1));
+    }
+    scenario.simulation.runBlocks(0.1);
+    assertThat(Objects.requireNonNull(scenario.world.getNode(1).findStatus()).replicas())
+        .anyMatch(replica -> replica.ledger() == 0 && replica.phase() == NodeStatus.Phase.FROZEN);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 10)).isEqualTo(State.COMPLETED);
+    scenario.finish();
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  @Test
+  void falseAccusersAndOneStallDeposeNobody() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corrupt(
+        ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario.payLocally();
+
+    assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.BLAMELESS);
+    scenario.finish();
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  @Test
+  void membersThatWithholdVotesLoseTheirSeats() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corrupt(ACCOMPLICES, Behavior.WITHHOLD_VOTES);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(30);
+    scenario.finish();
+    assertThat(scenario.listMembers()).contains(1, 2, 3).doesNotContainAnyElementsOf(ACCOMPLICES);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void successorIsNotBlamedForCensorshipOfItsPredecessor(long seed) {
+    Scenario scenario = new Scenario(3, seed);
+    scenario.corrupt(List.of(0));
+    scenario.dropMessages(
+        (_, recipient, message) -> recipient == 0 && message instanceof PeerMessage.Forward);
+    scenario.faults.blockLinks(
+        List.of(scenario.world.getNetwork().getWalletEndpoint()), List.of(0), UNTIL_HEALED);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(3);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
+  @Test
+  void unstakedOperatorIsSeatedBeforeTheMemberThatStalledTheLedger() {
+    Scenario scenario =
+        new Scenario(
+            new Topology(
+                5, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS),
+            1);
+    scenario.faults.crash(4, 6);
+    scenario.simulation.runBlocks(12);
+    assertThat(
+            Objects.requireNonNull(scenario.world.getChain().getReader().findOperator(4))
+                .isEligible())
+        .isFalse();
+    scenario.corrupt(List.of(3), Behavior.WITHHOLD_VOTES);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(15);
+    assertThat(scenario.listMembers()).containsExactly(1, 2, 4);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
+  @Test
+  void overloadedOperatorKeepsItsLedger() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.faults.slowDisk(0, EventLoop.BLOCK_MICROS / 4, 8);
+    for (int round = 0; round < 60; round++) {
+      for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
+        scenario.pay(ledger, 0, 1);
+      }
+      scenario.simulation.runBlocks(0.1);
+    }
+    scenario.simulation.runBlocks(3);
+    scenario.finish();
+
+    assertThat(scenario.listOutcomes()).isEmpty();
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  /** Signs an accusation with the key of member, as if member had observed its kind. */
+  private static void deliverAccusation(
+      Scenario scenario, int member, Accusation.Kind kind, List<Integer> recipients) {
+    Accusation accusation =
+        new Accusation(0, 1, member, kind, scenario.world.getChain().getHeight() + 2);
+    PeerMessage message =
+        new PeerMessage.Accuse(
+            0,
+            List.of(
+                new Accusation.Signed(
+                    accusation, scenario.world.getNode(member).getSigner().sign(accusation))));
+    for (int recipient : recipients) {
+      int sender = recipient == member ? ACCOMPLICES.getFirst() : member;
+      scenario.world.getNode(recipient).post(node -> node.onPeerMessage(sender, message));
+    }
+  }
+}
