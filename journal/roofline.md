@@ -25,6 +25,7 @@ credits a second. So nearly every update is tiny, and its fixed cost decides.
 | locked path, every certificate passed on | 35 | 38 | 11 |
 | unanimous path | 30 | 8 | 6 |
 | unanimous path, 3 designated co-signers | 20 | 8 | 6 |
+| unanimous path in one round (built last) | 10 | 10 | 6 |
 
 | per cross-ledger transfer | signature checks |
 | --- | --- |
@@ -35,7 +36,7 @@ credits a second. So nearly every update is tiny, and its fixed cost decides.
 **Latency.** A transfer crosses the network nine times: to the source, proposal, prevote, co-signature, delivery,
 proposal, prevote, co-signature, answer. At a 40 ms round trip that is 180 ms, plus four syncs in sequence and two waits
 for a batch. Co-signatures sent straight to the destination would make it eight, 160 ms, at three times the delivery
-packets.
+packets. The one-round certificate, found later, makes it seven: 140 ms.
 
 **One core per node.** At 50 updates a second per ledger a node sends 1,000 commit packets a second, about 200 for
 wallets and channels, and TCP acknowledges perhaps half of them separately: a quarter of the core. Signatures take 5% and

@@ -1,0 +1,76 @@
+# Commit speed on separate machines
+
+## Problem
+
+The headline is the 99th percentile of `peak.json` on 400 one-core machines, 40 ms apart. A ledger there sees about a
+hundred entries a second, so an update holds two to five of them and its fixed cost decides
+([roofline](roofline.md)).
+
+## Method
+
+Tuning used 46 operators (44 one-core and 2 two-core virtual machines) at 2,300 transfers/s, which is the peak's rate per
+operator. Every run passed the promise checker. Each row is a single run, the machines differ in speed by up to a factor
+of two, and several rows change more than one thing, so only large differences mean anything. The baseline's locked path
+was never run on separate machines.
+
+| # | change | p50 ms | p99 ms | median machine busy |
+| --- | --- | --- | --- | --- |
+| 1 | Unanimous path in two rounds with 3 designated co-signers (`3423b8a`), default JVM, interval at least 20% of the commit latency | 300 | 2,214 | 61% |
+| 2 | The same processes again, warm | 263 | 1,110 | 59% |
+| 3 | C1 only; the interval reacts a quarter as much to queueing | 343 | 2,206 | 76% |
+| 4 | One-round certificate (`4d7e368`); fallback after 150 ms, not 30; interval 50%; larger heap | 218 | 597 | 59% |
+| 5 | The same processes again | 212 | 858 | 60% |
+| 6 | Interval 110%, and doubled on the locked path; small pre-touched young generation; ZGC in the load generator | 221 | 347 | 46% |
+
+Then 400 operators at 20,000/s:
+
+| # | change | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| 7 | Interval 100%; deliveries checked in batches on all cores; peers dialed at start; spare client connections; TCP keepalive | 223 | 483 |
+| 8 | [Delivery tags](delivery-macs.md); cached operator keys; interval 55% plus all queueing delay; fairer core loop | 210 | 322 |
+
+The current figure is in [docs/performance.md](../docs/performance.md).
+
+## What was learned
+
+**The unit costs were too low by a factor of two to three.** On these machines a signature check took about 90 µs, and a
+replica's whole handling of one small update 1.4 to 1.9 ms. The profile is flat, with signature checks at 18% and the
+sync at 14% of the process, which points to cold caches after each wake-up. The kernel and the tunnel take as much again
+as the node. So CPU follows the number of updates, and row 3's guess that shorter intervals would pay was wrong.
+
+**A quick fallback fed on itself.** With a 30 ms timeout, any pause sent a ledger to the locked path, which triples its
+packets and so caused more pauses: in row 3 a replica sent 5.2 messages per update where the unanimous path needs 3.3.
+The timeout is now at least 150 ms, the locked path halves the update rate, and a closed connection skips the timeout.
+
+**Co-signatures add nothing on the unanimous path.** A member co-signed once every member had prevoted, so its signature
+only said that the five prevotes exist. The five prevotes say that themselves. They are now the certificate: two network
+trips per update instead of three, and 10 packets instead of 20, or 30 with all-to-all votes. A transfer takes 7 trips,
+140 ms. Safety is that of the unanimous case in `tools/check_commit_rule.py`: every honest member holds the update
+durably, so every base contains it, even if the operator hides the certificate. One round with 4 of 5 stays unsafe. The
+price is 5 signatures per certificate instead of 3, which delivery tags recover at the members.
+
+**Shared checks.** A majority always has an honest member, so on the unanimous path only a majority checks each wallet
+signature: 4 checks instead of 6 with 5 members, 3 instead of 4 with 3. This was counted, not timed by itself.
+
+**The JVM.** With default flags the optimizing compiler took 18% of a one-core machine for minutes, and code cache growth
+caused full collections of 70 to 180 ms. A 192 MiB young generation paused for 30 to 200 ms; 48 MiB, pre-touched, for
+about 15 ms. A load generator with a 6 GiB initial ZGC heap missed its start, because these machines fault pages in slowly.
+
+**Overload deposed an honest operator** in row 7. The likely cause, not confirmed by a trace: its delivery checks queued
+behind the sockets while every member sent it another copy. Copies now wait for the first to be checked, members'
+forwards go first, and queued events get twice the time that the sockets took. It did not recur in row 8.
+
+**A cascade overloaded the survivors.** The first `cascade-takeovers.json` had 44 accusations of censorship, and several
+ledgers changed epoch two or three times. Newcomers backfilled at full speed, members relayed backlogs to dead
+operators, and each retry to a frozen destination cost a signature check. With those three fixed there were no such
+accusations: 31 takeovers, and blameless freezes of the 20 ledgers that had lost two members.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| Votes relayed by the operator | On the unanimous path the one-round certificate has fewer trips and fewer packets. It may still suit the locked path. |
+| Signatures sent straight to the destination | Saves one of 7 trips, at five times the delivery packets, on machines that are short of packets. |
+| One signature over all of a node's ledgers | Signing is 2% of the profile. |
+| All operators proposing on one time grid | Would share wake-ups and remove the second wait, but only with synchronized clocks and equal round trips. |
+| Sockets on several threads | The largest ledger's core thread is 68% busy at peak, so it bounds the concentrated and the 60,000/s runs. This is the next step. |
