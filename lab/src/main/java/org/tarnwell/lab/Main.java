@@ -8,6 +8,8 @@ import org.tarnwell.lab.command.MergeCommand;
 import org.tarnwell.lab.command.PrepareCommand;
 import org.tarnwell.lab.command.RunCommand;
 import org.tarnwell.lab.simulator.SimulateCommand;
+import org.tarnwell.lab.simulator.offline.OfflineCommand;
+import org.tarnwell.lab.simulator.scale.ScaleCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -27,7 +29,9 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       MergeCommand.class,
       AgeCommand.class,
-      SimulateCommand.class
+      SimulateCommand.class,
+      OfflineCommand.class,
+      ScaleCommand.class
     })
 public final class Main {
   /** Exit code 1 means that a promise was violated. */

@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ClusterAddresses;
 import org.tarnwell.cli.cluster.ClusterBuilder;
@@ -22,6 +23,7 @@ import org.tarnwell.lab.fault.LabNodeMain;
 import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.server.GenesisFiles;
@@ -183,12 +185,17 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
   private static LedgerSpec createLedgerSpec(
       Workload.NetworkSpec network, WalletDirectory wallets, int ledger, List<Integer> members) {
     WalletLayout layout = wallets.getLayout();
-    List<Entry.OpeningBalance> balances =
+    return createLedgerSpec(
+        network,
         IntStream.range(layout.getFirstWallet(ledger), layout.getFirstWallet(ledger + 1))
-            .mapToObj(
-                wallet ->
-                    new Entry.OpeningBalance(wallets.getKey(wallet), network.initialBalance()))
-            .toList();
+            .mapToObj(wallets::getKey),
+        members);
+  }
+
+  public static LedgerSpec createLedgerSpec(
+      Workload.NetworkSpec network, Stream<PublicKey> walletKeys, List<Integer> members) {
+    List<Entry.OpeningBalance> balances =
+        walletKeys.map(key -> new Entry.OpeningBalance(key, network.initialBalance())).toList();
     long liquidity =
         Math.round(network.liquidityPercent() / 100 * balances.size() * network.initialBalance());
     return new LedgerSpec(members, balances, 0, liquidity, network.fee(), 0);

@@ -81,7 +81,7 @@ final class RandomAttacks {
   }
 
   boolean canLoseOperator() {
-    return world.getNodes().size() - simulation.getModel().countLostOperators()
+    return world.getLedgerCount() - simulation.getModel().countLostOperators()
         > MIN_HONEST_OPERATORS;
   }
 

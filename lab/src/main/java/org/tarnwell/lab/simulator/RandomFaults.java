@@ -21,6 +21,7 @@ final class RandomFaults {
   private final SplittableRandom random;
   private final FaultInjector faults;
   private final RandomAttacks attacks;
+  private int mainLedger;
 
   RandomFaults(Simulation simulation) {
     this.simulation = simulation;
@@ -28,6 +29,11 @@ final class RandomFaults {
     random = world.getRandom();
     faults = simulation.getFaults();
     attacks = new RandomAttacks(simulation);
+  }
+
+  /** Sets the ledger that most faults aim at. */
+  void setMainLedger(int ledger) {
+    mainLedger = ledger;
   }
 
   /** Runs one round of traffic and faults. Some faults are still in force afterwards. */
@@ -60,7 +66,7 @@ final class RandomFaults {
 
   /** Starts fault in the middle of a burst of traffic, so that it meets updates in flight. */
   private void scheduleOnLedger(double spanBlocks, IntConsumer fault) {
-    int ledger = random.nextInt(4) == 0 ? random.nextInt(world.getLedgerCount()) : 0;
+    int ledger = random.nextInt(4) == 0 ? random.nextInt(world.getLedgerCount()) : mainLedger;
     Topology topology = world.getTopology();
     world
         .getLoop()

@@ -19,6 +19,7 @@ import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.OperatorJoin;
 import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
@@ -48,9 +49,15 @@ public final class Simulation {
   private final SimulatedWallets wallets;
   private final RandomTraffic traffic;
   private final CoverageRecorder coverage;
+  private @Nullable OperatorJoin join;
 
   public Simulation(Topology topology, SplittableRandom random) {
-    world = new World(topology, random);
+    this(topology, random, false);
+  }
+
+  /** A spare node runs from the start, and becomes an operator through {@link #startJoin}. */
+  public Simulation(Topology topology, SplittableRandom random, boolean hasSpareNode) {
+    world = new World(topology, random, hasSpareNode);
     model = new FaultModel(world);
     faults = new FaultInjector(world, model);
     triggers = new Triggers(world.getLoop());
@@ -121,11 +128,26 @@ public final class Simulation {
     world.getNodes().forEach(SimulatedNode::start);
   }
 
+  public void startJoin() {
+    join = new OperatorJoin(world, wallets, invariants.getLinearHistory());
+    world.getObservers().add(join);
+  }
+
   /** Starts the network, applies random traffic and faults, and finishes. */
   public void runRandomFaults() {
     start();
     RandomFaults randomFaults = new RandomFaults(this);
+    boolean hasSpareNode = world.getNodes().size() > world.getLedgerCount();
+    if (hasSpareNode) {
+      startJoin();
+    }
     randomFaults.runRound(true);
+    if (hasSpareNode) {
+      faults.healAll();
+      runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+      randomFaults.setMainLedger(world.getLedgerCount() - 1);
+      randomFaults.runRound(false);
+    }
     // Later rounds meet rotated quorums, deposed operators and backfilled histories.
     for (int count = world.getRandom().nextInt(8) == 0 ? world.getRandom().nextInt(1, 4) : 0;
         count > 0;
@@ -182,7 +204,7 @@ public final class Simulation {
    */
   public boolean hasConvictedQuorum() {
     ChainReader chain = world.getChain().getReader();
-    return IntStream.range(0, world.getLedgerCount())
+    return IntStream.range(0, world.getChainLedgerCount())
         .anyMatch(
             ledger ->
                 world.getChain().getLedger(ledger).takeover() != null
@@ -197,13 +219,14 @@ public final class Simulation {
     if (hasConvictedQuorum()) {
       return null;
     }
-    for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
+    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       LedgerRecord record = world.getChain().getLedger(ledger);
       if (record.takeover() != null) {
         return "the takeover of ledger=" + ledger + " " + record.takeover();
       }
     }
     return Stream.<Supplier<@Nullable String>>of(
+            () -> join == null ? null : join.findPendingStep(),
             wallets::findPendingCall,
             accounts::findPendingTransaction,
             invariants::findUnsettledValue,

@@ -6,7 +6,6 @@ import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.offline.OfflineWalletScenario;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
@@ -22,7 +22,6 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Faults that operators, disks and clients meet in production. */
@@ -259,51 +258,12 @@ class FieldFaultScenariosTest {
                 .subList(0, 150));
   }
 
-  /** The system property {@code simulator.offlineBlocks} sets the absence; a month is 259,200. */
   @Test
   void offlineWalletRecoversAfterTheftVanishingAndRotation() {
-    Scenario scenario =
-        new Scenario(
-            new Topology(
-                10,
-                3,
-                3,
-                50,
-                Topology.AMPLE_LIQUIDITY,
-                500,
-                1000,
-                100,
-                false,
-                CommitTuning.DEFAULTS),
-            12);
-    Set<Integer> originalNodes = Set.of(0, 1, 2, 3);
-    scenario.awaitOutcome(scenario.pay(9, 0, 100), 1);
-    scenario.corrupt(List.of(0), Behavior.FORGE_TRANSFER, Behavior.STEAL_RESERVES);
-    scenario.simulation.runUntil(
-        "the first takeover", 4, () -> scenario.getEpoch().operator() != 0);
-    for (int node : List.of(scenario.getEpoch().operator(), 1, 2, 3)) {
-      scenario.awaitOutcome(scenario.pay(9, 0, 100), 10);
-      scenario.simulation.getModel().markByzantine(node); // Its long absence forfeits its stake.
-      scenario.faults.crash(node, UNTIL_HEALED);
-      scenario.simulation.runBlocks(14);
-    }
-    assertThat(scenario.listMembers()).doesNotContainAnyElementsOf(originalNodes);
-    assertThat(scenario.getEpoch().operator()).isNotIn(originalNodes);
+    OfflineWalletScenario scenario = new OfflineWalletScenario(12);
+    scenario.replaceOriginalNodes();
+    scenario.runAbsence(70);
 
-    scenario.simulation.runBlocks(Integer.getInteger("simulator.offlineBlocks", 70));
-
-    List<Result.WalletEntry> history = new ArrayList<>();
-    scenario.wallets.readHistory(scenario.getWallet(0), 2, (entries, _) -> history.addAll(entries));
-    scenario.simulation.runUntil("the history", 0.2, () -> !history.isEmpty());
-    assertThat(history)
-        .hasSize(5)
-        .last()
-        .extracting(Result.WalletEntry::balance)
-        .isEqualTo(OPENING_BALANCE + 500);
-    assertThat(scenario.awaitOutcome(scenario.pay(0, 9, 100), 1)).isEqualTo(State.COMPLETED);
-    assertThat(scenario.awaitOutcome(scenario.wallets.withdraw(scenario.getWallet(0), 100), 1))
-        .isEqualTo(State.COMPLETED);
-    scenario.simulation.runUntil(
-        "the payout", 3, () -> scenario.simulation.getAccounts().findPendingTransaction() == null);
+    assertThat(scenario.recoverWallet().entryCount()).isEqualTo(6);
   }
 }

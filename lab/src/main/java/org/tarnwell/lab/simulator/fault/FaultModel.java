@@ -165,7 +165,7 @@ public final class FaultModel implements SimulationObserver {
    * honest ones yet to report form a majority. The honest ones must then be able to report.
    */
   boolean isReportWindowAtRisk() {
-    for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
+    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       Takeover takeover = world.getChain().getLedger(ledger).takeover();
       if (takeover != null && isPastFirstBlock(takeover)) {
         EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
@@ -222,7 +222,7 @@ public final class FaultModel implements SimulationObserver {
   }
 
   private List<EpochRecord> listSeats(int node) {
-    return IntStream.range(0, world.getLedgerCount())
+    return IntStream.range(0, world.getChainLedgerCount())
         .boxed()
         .flatMap(ledger -> world.getChain().listOpenEpochs(ledger).stream())
         .filter(epoch -> epoch.findSeat(node) != null)

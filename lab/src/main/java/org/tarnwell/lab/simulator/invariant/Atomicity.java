@@ -48,7 +48,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   public Atomicity(World world, BooleanSupplier networkHealthy) {
     this.world = world;
     this.networkHealthy = networkHealthy;
-    liveIntervalCounts = new int[world.getLedgerCount()];
+    liveIntervalCounts = new int[world.getNodes().size()];
   }
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
@@ -84,7 +84,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   @Override
   public void onBlock(Block block) {
     boolean healthy = networkHealthy.getAsBoolean();
-    for (int ledger = 0; ledger < liveIntervalCounts.length; ledger++) {
+    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       boolean live =
           healthy
               && savingLedgers.get(ledger)

@@ -121,13 +121,12 @@ public final class Durability implements SimulationObserver {
 
   @Override
   public void onBlock(Block block) {
+    for (int ledger = ledgers.size(); ledger < world.getChainLedgerCount(); ledger++) {
+      ledgers.add(Ledger.createEmpty(ledger));
+      histories.add(new ArrayList<>(List.of(UpdateId.createOrigin(ledger))));
+    }
     if (block.height() == 1) {
-      for (List<Update> updates : world.getGenesis().updates()) {
-        int ledger = ledgers.size();
-        ledgers.add(Ledger.createEmpty(ledger));
-        histories.add(new ArrayList<>(List.of(UpdateId.createOrigin(ledger))));
-        updates.forEach(this::execute);
-      }
+      world.getGenesis().updates().forEach(updates -> updates.forEach(this::execute));
     }
     block.outcomes().forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
     certifiableUpdates.removeIf(this::isSaved);
@@ -294,6 +293,10 @@ public final class Durability implements SimulationObserver {
           String.valueOf(exception.getMessage()));
     }
     histories.get(ledger).add(execution.id());
+    // Only checkEnd reads a saved update, and only a handover.
+    if (update.header().handoverEpoch() == 0) {
+      proposals.remove(execution.id().hash());
+    }
     listeners.forEach(listener -> listener.onSaved(update, execution.results()));
   }
 }

@@ -21,6 +21,9 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** An honest node never signs conflicting attestations, is never convicted and loses no stake. */
 public final class HonestNodeSafety implements SimulationObserver {
+  /** Bounds the memory of long runs. No random seed has as many updates on one ledger. */
+  private static final int REMEMBERED_HEIGHTS = 4096;
+
   private record Position(int signer, int ledger, int epoch, long height) {}
 
   private record Signed(Hash hash, long timeMicros) {}
@@ -153,6 +156,8 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   private void recordSignature(int signer, UpdateId id) {
     checkHandshake(signer, id);
+    signatures.remove(
+        new Position(signer, id.ledger(), id.epoch(), id.height() - REMEMBERED_HEIGHTS));
     Signed first =
         signatures.putIfAbsent(
             new Position(signer, id.ledger(), id.epoch(), id.height()),

@@ -35,9 +35,9 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   public Solvency(World world, LinearHistory history) {
     this.world = world;
     this.history = history;
-    unbookedDeposits = new long[world.getLedgerCount()];
-    unearnedFees = new long[world.getLedgerCount()];
-    savedWithdrawals = new long[world.getLedgerCount()];
+    unbookedDeposits = new long[world.getNodes().size()];
+    unearnedFees = new long[world.getNodes().size()];
+    savedWithdrawals = new long[world.getNodes().size()];
   }
 
   public boolean hasUnbookedDeposit() {
@@ -89,7 +89,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
     totalsByLedger.forEach(this::checkVault);
     ChainFact.Summary summary = world.getChain().getState().getSummary();
     long supply = summary.accountBalances() + summary.stakeBalances() + summary.poolBalance();
-    for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
+    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       supply += world.getChain().getLedger(ledger).vault().balance();
     }
     if (block.height() == 1) {

@@ -19,6 +19,7 @@ public final class EventLoop {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private long maxEventsPerBlock = MAX_EVENTS_PER_BLOCK;
   private long timeMicros;
   private long scheduledCount;
   private long intervalStartMicros;
@@ -35,6 +36,10 @@ public final class EventLoop {
   /** Returns the number of events so far, which is equal in two runs of one seed. */
   public long getScheduledCount() {
     return scheduledCount;
+  }
+
+  void removeEventLimit() {
+    maxEventsPerBlock = Long.MAX_VALUE;
   }
 
   public void schedule(long delayMicros, Runnable task) {
@@ -55,7 +60,7 @@ public final class EventLoop {
         intervalStartMicros = timeMicros;
         intervalEventCount = 0;
       }
-      if (++intervalEventCount > MAX_EVENTS_PER_BLOCK) {
+      if (++intervalEventCount > maxEventsPerBlock) {
         throw new InvariantViolation(
             "BoundedWork", "more than %d events in one block interval", MAX_EVENTS_PER_BLOCK);
       }

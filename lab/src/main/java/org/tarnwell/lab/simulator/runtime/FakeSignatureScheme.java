@@ -12,9 +12,13 @@ import org.tarnwell.protocol.crypto.SignatureScheme;
  * followed by the signer's key. Simulated Byzantine nodes sign only with their own keys.
  */
 public final class FakeSignatureScheme implements SignatureScheme {
-  public static final SignatureScheme SCHEME = new FakeSignatureScheme();
+  public static final SignatureScheme SCHEME = new FakeSignatureScheme(() -> {});
 
-  private FakeSignatureScheme() {}
+  private final Runnable checkListener;
+
+  FakeSignatureScheme(Runnable checkListener) {
+    this.checkListener = checkListener;
+  }
 
   @Override
   public KeyPair deriveKeyPair(byte[] seed) {
@@ -37,6 +41,7 @@ public final class FakeSignatureScheme implements SignatureScheme {
 
   @Override
   public boolean verify(PublicKey key, byte[] message, Signature signature) {
+    checkListener.run();
     byte[] bytes = signature.getArray();
     return Arrays.equals(
             bytes, 0, Hash.LENGTH, message, message.length - Hash.LENGTH, message.length)

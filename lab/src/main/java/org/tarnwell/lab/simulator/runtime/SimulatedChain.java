@@ -3,18 +3,21 @@ package org.tarnwell.lab.simulator.runtime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.settlement.Chain;
 
 /** The chain process. Its blocks and snapshots are durable; its mempool is not. */
-public final class SimulatedChain {
+public final class SimulatedChain implements ChainReader {
   private static final int SNAPSHOT_INTERVAL_BLOCKS = 5;
 
   private final World world;
@@ -38,9 +41,34 @@ public final class SimulatedChain {
   }
 
   public ChainReader getReader() {
-    return chain.getReader();
+    return this;
   }
 
+  @Override
+  public @Nullable LedgerRecord findLedger(int ledger) {
+    return chain.getReader().findLedger(ledger);
+  }
+
+  @Override
+  public @Nullable EpochRecord findEpoch(int ledger, int epoch) {
+    return chain.getReader().findEpoch(ledger, epoch);
+  }
+
+  @Override
+  public @Nullable OperatorRecord findOperator(int operator) {
+    return chain.getReader().findOperator(operator);
+  }
+
+  @Override
+  public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
+    int toIndex = Math.clamp(throughHeight, 0, blocks.size());
+    return blocks.subList(Math.clamp(afterHeight, 0, toIndex), toIndex).stream()
+        .flatMap(signed -> signed.block().vaultEvents().stream())
+        .filter(event -> event.ledger() == ledger)
+        .toList();
+  }
+
+  @Override
   public long getHeight() {
     return blocks.size();
   }

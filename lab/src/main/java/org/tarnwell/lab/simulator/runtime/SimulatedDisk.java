@@ -1,14 +1,9 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
 
 /** An in-memory store that can lose its unsynced writes. */
@@ -17,42 +12,57 @@ public final class SimulatedDisk implements Store {
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and the arrays are never modified.
   private record Undo(long event, byte[] key, byte @Nullable [] previousValue) {}
 
-  private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final SortedRows rows = new SortedRows();
   private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
+  private final RowPool pool;
   private long currentEvent;
+  private long writtenBytes;
+
+  public SimulatedDisk() {
+    this(new RowPool(0));
+  }
+
+  SimulatedDisk(RowPool pool) {
+    this.pool = pool;
+  }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return rows.get(key);
+    return rows.findValue(key);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    unsyncedWrites.add(new Undo(currentEvent, key, rows.put(key, value)));
+    writtenBytes += key.length + value.length;
+    Row row = pool.internRow(key, value);
+    byte[] previousValue = rows.replaceValue(row.key().getArray(), row.value().getArray());
+    unsyncedWrites.add(new Undo(currentEvent, key, previousValue));
   }
 
   @Override
   public void delete(byte[] key) {
-    unsyncedWrites.add(new Undo(currentEvent, key, rows.remove(key)));
+    unsyncedWrites.add(new Undo(currentEvent, key, rows.replaceValue(key, null)));
   }
 
   @Override
   public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
-    List<Row> result = new ArrayList<>();
-    for (Map.Entry<byte[], byte[]> row : rows.tailMap(fromKey, true).entrySet()) {
-      if (result.size() >= limit || Arrays.compareUnsigned(row.getKey(), toKey) >= 0) {
-        break;
-      }
-      result.add(new Row(Bytes.wrap(row.getKey()), Bytes.wrap(row.getValue())));
-    }
-    return result;
+    return rows.listRows(fromKey, toKey, limit);
   }
 
   /** Returns a disk with the current content, all of it durable. */
   public SimulatedDisk createCopy() {
     SimulatedDisk copy = new SimulatedDisk();
-    copy.rows.putAll(rows);
+    copy.addRows(this);
     return copy;
+  }
+
+  /** Adds the rows of source as durable ones. */
+  public void addRows(SimulatedDisk source) {
+    rows.addRows(source.rows);
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   void beginEvent() {
@@ -80,11 +90,7 @@ public final class SimulatedDisk implements Store {
     }
     while (!unsyncedWrites.isEmpty() && unsyncedWrites.getLast().event() >= firstLostEvent) {
       Undo undo = unsyncedWrites.removeLast();
-      if (undo.previousValue() == null) {
-        rows.remove(undo.key());
-      } else {
-        rows.put(undo.key(), undo.previousValue());
-      }
+      rows.replaceValue(undo.key(), undo.previousValue());
     }
     unsyncedWrites.clear();
   }

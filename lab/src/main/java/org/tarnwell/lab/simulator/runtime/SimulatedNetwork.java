@@ -51,6 +51,7 @@ public final class SimulatedNetwork {
   private final int nodeCount;
   private final Link[][] links;
   private final List<MessageFilter> dropFilters = new ArrayList<>();
+  private int maxLinkMessagesPerBlock = MAX_LINK_MESSAGES_PER_BLOCK;
 
   SimulatedNetwork(World world, int nodeCount) {
     this.world = world;
@@ -59,6 +60,10 @@ public final class SimulatedNetwork {
     for (Link[] row : links) {
       Arrays.setAll(row, _ -> new Link());
     }
+  }
+
+  void removeMessageLimit() {
+    maxLinkMessagesPerBlock = Integer.MAX_VALUE;
   }
 
   public int getChainEndpoint() {
@@ -102,7 +107,7 @@ public final class SimulatedNetwork {
     Link link = links[sender][recipient];
     link.messageCount = link.countedInterval == interval ? link.messageCount + 1 : 1;
     link.countedInterval = interval;
-    if (link.messageCount > MAX_LINK_MESSAGES_PER_BLOCK) {
+    if (link.messageCount > maxLinkMessagesPerBlock) {
       throw new InvariantViolation(
           "BoundedWork",
           "node=%d sent more than %d messages to peer=%d in one block interval, the last being %s",

@@ -16,6 +16,8 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
@@ -29,13 +31,17 @@ public final class SimulatedNode {
   private final int id;
   private final Signer signer;
   private final Set<Behavior> behaviors = EnumSet.noneOf(Behavior.class);
-  private SimulatedDisk disk = new SimulatedDisk();
+  private final Verifier verifier;
+  private SimulatedDisk disk;
+  private long syncCount;
+  private long signatureCheckCount;
   private @Nullable NodeProcess process;
   private Collusion collusion = Collusion.UNRESTRICTED;
   private Runnable exitListener = () -> {};
   private int startCount;
   private int pauseCount;
   private long extraSyncMicros;
+  private long diskBytesPerBlock = Long.MAX_VALUE;
   private long clockOffsetMicros;
   private boolean genesisPresent = true;
   private boolean restoreMarkerPresent;
@@ -44,6 +50,9 @@ public final class SimulatedNode {
     this.world = world;
     this.id = id;
     this.signer = signer;
+    verifier =
+        new Verifier(new FakeSignatureScheme(() -> signatureCheckCount++), signer.getNetworkId());
+    disk = new SimulatedDisk(world.getRowPool());
   }
 
   public int getId() {
@@ -56,6 +65,14 @@ public final class SimulatedNode {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  public long getSignatureCheckCount() {
+    return signatureCheckCount;
   }
 
   public boolean isRunning() {
@@ -72,6 +89,11 @@ public final class SimulatedNode {
   }
 
   public void start() {
+    start(genesisPresent ? world.getGenesis().listNodeUpdates(id) : List.of());
+  }
+
+  /** genesis may leave out ledgers that are already on the disk, but not all of them. */
+  public void start(List<Update> genesis) {
     if (process != null) {
       return;
     }
@@ -81,7 +103,7 @@ public final class SimulatedNode {
     started.run(
         () -> {
           started.node.setCollusion(collusion);
-          started.node.start(genesisPresent ? world.getGenesis().listNodeUpdates(id) : List.of());
+          started.node.start(genesis);
           behaviors.forEach(behavior -> started.node.setBehavior(behavior, true));
           started.sync(
               () -> {
@@ -124,6 +146,11 @@ public final class SimulatedNode {
 
   public void addSyncDelayMicros(long delayMicros) {
     extraSyncMicros += delayMicros;
+  }
+
+  /** Makes syncs queue behind each other, each for as long as its bytes take. */
+  public void setDiskBytesPerBlock(long byteCount) {
+    diskBytesPerBlock = byteCount;
   }
 
   public void advanceClock(Duration jump) {
@@ -194,6 +221,7 @@ public final class SimulatedNode {
     private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
     private final ByzantineNode node;
     private long lastSyncMicros;
+    private long syncedBytes = disk.getWrittenBytes();
     private boolean fetchingBlocks;
     private boolean exitRequested;
 
@@ -202,7 +230,7 @@ public final class SimulatedNode {
           new NodeSettings(
               world.getGenesis().network(),
               signer,
-              world.getVerifier(),
+              verifier,
               world.getRandom().nextLong(),
               restoreMarkerPresent,
               world.getTopology().tuning(),
@@ -253,10 +281,14 @@ public final class SimulatedNode {
 
     @Override
     public void sync(Runnable callback) {
+      syncCount++;
       long event = disk.getCurrentEvent();
       long nowMicros = world.getLoop().getTimeMicros();
       long latencyMicros = world.drawLatencyMicros(world.getTopology().syncLatencyMicros());
       lastSyncMicros = Math.max(lastSyncMicros, nowMicros + latencyMicros + extraSyncMicros);
+      lastSyncMicros +=
+          (disk.getWrittenBytes() - syncedBytes) * EventLoop.BLOCK_MICROS / diskBytesPerBlock;
+      syncedBytes = disk.getWrittenBytes();
       schedule(
           lastSyncMicros - nowMicros,
           () -> {
@@ -269,7 +301,7 @@ public final class SimulatedNode {
     public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
       BitSet passed = new BitSet(checks.size());
       for (int index = 0; index < checks.size(); index++) {
-        passed.set(index, world.getVerifier().verify(checks.get(index)));
+        passed.set(index, verifier.verify(checks.get(index)));
       }
       schedule(
           world.drawLatencyMicros(world.getTopology().verifyLatencyMicros()),

@@ -10,6 +10,7 @@ import org.tarnwell.cli.cluster.ClusterKeys;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -20,11 +21,13 @@ import org.tarnwell.settlement.GenesisAccount;
 public final class World {
   public static final int ACCOUNT_COUNT = 12;
   private static final long ACCOUNT_BALANCE = 1_000_000;
+  private static final long SPARE_NODE_BALANCE = 100 * ClusterSpec.DEFAULT_STAKE_AMOUNT;
 
   private final EventLoop loop = new EventLoop();
   private final List<SimulationObserver> observers =
       new java.util.concurrent.CopyOnWriteArrayList<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final RowPool rowPool = new RowPool(0);
   private final SplittableRandom random;
   private final Topology topology;
   private final Hash networkId;
@@ -32,20 +35,33 @@ public final class World {
   private final ClusterGenesis genesis;
   private final SimulatedNetwork network;
   private final SimulatedChain chain;
+  private int fundedLedgerCount;
 
-  public World(Topology topology, SplittableRandom random) {
+  /** A spare node has the last id and a funded account, but is not an operator at genesis. */
+  public World(Topology topology, SplittableRandom random, boolean hasSpareNode) {
+    this(topology, random, listLedgerSpecs(topology), hasSpareNode);
+  }
+
+  /** ledgers replaces the quorums, wallets and liquidity of topology. */
+  public World(
+      Topology topology, SplittableRandom random, List<LedgerSpec> ledgers, boolean hasSpareNode) {
+    fundedLedgerCount = topology.operatorCount();
     this.topology = topology;
     this.random = random;
     long keySeed = random.nextLong();
     networkId = ClusterKeys.create(ClusterSpec.create(4, 3).withSeed(keySeed)).networkId();
     verifier = new Verifier(FakeSignatureScheme.SCHEME, networkId);
-    genesis = ClusterGenesis.create(createSpec().withSeed(keySeed), FakeSignatureScheme.SCHEME);
-    network = new SimulatedNetwork(this, topology.operatorCount());
+    genesis =
+        ClusterGenesis.create(createSpec(ledgers).withSeed(keySeed), FakeSignatureScheme.SCHEME);
+    network = new SimulatedNetwork(this, topology.operatorCount() + (hasSpareNode ? 1 : 0));
     chain = new SimulatedChain(this);
     for (int id = 0; id < topology.operatorCount(); id++) {
       nodes.add(
           new SimulatedNode(
               this, id, genesis.keys().createOperatorSigner(FakeSignatureScheme.SCHEME, id)));
+    }
+    if (hasSpareNode) {
+      nodes.add(new SimulatedNode(this, nodes.size(), createAccountSigner(ACCOUNT_COUNT)));
     }
   }
 
@@ -63,6 +79,10 @@ public final class World {
 
   public ClusterGenesis getGenesis() {
     return genesis;
+  }
+
+  public RowPool getRowPool() {
+    return rowPool;
   }
 
   public Verifier getVerifier() {
@@ -85,8 +105,18 @@ public final class World {
     return nodes.get(id);
   }
 
+  /** Returns the number of ledgers whose wallets are open. */
   public int getLedgerCount() {
-    return topology.operatorCount();
+    return fundedLedgerCount;
+  }
+
+  public void addFundedLedger() {
+    fundedLedgerCount++;
+  }
+
+  /** Also counts a ledger that the spare node has opened, but not yet funded. */
+  public int getChainLedgerCount() {
+    return fundedLedgerCount + (chain.findLedger(fundedLedgerCount) == null ? 0 : 1);
   }
 
   /** Returns the mutable list of observers, which are called in order. */
@@ -118,20 +148,31 @@ public final class World {
     return random.nextInt(32) == 0 ? latencyMicros * random.nextInt(2, 8) : latencyMicros;
   }
 
-  private Signer createSigner(int group, int index) {
-    byte[] seed =
-        ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putInt(group).putInt(index).array();
-    return new Signer(FakeSignatureScheme.SCHEME, networkId, seed);
+  /** Turns off BoundedWork, whose limits assume a small network with little traffic. */
+  public void removeWorkLimits() {
+    loop.removeEventLimit();
+    network.removeMessageLimit();
   }
 
-  private ClusterSpec createSpec() {
+  public static PublicKey deriveWalletKey(int ledger, int index) {
+    return FakeSignatureScheme.SCHEME.deriveKeyPair(createSeed(ledger, index)).getPublicKey();
+  }
+
+  private Signer createSigner(int group, int index) {
+    return new Signer(FakeSignatureScheme.SCHEME, networkId, createSeed(group, index));
+  }
+
+  private static byte[] createSeed(int group, int index) {
+    return ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putInt(group).putInt(index).array();
+  }
+
+  private static List<LedgerSpec> listLedgerSpecs(Topology topology) {
     List<LedgerSpec> ledgers = new ArrayList<>();
     for (int ledger = 0; ledger < topology.operatorCount(); ledger++) {
       List<Entry.OpeningBalance> wallets = new ArrayList<>();
       for (int index = 0; index < Topology.WALLETS_PER_LEDGER; index++) {
         wallets.add(
-            new Entry.OpeningBalance(
-                createWalletSigner(ledger, index).getPublicKey(), Topology.OPENING_BALANCE));
+            new Entry.OpeningBalance(deriveWalletKey(ledger, index), Topology.OPENING_BALANCE));
       }
       ledgers.add(
           new LedgerSpec(
@@ -142,15 +183,20 @@ public final class World {
               1 + ledger % 3,
               0));
     }
+    return ledgers;
+  }
+
+  private ClusterSpec createSpec(List<LedgerSpec> ledgers) {
     return ClusterSpec.create(ledgers)
         .withBlockIntervalMs(EventLoop.BLOCK_INTERVAL_MS)
         .withBlockCapacity(topology.blockCapacity())
         .withAccounts(
-            IntStream.range(0, ACCOUNT_COUNT)
+            IntStream.rangeClosed(0, ACCOUNT_COUNT)
                 .mapToObj(
                     index ->
                         new GenesisAccount(
-                            createAccountSigner(index).getPublicKey(), ACCOUNT_BALANCE))
+                            createAccountSigner(index).getPublicKey(),
+                            index == ACCOUNT_COUNT ? SPARE_NODE_BALANCE : ACCOUNT_BALANCE))
                 .toList());
   }
 }

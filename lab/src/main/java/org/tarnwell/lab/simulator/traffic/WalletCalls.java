@@ -14,32 +14,32 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
 
 /** Delivers wallet API calls as the SDK does: to the operator, then also to the members. */
-final class WalletCalls {
+public final class WalletCalls {
   private static final long FIRST_RETRY_MICROS = EventLoop.BLOCK_MICROS / 5;
   private static final long RETRY_MICROS = EventLoop.BLOCK_MICROS / 2;
 
   /** Returns true if the answer of node ends the call. */
   @FunctionalInterface
-  interface AnswerHandler {
+  public interface AnswerHandler {
     boolean handleAnswer(int node, Answer answer);
   }
 
   private final World world;
   private final Set<PendingCall> pendingCalls = new LinkedHashSet<>();
 
-  WalletCalls(World world) {
+  public WalletCalls(World world) {
     this.world = world;
   }
 
   /** Repeats call until handler accepts an answer. */
-  void startCall(int ledger, Call call, AnswerHandler handler) {
+  public void startCall(int ledger, Call call, AnswerHandler handler) {
     PendingCall pending = new PendingCall(ledger, call, handler);
     pendingCalls.add(pending);
     pending.attempt(false);
   }
 
   /** Describes a call that has no accepted answer yet, or returns null. */
-  @Nullable String findPendingCall() {
+  public @Nullable String findPendingCall() {
     if (pendingCalls.isEmpty()) {
       return null;
     }
