@@ -8,6 +8,7 @@ import static org.tarnwell.server.testing.Polling.waitUntil;
 import java.io.DataInputStream;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -401,7 +402,13 @@ class WalletApiTest {
   @Test
   void closesIdleConnections() throws Exception {
     restartNode(new ResourceLimits(null, null, null, null, 50, null, null, null));
-    assertThat(ServerFixture.sendRaw(port, "GET /health HT")).isEmpty();
+    try {
+      assertThat(ServerFixture.sendRaw(port, "GET /health HT")).isEmpty();
+    } catch (SocketException reset) {
+      // A close before the server has read the bytes arrives as a reset. A connection that stays
+      // open still fails the test, with a SocketTimeoutException.
+      assertThat(reset).hasMessageContaining("Connection reset");
+    }
   }
 
   @Test
