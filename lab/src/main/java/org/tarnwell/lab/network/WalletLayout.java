@@ -43,6 +43,10 @@ public final class WalletLayout {
     return offsets[ledger];
   }
 
+  public int getLedgerSize(int ledger) {
+    return offsets[ledger + 1] - offsets[ledger];
+  }
+
   public int getLedger(int wallet) {
     int position = Arrays.binarySearch(offsets, wallet);
     return position >= 0 ? position : -position - 2;
