@@ -3,7 +3,6 @@ package org.tarnwell.cli.common;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,11 +19,7 @@ public final class NetworkOptions {
   @Mixin private TimeoutOption timeout;
 
   public NetworkClient openClient() throws IOException {
-    return new NetworkClient(
-        JsonFiles.readNetwork(networkFile),
-        ClientOptions.DEFAULTS
-            .withTimeout(getTimeout())
-            .withRouteDirectory(networkFile.resolveSibling(networkFile.getFileName() + ".routes")));
+    return timeout.openClient(JsonFiles.readNetwork(networkFile));
   }
 
   public Duration getTimeout() {
