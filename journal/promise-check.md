@@ -26,6 +26,21 @@ Wrong guesses:
   cause is inferred. The checker now requires one epoch across those reads, the comparison is as exact as before, and
   tests keep their record on a violation.
 
+## Runs
+
+Each had 12 operators and 3 s blocks, on a busy shared machine. None violated a promise. The last two ended with a clean
+audit.
+
+| Commit | Seed | Minutes | Rounds | Requests | Takeovers | Slowest recovery (blocks) | Largest RSS (MiB) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5bc2c6d | 550523835 | 25 | 58 | 67,478 | 620 | 14 | 325 |
+| acc9da7 | 84558324 | 22 | 50 | 102,663 | 540 | 13 | 486 |
+| 2cbee2c | 326421757 | 7 | 20 | 34,797 | 143 | 21 | 243 |
+
+Recovery counts from the end of a round's faults until every ledger with wallets saves a read. The recovery of 21 blocks
+was not analysed. Resident memory rose during the longer runs and fell at each restart. Deposed operators rejoin with new
+ledgers, so the replicas per node rise too; these runs cannot separate that from a leak.
+
 ## Faults found by reading the code
 
 None broke P1 to P5. Each let a caller without a key, or in the last case registered operators, deny service.
