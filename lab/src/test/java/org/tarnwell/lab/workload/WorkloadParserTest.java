@@ -112,8 +112,8 @@ class WorkloadParserTest {
   @Test
   void plansEveryBundledWorkload() throws IOException {
     try (Stream<Path> files =
-        Files.list(Path.of(System.getProperty("tarnwell.root"), "workloads"))) {
-      assertThat(files.toList())
+        Files.walk(Path.of(System.getProperty("tarnwell.root"), "workloads"))) {
+      assertThat(files.filter(Files::isRegularFile).toList())
           .isNotEmpty()
           .allSatisfy(
               file -> {
