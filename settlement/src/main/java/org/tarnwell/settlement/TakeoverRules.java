@@ -12,6 +12,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
@@ -130,6 +131,15 @@ public final class TakeoverRules {
     if (verdict == Verdict.BLAMELESS) {
       ranking.add(
           countRetentions(chain, epoch) < MAX_RETENTIONS ? 0 : ranking.size(), epoch.operator());
+    }
+    if (revealers.isEmpty()) {
+      // With every reporter convicted, a dead operator could be the only candidate for good.
+      List<Integer> absent =
+          epoch.members().stream()
+              .map(Seat::operator)
+              .filter(member -> !ranking.contains(member) && !isConvicted(chain, member))
+              .toList();
+      ranking.addAll(Lottery.shuffleOperators(seed, absent));
     }
     return new TakeoverOutcome(closedAt, base, verdict, seed, List.copyOf(ranking), retained);
   }

@@ -21,6 +21,14 @@ class RandomSeedsTest {
         .allSatisfy((name, seedCount) -> assertThat(seedCount).as(name).isPositive());
   }
 
+  /** A dead operator as the only candidate, and a censor that rotations kept from being timed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_107_166, 1_207_161})
+  void seedThatOnceFailedPasses(long seed) throws Exception {
+    SeedRunner.Summary summary = new SeedRunner(1, _ -> {}).runSeeds(seed, 1, 1);
+    assertThat(summary.failures()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void seedReplaysIdentically(long seed) {

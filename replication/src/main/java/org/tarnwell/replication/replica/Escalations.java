@@ -24,7 +24,7 @@ final class Escalations {
   private final Replica replica;
   private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
-  private int timedEpoch;
+  private int timedOperator = -1;
   private int admittedInTickCount;
 
   Escalations(Replica replica) {
@@ -73,12 +73,14 @@ final class Escalations {
   }
 
   /**
-   * Adds to the waiting times, channel messages included, and returns the longest. They restart in
-   * each epoch, whose operator has not been sent what its predecessor ignored.
+   * Adds to the waiting times, channel messages included, and returns the longest. They restart
+   * with each operator, which has not been sent what its predecessor ignored, but not with a
+   * rotation, which a censor's accomplice can cause again and again.
    */
-  long advanceTimers(int epoch, long watchedMicros) {
-    if (epoch > timedEpoch) {
-      timedEpoch = epoch;
+  long advanceTimers(int operator, long watchedMicros) {
+    if (operator != timedOperator) {
+      timedOperator = operator;
+      replica.inbound.resetTimers();
       requests.replaceAll((_, _) -> 0L);
       nonces.replaceAll((_, _) -> 0L);
     }

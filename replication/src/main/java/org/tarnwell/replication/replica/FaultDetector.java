@@ -131,7 +131,7 @@ final class FaultDetector {
     }
     boolean isHandoverPending = replica.getRecord().pendingEpoch() > session.epoch;
     handoverMicros = isHandoverPending ? handoverMicros + watchedMicros : 0;
-    long escalatedMicros = replica.escalations.advanceTimers(session.epoch, watchedMicros);
+    long escalatedMicros = replica.escalations.advanceTimers(session.operator, watchedMicros);
 
     long chainHeight = context.chain().getHeight();
     if (silentMicros >= Limits.SILENCE_BLOCKS * blockMicros

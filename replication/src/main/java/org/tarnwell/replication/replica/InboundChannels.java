@@ -292,11 +292,11 @@ final class InboundChannels {
     return longest;
   }
 
-  void onEpochChanged(EpochRecord epoch) {
-    if (epoch.ledger() == replica.id && epoch.state() == EpochRecord.State.ACTIVE) {
-      held.values().forEach(waiting -> waiting.watchedMicros = 0);
-    }
+  void resetTimers() {
+    held.values().forEach(waiting -> waiting.watchedMicros = 0);
   }
+
+  void onEpochChanged(EpochRecord epoch) {}
 
   /** Offers the sources' certificates to their open report windows, again in every block. */
   void onChainAdvanced() {
