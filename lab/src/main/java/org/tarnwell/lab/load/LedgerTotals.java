@@ -16,7 +16,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.wallet.Address;
 
 /** A ledger's newest header, and how its balances divide between customers and operators. */
-record LedgerTotals(Header header, long operatorBalances) {
+record LedgerTotals(Header header, long operatorBalances, long operatorNetInflow) {
   /** Reads the current operator's wallet last: it alone changes, so the sum matches its header. */
   static CompletableFuture<LedgerTotals> readTotals(
       NetworkClient client, ChainState state, int ledger) {
@@ -45,17 +45,28 @@ record LedgerTotals(Header header, long operatorBalances) {
                                   ? CompletableFuture.allOf()
                                   : CompletableFuture.failedFuture(failure)));
     }
-    return reads.thenApply(
-        _ ->
-            new LedgerTotals(
-                views.getLast().header(), views.stream().mapToLong(WalletView::getBalance).sum()));
+    // Only a cheater uses an operator's wallet, so other runs are spared the long fee histories.
+    boolean hasCheater = state.hasConviction();
+    return reads.thenCompose(
+        _ -> {
+          CompletableFuture<Long> inflow = CompletableFuture.completedFuture(0L);
+          for (WalletView view : hasCheater ? views : List.<WalletView>of()) {
+            Address wallet = new Address(ledger, view.state().key());
+            inflow =
+                inflow.thenCombine(
+                    new OperatorPayments(client).readNetInflow(wallet, view.state().sequence()),
+                    Long::sum);
+          }
+          long balances = views.stream().mapToLong(WalletView::getBalance).sum();
+          return inflow.thenApply(sum -> new LedgerTotals(views.getLast().header(), balances, sum));
+        });
   }
 
   LedgerBooks.Holdings getHoldings() {
     return new LedgerBooks.Holdings(
         header.height(),
         header.totals().balances() - operatorBalances,
-        operatorBalances,
+        operatorBalances - operatorNetInflow,
         header.totals().pendingOutbound());
   }
 }

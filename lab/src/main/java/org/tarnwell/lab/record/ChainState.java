@@ -10,10 +10,13 @@ import java.util.TreeMap;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 
 /** The chain's ledger and epoch records after a prefix of its blocks. */
 public final class ChainState {
+  private boolean hasConviction;
+
   private record EpochKey(int ledger, int epoch) {}
 
   private final SortedMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
@@ -26,8 +29,13 @@ public final class ChainState {
   }
 
   public void applyBlock(Block block) {
+    hasConviction |= block.operators().stream().anyMatch(OperatorRecord::convicted);
     block.ledgers().forEach(ledger -> ledgers.put(ledger.id(), ledger));
     block.epochs().forEach(epoch -> epochs.put(new EpochKey(epoch.ledger(), epoch.epoch()), epoch));
+  }
+
+  public boolean hasConviction() {
+    return hasConviction;
   }
 
   public Collection<LedgerRecord> listLedgers() {
