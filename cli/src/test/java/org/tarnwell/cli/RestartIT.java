@@ -3,6 +3,7 @@ package org.tarnwell.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,31 @@ class RestartIT {
       load.verifyHistories();
       cluster.requireCleanAudit();
       requireNobodyDeposed(cluster);
+    }
+  }
+
+  @Test
+  void walletCommandsPayWhileTheChainIsDown() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(directory, ClusterSpec.create(4, 3).withBlockIntervalMs(3000))) {
+      Path payer = directory.resolve("payer.key");
+      String payerAddress = cluster.createWallet(payer, 0);
+      cluster.runCluster("fund", "--to", payerAddress, "--amount", 1000).requireSuccess();
+      // No command has contacted the payee's ledger.
+      Path payee = cluster.processes.getNode(2).getFiles().getKeyFile();
+      String payeeAddress = cluster.runWallet("address", payee).getString("address");
+      Object[] payment = {"--to", payeeAddress, "--amount", 100};
+
+      cluster.processes.getChain().pause();
+      cluster.runWallet("pay", payer, payment).requireSuccess();
+      cluster.processes.getChain().kill();
+      cluster.runWallet("pay", payer, payment).requireSuccess();
+      assertThat(cluster.getBalance(payer)).isEqualTo("798");
+
+      Path routeFile = Path.of(cluster.processes.getNetworkFile() + ".routes", "0.v1.json");
+      Files.writeString(
+          routeFile, Files.readString(routeFile).replace("\"fee\":\"1\"", "\"fee\":\"2\""));
+      cluster.runWallet("balance", payer, "--timeout", "2s").requireFailure("chain");
     }
   }
 

@@ -41,18 +41,21 @@ public final class ChainClient {
   private final Scheduler scheduler;
   private final Timing timing;
   private final ChainClock clock;
+  private final @Nullable RouteFiles routeFiles;
 
   ChainClient(
       NetworkDescriptor network,
       Transport transport,
-      WireFormat format,
+      ClientOptions options,
       Verifier verifier,
       Scheduler scheduler,
       Timing timing,
       ChainClock clock) {
     this.network = network;
     this.transport = transport;
-    this.format = format;
+    this.format = options.format();
+    this.routeFiles =
+        options.routeDirectory() == null ? null : new RouteFiles(options.routeDirectory());
     this.verifier = verifier;
     this.scheduler = scheduler;
     this.timing = timing;
@@ -66,6 +69,17 @@ public final class ChainClient {
   public CompletableFuture<ChainFact.Route> getRoute(int ledger) {
     return getFact(
         "/v1/ledgers/" + ledger, ChainFact.Route.class, fact -> fact.ledger().id() == ledger);
+  }
+
+  /** Returns the stored route if its signature is valid. Its height is too old for the clock. */
+  ChainFact.@Nullable Route findStoredRoute(int ledger) {
+    SignedFact signed = routeFiles == null ? null : routeFiles.findRoute(ledger);
+    return signed != null
+            && signed.fact() instanceof ChainFact.Route route
+            && route.ledger().id() == ledger
+            && verifier.verify(network.chainKey(), route, signed.signature())
+        ? route
+        : null;
   }
 
   public CompletableFuture<ChainFact.Epoch> getEpoch(int ledger, int epoch) {
@@ -271,6 +285,9 @@ public final class ChainClient {
           T fact = type.cast(signed.fact());
           verifySignature(fact, signed.signature());
           clock.observeHeight(fact.chainHeight());
+          if (routeFiles != null && fact instanceof ChainFact.Route route) {
+            routeFiles.storeRoute(route.ledger().id(), signed);
+          }
           return fact;
         });
   }

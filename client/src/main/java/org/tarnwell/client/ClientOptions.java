@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.Transport;
@@ -12,6 +13,8 @@ import org.tarnwell.protocol.Limits;
  * @param timeout of one operation, its retries included
  * @param expiryBlocks the distance from the chain's height to a new request's expiry
  * @param batchSpacing the least time between two batches to a node, per batch in flight to it
+ * @param routeDirectory where signed routes are kept for a start while the chain is down; null
+ *     keeps none
  */
 public record ClientOptions(
     @Nullable Transport transport,
@@ -19,7 +22,8 @@ public record ClientOptions(
     Duration timeout,
     int expiryBlocks,
     Duration batchSpacing,
-    CallListener listener) {
+    CallListener listener,
+    @Nullable Path routeDirectory) {
   public static final ClientOptions DEFAULTS =
       new ClientOptions(
           null,
@@ -27,7 +31,8 @@ public record ClientOptions(
           Duration.ofSeconds(60),
           30,
           Duration.ofNanos(100_000),
-          new CallListener() {});
+          new CallListener() {},
+          null);
 
   public ClientOptions {
     if (expiryBlocks < 1 || expiryBlocks > Limits.MAX_EXPIRY_BLOCKS) {
@@ -45,26 +50,37 @@ public record ClientOptions(
   }
 
   public ClientOptions withTransport(Transport transport) {
-    return new ClientOptions(transport, format, timeout, expiryBlocks, batchSpacing, listener);
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
   }
 
   public ClientOptions withFormat(WireFormat format) {
-    return new ClientOptions(transport, format, timeout, expiryBlocks, batchSpacing, listener);
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
   }
 
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(transport, format, timeout, expiryBlocks, batchSpacing, listener);
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
   }
 
   public ClientOptions withExpiryBlocks(int expiryBlocks) {
-    return new ClientOptions(transport, format, timeout, expiryBlocks, batchSpacing, listener);
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
   }
 
   public ClientOptions withBatchSpacing(Duration batchSpacing) {
-    return new ClientOptions(transport, format, timeout, expiryBlocks, batchSpacing, listener);
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
+  }
+
+  public ClientOptions withRouteDirectory(Path routeDirectory) {
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
   }
 
   public ClientOptions withListener(CallListener listener) {
-    return new ClientOptions(transport, format, timeout, expiryBlocks, batchSpacing, listener);
+    return new ClientOptions(
+        transport, format, timeout, expiryBlocks, batchSpacing, listener, routeDirectory);
   }
 }

@@ -179,8 +179,7 @@ final class LedgerDirectory {
   }
 
   private void queryRoute(CompletableFuture<LedgerRoute> query) {
-    chain
-        .getRoute(ledger)
+    (route == null ? fetchFirstRoute() : chain.getRoute(ledger))
         .thenApply(this::storeRoute)
         .whenComplete(
             (newRoute, failure) -> {
@@ -195,6 +194,34 @@ final class LedgerDirectory {
                 refreshRoute();
               }
             });
+  }
+
+  /** Uses the stored route, if there is one, when the chain is unavailable or slow. */
+  private CompletableFuture<ChainFact.Route> fetchFirstRoute() {
+    CompletableFuture<ChainFact.Route> result = scheduler.createFuture();
+    Runnable useStoredRoute =
+        () -> {
+          ChainFact.Route stored = result.isDone() ? null : chain.findStoredRoute(ledger);
+          if (stored != null) {
+            result.complete(stored);
+          }
+        };
+    scheduler.schedule(timing.getEscalationDelayNs(), useStoredRoute);
+    chain
+        .getRoute(ledger)
+        .whenComplete(
+            (fact, failure) -> {
+              if (failure == null) {
+                result.complete(fact);
+                return;
+              }
+              if (Scheduler.unwrapFailure(failure) instanceof ClientException exception
+                  && exception.getCode().isRetryable()) {
+                useStoredRoute.run();
+              }
+              result.completeExceptionally(failure);
+            });
+    return result;
   }
 
   private LedgerRoute storeRoute(ChainFact.Route fact) {

@@ -64,8 +64,7 @@ public final class NetworkClient implements AutoCloseable {
     Timing timing = new Timing(Duration.ofMillis(network.blockIntervalMs()).toNanos());
     Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());
     this.clock = new ChainClock(timing);
-    this.chain =
-        new ChainClient(network, transport, options.format(), verifier, scheduler, timing, clock);
+    this.chain = new ChainClient(network, transport, options, verifier, scheduler, timing, clock);
     LedgerCaller ledgerCaller = new LedgerCaller(chain, transport, options, scheduler, timing);
     this.caller = ledgerCaller;
     this.proofs =
@@ -160,9 +159,14 @@ public final class NetworkClient implements AutoCloseable {
     if (clock.isFresh()) {
       return CompletableFuture.completedFuture(clock.estimateHeight() + options.expiryBlocks());
     }
-    CompletableFuture<?> observation =
-        caller.getDirectory(ledger).findRoute() == null ? getRoute(ledger) : getHead(ledger);
-    return observation.thenApply(_ -> clock.getVerifiedHeight() + options.expiryBlocks());
+    // A route from the chain renews the clock, and a cached or stored one does not.
+    return getRoute(ledger)
+        .thenCompose(
+            _ ->
+                clock.isFresh()
+                    ? CompletableFuture.completedFuture(true)
+                    : getHead(ledger).thenApply(_ -> true))
+        .thenApply(_ -> clock.getVerifiedHeight() + options.expiryBlocks());
   }
 
   public CompletableFuture<RequestResult> send(SignedRequest request) {

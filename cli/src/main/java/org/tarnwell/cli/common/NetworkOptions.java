@@ -3,6 +3,7 @@ package org.tarnwell.cli.common;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +20,11 @@ public final class NetworkOptions {
   @Mixin private TimeoutOption timeout;
 
   public NetworkClient openClient() throws IOException {
-    return timeout.openClient(JsonFiles.readNetwork(networkFile));
+    return new NetworkClient(
+        JsonFiles.readNetwork(networkFile),
+        ClientOptions.DEFAULTS
+            .withTimeout(getTimeout())
+            .withRouteDirectory(networkFile.resolveSibling(networkFile.getFileName() + ".routes")));
   }
 
   public Duration getTimeout() {

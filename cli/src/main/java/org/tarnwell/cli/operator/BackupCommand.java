@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.server.storage.DirectoryLock;
@@ -33,6 +34,12 @@ final class BackupCommand extends OperatorSubcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!Files.isWritable(archive.toAbsolutePath().resolveSibling("."))) {
+      throw new CommandException(
+          "--output "
+              + archive
+              + " is not in a writable directory. Create it, or choose another path.");
+    }
     OperatorDirectory operator = OperatorDirectory.open(directory);
     Signer signer = operator.createSigner();
     BackupArchive.Manifest manifest =

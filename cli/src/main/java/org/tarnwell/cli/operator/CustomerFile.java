@@ -61,6 +61,12 @@ final class CustomerFile {
   }
 
   static List<Customer> parseCustomers(String fileName, String content) throws IOException {
+    int nulIndex = content.indexOf('\0');
+    if (nulIndex >= 0) {
+      throw new CommandException(
+          "%s:%d: the line has a NUL byte, as in UTF-16 or a workbook. Save the file as CSV in UTF-8."
+              .formatted(fileName, content.substring(0, nulIndex + 1).lines().count()));
+    }
     String text = content.startsWith("\uFEFF") ? content.substring(1) : content;
     Header header = findHeader(fileName, text);
     Map<PublicKey, Customer> customers = new LinkedHashMap<>();

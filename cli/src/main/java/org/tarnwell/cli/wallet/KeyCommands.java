@@ -57,6 +57,8 @@ final class KeyCommands {
               "ledger=%d does not exist. Choose one within 0..%d."
                   .formatted(ledger, ledgerCount - 1));
         }
+        // Stores every route, so that the wallet can pay any ledger while the chain is down.
+        client.prefetchRoutes().join();
         KeyFiles.create(keyFile, ledger);
         Wallet wallet = client.loadWallet(keyFile);
         openWallet(wallet, keyFile);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -81,6 +82,13 @@ class CustomerFileTest {
     assertThatThrownBy(() -> parseTemplate(template))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("header");
+  }
+
+  @Test
+  void namesTheEncodingAsTheCauseForUtf16() {
+    byte[] bytes = ("public_key,balance\n" + FIRST + ",100\n").getBytes(StandardCharsets.UTF_16LE);
+    assertThatThrownBy(() -> parseTemplate(new String(bytes, StandardCharsets.UTF_8)))
+        .hasMessageContainingAll("f.csv:1: ", "UTF-16");
   }
 
   @Test
