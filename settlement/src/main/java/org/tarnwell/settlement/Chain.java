@@ -9,7 +9,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
@@ -158,7 +158,7 @@ public final class Chain {
   }
 
   /** Returns a view that follows the chain. */
-  public ChainReader getReader() {
+  public ChainRecords getReader() {
     return state;
   }
 

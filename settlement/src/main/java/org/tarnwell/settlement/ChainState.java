@@ -1,6 +1,7 @@
 package org.tarnwell.settlement;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -26,8 +27,8 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.MalformedException;
 
 /** The chain's accounts, registry, ledgers and pool, and the changes of the block in progress. */
-final class ChainState implements ChainReader {
-  static final int SNAPSHOT_VERSION = 1;
+final class ChainState implements ChainRecords {
+  static final int SNAPSHOT_VERSION = 2;
 
   /** The values that genesis fixes. */
   record Parameters(
@@ -41,7 +42,8 @@ final class ChainState implements ChainReader {
       long poolBalance,
       List<AccountState> accounts,
       List<OperatorRecord> operators,
-      List<LedgerState.Snapshot> ledgers) {}
+      List<LedgerState.Snapshot> ledgers,
+      List<VaultEvent> genesisVaultEvents) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -56,6 +58,7 @@ final class ChainState implements ChainReader {
   private final Map<PublicKey, Integer> operatorIds = new HashMap<>();
   private final Set<Integer> changedOperators = new TreeSet<>();
   private final Map<EpochKey, EpochRecord> changedEpochs = new LinkedHashMap<>();
+  private final List<VaultEvent> blockVaultEvents = new ArrayList<>();
   private long height;
   private Hash lastBlockHash = Hash.ZERO;
 
@@ -76,6 +79,7 @@ final class ChainState implements ChainReader {
     snapshot.operators().forEach(state::putOperator);
     snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restore(ledger)));
     if (state.height == 0) {
+      state.blockVaultEvents.addAll(snapshot.genesisVaultEvents());
       state.ledgers.forEach(ledger -> state.putEpoch(ledger.getCurrentEpoch()));
     } else {
       state.changedOperators.clear();
@@ -93,7 +97,8 @@ final class ChainState implements ChainReader {
         poolBalance,
         List.copyOf(accounts.values()),
         operators,
-        ledgers.stream().map(LedgerState::createSnapshot).toList());
+        ledgers.stream().map(LedgerState::createSnapshot).toList(),
+        List.copyOf(blockVaultEvents));
   }
 
   @Override
@@ -124,19 +129,6 @@ final class ChainState implements ChainReader {
   @Nullable OperatorRecord findOperatorByKey(PublicKey key) {
     Integer id = operatorIds.get(key);
     return id == null ? null : operators.get(id);
-  }
-
-  @Override
-  public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
-    if (!hasLedger(ledger)) {
-      return List.of();
-    }
-    return ledgers.get(ledger).vaultEvents.reversed().stream()
-        .takeWhile(dated -> dated.height() > afterHeight)
-        .filter(dated -> dated.height() <= throughHeight)
-        .map(LedgerState.DatedEvent::event)
-        .toList()
-        .reversed();
   }
 
   boolean hasLedger(int ledger) {
@@ -217,7 +209,7 @@ final class ChainState implements ChainReader {
   }
 
   void addVaultEvent(VaultEvent event) {
-    ledgers.get(event.ledger()).vaultEvents.add(new LedgerState.DatedEvent(getNextHeight(), event));
+    blockVaultEvents.add(event);
   }
 
   /** Ends the block in progress, and returns it with every record that it changed. */
@@ -228,14 +220,12 @@ final class ChainState implements ChainReader {
     checkConservation();
     height++;
     List<LedgerRecord> changedLedgers = new ArrayList<>();
-    List<VaultEvent> vaultEvents = new ArrayList<>();
     for (LedgerState ledger : ledgers) {
       LedgerRecord current = ledger.toRecord();
       if (current.createdAt() == height || !current.equals(ledger.published)) {
         ledger.published = current;
         changedLedgers.add(current);
       }
-      vaultEvents.addAll(listVaultEvents(ledger.id, height - 1, height));
     }
     Block block =
         new Block(
@@ -247,7 +237,7 @@ final class ChainState implements ChainReader {
             List.copyOf(changedLedgers),
             List.copyOf(changedEpochs.values()),
             List.copyOf(blockOutcomes),
-            List.copyOf(vaultEvents),
+            blockVaultEvents.stream().sorted(Comparator.comparingInt(VaultEvent::ledger)).toList(),
             List.copyOf(blockStakeEvents),
             poolBalance,
             deferredLedgers);
@@ -256,6 +246,7 @@ final class ChainState implements ChainReader {
     changedEpochs.clear();
     blockOutcomes.clear();
     blockStakeEvents.clear();
+    blockVaultEvents.clear();
     return block;
   }
 

@@ -11,14 +11,11 @@ import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Vault;
-import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** All that the chain stores about one ledger. */
 final class LedgerState {
-  record DatedEvent(long height, VaultEvent event) {}
-
   record Snapshot(
       LedgerRecord published,
       List<EpochRecord> epochs,
@@ -28,8 +25,7 @@ final class LedgerState {
       List<Report> reports,
       List<HeldStake> heldStakes,
       List<UpdateId> invalidUpdates,
-      List<Hash> paidWithdrawals,
-      List<DatedEvent> vaultEvents) {}
+      List<Hash> paidWithdrawals) {}
 
   final int id;
 
@@ -61,7 +57,6 @@ final class LedgerState {
   final List<HeldStake> heldStakes = new ArrayList<>();
   final List<UpdateId> invalidUpdates = new ArrayList<>();
   final Set<Hash> paidWithdrawals = new TreeSet<>();
-  final List<DatedEvent> vaultEvents = new ArrayList<>();
 
   LedgerState(LedgerRecord initial, UpdateId certified) {
     this.id = initial.id();
@@ -83,7 +78,6 @@ final class LedgerState {
     ledger.heldStakes.addAll(snapshot.heldStakes());
     ledger.invalidUpdates.addAll(snapshot.invalidUpdates());
     ledger.paidWithdrawals.addAll(snapshot.paidWithdrawals());
-    ledger.vaultEvents.addAll(snapshot.vaultEvents());
     return ledger;
   }
 
@@ -97,8 +91,7 @@ final class LedgerState {
         reports,
         heldStakes,
         invalidUpdates,
-        List.copyOf(paidWithdrawals),
-        vaultEvents);
+        List.copyOf(paidWithdrawals));
   }
 
   LedgerRecord toRecord() {

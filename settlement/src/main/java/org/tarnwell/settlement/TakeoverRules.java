@@ -7,7 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -65,7 +65,7 @@ public final class TakeoverRules {
    * @param reports valid reports of epoch, in any order; the first of each member counts
    */
   public static @Nullable TakeoverOutcome predictOutcome(
-      ChainReader chain, EpochRecord epoch, List<Report> reports) {
+      ChainRecords chain, EpochRecord epoch, List<Report> reports) {
     LedgerRecord ledger = chain.findLedger(epoch.ledger());
     UpdateId start = epoch.start();
     if (ledger == null || start == null || ledger.currentEpoch() != epoch.epoch()) {
@@ -99,7 +99,7 @@ public final class TakeoverRules {
   }
 
   static TakeoverOutcome decideOutcome(
-      ChainReader chain,
+      ChainRecords chain,
       EpochRecord epoch,
       List<Report> reports,
       UpdateId base,
@@ -144,7 +144,7 @@ public final class TakeoverRules {
     return new TakeoverOutcome(closedAt, base, verdict, seed, List.copyOf(ranking), retained);
   }
 
-  static Verdict decideVerdict(ChainReader chain, EpochRecord epoch, List<Report> reports) {
+  static Verdict decideVerdict(ChainRecords chain, EpochRecord epoch, List<Report> reports) {
     if (isConvicted(chain, epoch.operator())
         || hasMajority(epoch, reports, report -> report.verdict() == Verdict.FRAUD)) {
       return Verdict.FRAUD;
@@ -162,13 +162,13 @@ public final class TakeoverRules {
     return reports.stream().filter(condition).count() >= epoch.getThresholds().majority();
   }
 
-  private static boolean isConvicted(ChainReader chain, int operatorId) {
+  private static boolean isConvicted(ChainRecords chain, int operatorId) {
     OperatorRecord operator = chain.findOperator(operatorId);
     return operator != null && operator.convicted();
   }
 
   /** Counts the takeovers in the retention period after which frozen's operator kept the ledger. */
-  private static int countRetentions(ChainReader chain, EpochRecord frozen) {
+  private static int countRetentions(ChainRecords chain, EpochRecord frozen) {
     long frozenAt = frozen.stoppedAt() == 0 ? chain.getHeight() + 1 : frozen.stoppedAt();
     int retentionCount = 0;
     EpochRecord successor = frozen;

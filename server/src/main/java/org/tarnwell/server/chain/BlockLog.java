@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
-import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -118,7 +118,7 @@ public final class BlockLog {
 
   Overview createOverview() {
     ChainFact.Summary summary = chain.getSummary();
-    ChainReader reader = chain.getReader();
+    ChainRecords reader = chain.getReader();
     List<Overview.Operator> operators = new ArrayList<>();
     for (int id = 0; id < summary.operatorCount(); id++) {
       OperatorRecord operator = Objects.requireNonNull(reader.findOperator(id));

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Report;
@@ -51,7 +51,7 @@ final class OverviewIndex {
   }
 
   /** Call it once chain has applied block, and no later one. */
-  void addBlock(Block block, ChainReader chain) {
+  void addBlock(Block block, ChainRecords chain) {
     addTransactions(block, chain);
     for (TakeoverOutcome outcome : block.outcomes()) {
       appendEvent(
@@ -79,7 +79,7 @@ final class OverviewIndex {
     dropOldest(evidence, MAX_TAKEOVERS);
   }
 
-  private void addTransactions(Block block, ChainReader chain) {
+  private void addTransactions(Block block, ChainRecords chain) {
     int rotationCount = 0;
     int anchorCount = 0;
     int otherCount = 0;
@@ -117,7 +117,7 @@ final class OverviewIndex {
             otherCount));
   }
 
-  private void addReports(Block block, ChainReader chain, List<SignedReport> reports) {
+  private void addReports(Block block, ChainRecords chain, List<SignedReport> reports) {
     if (reports.isEmpty()) {
       return;
     }
