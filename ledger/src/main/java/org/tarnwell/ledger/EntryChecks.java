@@ -2,6 +2,7 @@ package org.tarnwell.ledger;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -70,6 +71,22 @@ public final class EntryChecks {
         yield bytes;
       }
     };
+  }
+
+  /**
+   * Returns whether entries reach half of an update's limit of entries, messages or bytes. Entries
+   * are indivisible, so an update that had no room for the next one may be far from the limit.
+   */
+  public static boolean isMostlyFull(List<? extends Entry> entries) {
+    long messageCount = 0;
+    long byteCount = 0;
+    for (Entry entry : entries) {
+      messageCount += countMessages(entry);
+      byteCount += estimateBytes(entry);
+    }
+    return entries.size() >= Limits.MAX_UPDATE_ENTRIES / 2
+        || messageCount >= LedgerLimits.MAX_UPDATE_MESSAGES / 2
+        || byteCount >= LedgerLimits.MAX_ENTRY_BYTES / 2;
   }
 
   static boolean fitsEmptyUpdate(Entry entry) {

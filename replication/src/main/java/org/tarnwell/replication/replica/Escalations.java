@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.update.ReadNonce;
@@ -26,6 +27,7 @@ final class Escalations {
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
   private int timedOperator = -1;
   private int admittedInTickCount;
+  private int ticksSinceFullUpdate = NodeContext.TICKS_PER_BLOCK;
 
   Escalations(Replica replica) {
     this.replica = replica;
@@ -37,6 +39,16 @@ final class Escalations {
 
   void onTick() {
     admittedInTickCount = 0;
+    ticksSinceFullUpdate = Math.min(ticksSinceFullUpdate + 1, NodeContext.TICKS_PER_BLOCK);
+  }
+
+  /**
+   * Returns the wait that counts as censorship. Full updates that were already in flight may delay
+   * an honest operator. The extension is fixed, because any operator can fill its updates.
+   */
+  long getTimeoutMicros() {
+    boolean isOverloaded = ticksSinceFullUpdate < NodeContext.TICKS_PER_BLOCK;
+    return (isOverloaded ? 2 : 1) * replica.context.getBlockMicros();
   }
 
   void addRequest(int currentOperator, SignedRequest request) {
@@ -56,6 +68,10 @@ final class Escalations {
   }
 
   void onExecuted(Execution execution) {
+    if (EntryChecks.isMostlyFull(execution.body().entries())) {
+      ticksSinceFullUpdate = 0;
+      replica.inbound.onFullUpdate(execution.body().entries());
+    }
     if (!nonces.isEmpty()) {
       execution.body().nonces().forEach(nonces::remove);
     }

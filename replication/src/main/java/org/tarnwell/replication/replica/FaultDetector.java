@@ -139,7 +139,8 @@ final class FaultDetector {
       return Accusation.Kind.SILENCE;
     }
     if (watchedMicros > 0
-        && (escalatedMicros > blockMicros || handoverMicros > HANDOVER_BLOCKS * blockMicros)) {
+        && (escalatedMicros > replica.escalations.getTimeoutMicros()
+            || handoverMicros > HANDOVER_BLOCKS * blockMicros)) {
       return Accusation.Kind.CENSORSHIP;
     }
     boolean isStalled =

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
@@ -37,6 +39,10 @@ final class InboundChannels {
   private static final class Held {
     Entry.Delivery delivery;
     final long firstSequence;
+
+    /** The sources that full updates have served during the wait. */
+    final BitSet servedSources = new BitSet(0);
+
     long watchedMicros;
     int tickCount;
 
@@ -274,6 +280,33 @@ final class InboundChannels {
           source);
     }
     return true;
+  }
+
+  /**
+   * Restarts the timer of each delivery for which entries left no room. An honest operator serves
+   * the sources in turn, so only a source's first turn during a wait counts as taking room.
+   */
+  void onFullUpdate(List<Entry> entries) {
+    List<Entry.Delivery> deliveries =
+        entries.stream()
+            .filter(Entry.Delivery.class::isInstance)
+            .map(Entry.Delivery.class::cast)
+            .toList();
+    if (replica.findProposer() != null || !EntryChecks.isMostlyFull(deliveries)) {
+      return;
+    }
+    for (Held waiting : held.values()) {
+      if (waiting.watchedMicros == 0) {
+        continue;
+      }
+      if (EntryChecks.isMostlyFull(
+          deliveries.stream()
+              .filter(delivery -> !waiting.servedSources.get(delivery.getSource()))
+              .toList())) {
+        waiting.watchedMicros = 0;
+      }
+      deliveries.forEach(delivery -> waiting.servedSources.set(delivery.getSource()));
+    }
   }
 
   /** Adds to the time that each held delivery has waited, and returns the longest. */

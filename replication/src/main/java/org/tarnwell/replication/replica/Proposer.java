@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
@@ -30,6 +31,9 @@ import org.tarnwell.replication.storage.HistoryIndex;
 /** The operator's role: turns waiting work into signed updates. */
 final class Proposer {
   private static final int MAX_UPDATES_IN_FLIGHT = 12;
+
+  /** More would only queue at a disk or member, ahead of the next escalated request. */
+  private static final int MAX_FULL_UPDATES_IN_FLIGHT = 2;
 
   /** Members verify only every so many certificates; that keeps their voting window open. */
   private static final int CERTIFICATE_STRIDE = 12;
@@ -56,6 +60,7 @@ final class Proposer {
   private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
   private final Deque<SignedRequest> requests = new ArrayDeque<>();
   private final Deque<ReadNonce> nonces = new ArrayDeque<>();
+  private final Deque<Long> fullUpdateHeights = new ArrayDeque<>();
   private final Pacer pacer;
   private long chainHeight;
   private long scheduledAtMicros = Long.MAX_VALUE;
@@ -181,6 +186,8 @@ final class Proposer {
   private boolean canPropose() {
     return session.canAttest()
         && replica.head.getHeight() - session.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
+        && (fullUpdateHeights.size() < MAX_FULL_UPDATES_IN_FLIGHT
+            || fullUpdateHeights.getFirst() <= session.getCertifiedHeight())
         && replica.isNextIn(session.getRecord());
   }
 
@@ -243,6 +250,12 @@ final class Proposer {
       included.add(nonces.removeFirst());
     }
     Execution execution = builder.finish(included, handoverEpoch);
+    if (EntryChecks.isMostlyFull(execution.body().entries())) {
+      fullUpdateHeights.addLast(execution.id().height());
+      if (fullUpdateHeights.size() > MAX_FULL_UPDATES_IN_FLIGHT) {
+        fullUpdateHeights.removeFirst();
+      }
+    }
     isHeartbeatDue = false;
     areAcknowledgementsDue = false;
     idleTickCount = 0;

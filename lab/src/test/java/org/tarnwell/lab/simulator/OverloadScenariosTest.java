@@ -1,0 +1,124 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.host.CommitTuning;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** An honest operator whose updates are full, and whose disk writes only a few per block. */
+class OverloadScenariosTest {
+  private static final String LONG_MEMO = "m".repeat(Limits.MAX_MEMO_BYTES);
+
+  @Test
+  void escalationsBehindFullUpdatesDeposeNobody() {
+    Scenario scenario = new Scenario(createTopology(6), 1);
+    scenario.world.getNode(0).setDiskBytesPerBlock(11_000_000);
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    for (int round = 0; round < 8; round++) {
+      submitTransfers(scenario, 0, 0, Limits.MAX_UPDATE_ENTRIES);
+      for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
+        scenario.pay(ledger, 0, 1);
+      }
+      scenario.simulation.runBlocks(0.25);
+    }
+    scenario.world.getNode(0).setDiskBytesPerBlock(Long.MAX_VALUE);
+    scenario.finish();
+
+    assertThat(proposals)
+        .anyMatch(propose -> propose.update().body().entries().size() == Limits.MAX_UPDATE_ENTRIES);
+    assertThat(scenario.listOutcomes()).isEmpty();
+  }
+
+  @Test
+  void fullUpdatesDoNotExcuseCensorship() {
+    Scenario scenario = new Scenario(createTopology(8), 1);
+    scenario.corrupt(List.of(0), Behavior.CENSOR);
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    scenario.pay(1, 0, 1);
+    for (int round = 0; round < 8 && scenario.listOutcomes().isEmpty(); round++) {
+      submitTransfers(scenario, 0, 0, Limits.MAX_UPDATE_ENTRIES);
+      scenario.simulation.runBlocks(0.5);
+    }
+
+    assertThat(proposals)
+        .anyMatch(propose -> propose.update().body().entries().size() == Limits.MAX_UPDATE_ENTRIES);
+    assertThat(scenario.listOutcomes())
+        .extracting(TakeoverOutcome::verdict)
+        .containsExactly(Verdict.UNRESPONSIVE);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(
+      named = "simulator.large",
+      matches = "true",
+      disabledReason = "takes a minute and 4 GiB")
+  void backlogOfEveryOtherLedgerDeposesNobody() {
+    Scenario scenario = new Scenario(createTopology(13), 1);
+    scenario.world.removeWorkLimits();
+    scenario.world.getRowPool().setCapacity(1 << 16);
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    scenario.faults.slowDisk(0, 0, 6);
+    scenario.world.getNode(0).setDiskBytesPerBlock(25_000_000);
+    scenario.faults.pause(0, 0.1);
+    for (int round = 0; round < 4; round++) {
+      for (int source = 1; source < scenario.world.getLedgerCount(); source++) {
+        submitTransfers(scenario, source, 0, 2400);
+      }
+      scenario.simulation.runBlocks(0.004);
+    }
+    scenario.simulation.runBlocks(6);
+    scenario.finish();
+
+    assertThat(proposals)
+        .anyMatch(propose -> EntryChecks.isMostlyFull(propose.update().body().entries()));
+    // Its first sync also holds what it wrote as a member of the sources, which is a stall.
+    assertThat(scenario.listOutcomes()).allMatch(outcome -> outcome.verdict() == Verdict.BLAMELESS);
+    assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  private static Topology createTopology(int operatorCount) {
+    return new Topology(
+        operatorCount,
+        5,
+        5,
+        50,
+        Topology.AMPLE_LIQUIDITY,
+        500,
+        1000,
+        100,
+        false,
+        CommitTuning.DEFAULTS);
+  }
+
+  /** Submits transfers once, from wallets that neither retry nor escalate. */
+  private static void submitTransfers(Scenario scenario, int source, int destination, int count) {
+    Address recipient = scenario.wallets.getAddress(destination, 1);
+    for (int index = 0; index < count; index++) {
+      SignedRequest request =
+          scenario.wallets.signRequest(
+              scenario.wallets.getAddress(source, index % Topology.WALLETS_PER_LEDGER),
+              new Action.Transfer(recipient, 1, 10, LONG_MEMO),
+              Limits.MAX_EXPIRY_BLOCKS / 2);
+      scenario
+          .world
+          .getNode(source)
+          .post(
+              node ->
+                  node.onCall(new LedgerCall(source, false, new Call.Submit(request)), _ -> {}));
+    }
+  }
+}
