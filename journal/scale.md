@@ -54,5 +54,3 @@ Pausing the timer during full updates was rejected, since any operator can fill 
 The fix has three parts: the timeout is 2 blocks while updates are at least half full; a delivery's timer restarts when
 an update is filled by sources that have not yet had a turn during its wait; and the operator keeps at most two such
 updates in flight. The scenario passes with all three; they were not measured separately.
-
-Neither this fix nor the removal of vault events is in the code yet.
