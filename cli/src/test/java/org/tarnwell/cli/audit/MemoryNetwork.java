@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.GenesisUpdates;
@@ -16,10 +17,14 @@ import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -133,7 +138,7 @@ final class MemoryNetwork implements AuditSource {
     List<Update> history = histories.get(ledger);
     history.subList(height, history.size()).clear();
     ledgers.set(ledger, Ledger.createEmpty(ledger));
-    history.forEach(update -> ledgers.get(ledger).execute(update, chain.getReader()));
+    history.forEach(update -> ledgers.get(ledger).execute(update, new StoredChain()));
   }
 
   Entry.Submission createRequest(int ledger, Action action) {
@@ -148,7 +153,7 @@ final class MemoryNetwork implements AuditSource {
   }
 
   Execution saveUpdate(int ledger, Entry... entries) {
-    UpdateBuilder builder = ledgers.get(ledger).beginUpdate(1, blocks.size(), chain.getReader());
+    UpdateBuilder builder = ledgers.get(ledger).beginUpdate(1, blocks.size(), new StoredChain());
     for (Entry entry : entries) {
       assertThat(builder.add(entry)).isEqualTo(Admission.APPLIED);
     }
@@ -210,5 +215,38 @@ final class MemoryNetwork implements AuditSource {
         ? new Answer.UpdatePage(
             histories.get(ledger).stream().skip(query.fromHeight() - 1).limit(PAGE_SIZE).toList())
         : new Answer.Head(certifyHead(ledger));
+  }
+
+  /** The chain's records, with the vault events of its blocks. */
+  private final class StoredChain implements ChainReader {
+    @Override
+    public long getHeight() {
+      return chain.getReader().getHeight();
+    }
+
+    @Override
+    public @Nullable LedgerRecord findLedger(int ledger) {
+      return chain.getReader().findLedger(ledger);
+    }
+
+    @Override
+    public @Nullable EpochRecord findEpoch(int ledger, int epoch) {
+      return chain.getReader().findEpoch(ledger, epoch);
+    }
+
+    @Override
+    public @Nullable OperatorRecord findOperator(int operator) {
+      return chain.getReader().findOperator(operator);
+    }
+
+    @Override
+    public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
+      return blocks.stream()
+          .map(SignedBlock::block)
+          .filter(block -> block.height() > afterHeight && block.height() <= throughHeight)
+          .flatMap(block -> block.vaultEvents().stream())
+          .filter(event -> event.ledger() == ledger)
+          .toList();
+    }
   }
 }
