@@ -329,8 +329,6 @@ final class InboundChannels {
     held.values().forEach(waiting -> waiting.watchedMicros = 0);
   }
 
-  void onEpochChanged(EpochRecord epoch) {}
-
   /** Offers the sources' certificates to their open report windows, again in every block. */
   void onChainAdvanced() {
     for (Certificate certificate : sourceCertificates.values()) {

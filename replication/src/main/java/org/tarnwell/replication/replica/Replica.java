@@ -327,7 +327,6 @@ public final class Replica {
   /** Reacts to a change of any ledger's epoch. */
   public void onEpochChanged(EpochRecord epoch) {
     outbound.onEpochChanged(epoch);
-    inbound.onEpochChanged(epoch);
   }
 
   /** Runs the timers. elapsedMicros excludes time in which the process did not run. */
