@@ -176,6 +176,7 @@ public final class ReportMerger {
     List<PhaseSamples> parts = shards.stream().map(shard -> shard.phases().get(index)).toList();
     double durationS = parts.getFirst().durationS();
     Latencies all = Latencies.mergeAll(parts.stream().map(PhaseSamples::all));
+    Latencies unaffected = Latencies.mergeAll(parts.stream().map(PhaseSamples::unaffected));
     List<Double> ledgerP99Ms =
         IntStream.range(0, parts.getFirst().byLedger().size())
             .mapToObj(
@@ -196,7 +197,8 @@ public final class ReportMerger {
         all.getQuantileMs(0.999),
         all.getQuantileMs(1),
         Double.isInfinite(worstP99Ms) ? null : worstP99Ms,
-        Latencies.mergeAll(parts.stream().map(PhaseSamples::unaffected)).getQuantileMs(0.99),
+        unaffected.getQuantileMs(0.99),
+        unaffected.getQuantileMs(1),
         Latencies.mergeAll(parts.stream().map(PhaseSamples::reads)).getQuantileMs(0.99),
         ledgerP99Ms.indexOf(worstP99Ms),
         Latencies.mergeAll(parts.stream().map(PhaseSamples::sendLag)).getQuantileMs(0.99),

@@ -49,6 +49,7 @@ public record RunReport(
       @Nullable Double maxMs,
       @Nullable Double worstLedgerP99Ms,
       @Nullable Double unaffectedP99Ms,
+      @Nullable Double unaffectedMaxMs,
       @Nullable Double readP99Ms,
       int worstLedger,
       @Nullable Double generatorLagP99Ms,
