@@ -70,13 +70,20 @@ export class CheckSession {
     this.load = { generator, completion: generator.runLoad(ratePerSecond) };
   }
 
-  /** Waits until every ledger saves an update. Throws if one does not. */
-  async waitForRecovery(): Promise<void> {
+  /** Waits until every ledger saves an update. Returns the last to do so, or throws if one does not. */
+  async waitForRecovery(): Promise<number> {
+    let slowestLedger = 0;
     await this.runWithTimeout("recovery of every ledger", async () => {
       const wallets = this.wallets.slice(0, this.operatorSigners.length);
-      await Promise.all(wallets.map(({ address }) => this.client.readPage(address, 0, 0)));
+      await Promise.all(
+        wallets.map(async ({ address, ledger }) => {
+          await this.client.readPage(address, 0, 0);
+          slowestLedger = ledger;
+        }),
+      );
       this.record.summaries.push(await this.chain.getFact<Summary>("/v1/chain"));
     });
+    return slowestLedger;
   }
 
   async drainLoad(): Promise<void> {

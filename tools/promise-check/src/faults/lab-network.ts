@@ -12,8 +12,8 @@ export interface Fault {
 
 /** Real processes on loopback, started and faulted by `tarnwell-lab prepare` and `host`. */
 export class LabNetwork {
-  readonly networkFile: string;
-  readonly operatorDirectories: string[];
+  readonly sharedDirectory: string;
+  private readonly operatorDirectories: string[];
   private readonly processDirectories: string[];
   /** The time that `host` gets for its setup. */
   private leadMs = 4000;
@@ -22,7 +22,7 @@ export class LabNetwork {
     private readonly directory: string,
     private readonly options: { seed: number; operatorCount: number; blockIntervalMs: number },
   ) {
-    this.networkFile = `${directory}/shared/network.json`;
+    this.sharedDirectory = `${directory}/shared`;
     this.operatorDirectories = Array.from(
       { length: options.operatorCount },
       (_, index) => `${directory}/data/operators/${index}`,
@@ -36,7 +36,7 @@ export class LabNetwork {
       "prepare",
       this.writeWorkload(1, []),
       "--shared",
-      `${this.directory}/shared`,
+      this.sharedDirectory,
       ...jvmFlags.map((flag) => `--jvm-flag=${flag}`),
     );
     await this.runHost(1, []);
@@ -98,7 +98,7 @@ export class LabNetwork {
       "host",
       this.writeWorkload(durationS, faults),
       "--shared",
-      `${this.directory}/shared`,
+      this.sharedDirectory,
       "--dir",
       `${this.directory}/data`,
       "--process",

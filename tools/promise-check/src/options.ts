@@ -1,0 +1,64 @@
+import { randomInt } from "node:crypto";
+import { parseArgs } from "node:util";
+
+export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
+       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--seed N] [--rate N]
+Checks the promises of docs/promises.md on a temporary network under faults.
+  --minutes N      Rolling faults for N minutes (default: two rounds)
+  --seed N         Seeds the keys, traffic and faults (default: random)
+  --operators N    6 or more (default: 6, or 12 with --minutes)
+  --block-ms N     The block interval (default: 2000, or 3000 with --minutes)
+  --rate N         Operations per second (default: 20, or 50 with --minutes)
+  --shared DIR     Checks the running, unused network of this "tarnwell-lab prepare" directory
+                   instead. You start its servers and inject its faults.
+  --byzantine I,I  With --shared, the operators that you make cheat (default: none)
+Exit code: 0 no violation, 1 a violation, 2 invalid arguments.`;
+
+export function parseOptions() {
+  const text = { type: "string" } as const;
+  const { values } = parseArgs({
+    options: {
+      minutes: text,
+      seed: text,
+      operators: text,
+      "block-ms": text,
+      rate: text,
+      shared: text,
+      byzantine: text,
+      help: { type: "boolean" },
+    },
+  });
+  if (values.help) {
+    console.log(USAGE);
+    process.exit(0);
+  }
+  const getInteger = (
+    name: Exclude<keyof typeof values, "help">,
+    minimum: number,
+    fallback: number,
+  ) => {
+    const value = Number(values[name] ?? fallback);
+    if (!Number.isSafeInteger(value) || value < minimum)
+      throw new Error(`--${name}=${values[name]} must be an integer of at least ${minimum}`);
+    return value;
+  };
+  const minutes = getInteger("minutes", 0, 0);
+  if (values.shared !== undefined) {
+    if (minutes === 0) throw new Error("--shared requires --minutes of at least 1");
+    if (values.operators ?? values["block-ms"])
+      throw new Error("--shared excludes --operators and --block-ms, which its network fixes");
+  }
+  if (values.byzantine !== undefined && !(values.shared && /^\d+(,\d+)*$/.test(values.byzantine)))
+    throw new Error(`--byzantine=${values.byzantine} requires --shared and operator indexes`);
+  return {
+    sharedDirectory: values.shared,
+    byzantineOperators: values.byzantine?.split(",").map(Number) ?? [],
+    minutes,
+    seed: getInteger("seed", 0, randomInt(1e9)),
+    operatorCount: getInteger("operators", 6, minutes ? 12 : 6),
+    blockIntervalMs: getInteger("block-ms", 500, minutes ? 3000 : 2000),
+    ratePerSecond: getInteger("rate", 1, minutes ? 50 : 20),
+  };
+}
+
+export type Options = ReturnType<typeof parseOptions>;

@@ -1,0 +1,100 @@
+// What the checker does while its load runs: inject rounds of faults, or observe external ones.
+import type { LabNetwork } from "./faults/lab-network.js";
+import { drawRound, listByzantineOperators, ROUND_KINDS, type RoundKind } from "./faults/rounds.js";
+import type { Options } from "./options.js";
+import type { CheckSession } from "./session.js";
+import { measureLatency } from "./summary.js";
+import { requireValue, SeededRandom } from "./support.js";
+
+const SHORT_ROUNDS: RoundKind[] = ["disk", "fraud"];
+const MAX_RSS_MIB = 1024;
+
+/** Follows the runbook for deposed operators, since quorums are drawn from staked ones only. */
+async function rejoinOperators({ chain, operatorSigners }: CheckSession): Promise<void> {
+  const unconvicted = [...chain.operators.values()].filter((operator) => !operator.convicted);
+  const deposed = unconvicted.filter((operator) => operator.staked_ledger_count === 0);
+  const minimumStakedCount = Math.max(7, Math.floor(0.6 * operatorSigners.length));
+  const shortfall = Math.max(0, minimumStakedCount - (unconvicted.length - deposed.length));
+  const instruction = {
+    kind: "open_ledger",
+    fee: "1",
+    minimum_headroom: "0",
+    quorum_size: 3,
+    liquidity: "1000",
+  };
+  await Promise.all(
+    deposed
+      .slice(0, shortfall)
+      .map(({ id }) =>
+        chain.executeOrders(requireValue(operatorSigners[id], "signer"), [instruction]),
+      ),
+  );
+}
+
+export async function runRounds(
+  network: LabNetwork,
+  session: CheckSession,
+  options: Options,
+): Promise<void> {
+  const { chain, record } = session;
+  const random = new SeededRandom(`faults/${options.seed}`);
+  const endMs = performance.now() + options.minutes * 60_000;
+  const kinds = options.minutes ? [] : [...SHORT_ROUNDS];
+  for (let round = 1; kinds.length > 0 || performance.now() < endMs; round++) {
+    if (kinds.length === 0) {
+      // A conviction is permanent, so fraud ends while a quorum of 5 and its successors remain.
+      const unconvictedCount = [...chain.operators.values()].filter(
+        (operator) => !operator.convicted,
+      ).length;
+      kinds.push(
+        ...random.shuffleItems(
+          ROUND_KINDS.filter((kind) => kind !== "fraud" || unconvictedCount > 8),
+        ),
+      );
+    }
+    const kind = requireValue(kinds.shift(), "round kind");
+    const ledger = random.drawItem(session.wallets).ledger;
+    // A crash beside a lost disk can open the 12-block window, too long for the short form.
+    const maxOverlapCount = options.minutes || kind !== "disk" ? 2 : 0;
+    const faults = drawRound(kind, ledger, chain, random, maxOverlapCount);
+    for (const operator of listByzantineOperators(faults)) record.byzantineOperators.add(operator);
+    const startMs = performance.now();
+    console.log(
+      `round ${round}, block ${chain.getHeight()}, ledger ${ledger}: ${JSON.stringify(faults)}`,
+    );
+    if (faults.length > 0) await network.applyFaults(faults);
+    const faultEndHeight = chain.getHeight();
+    const slowestLedger = await session.waitForRecovery();
+    const resources = network.measureResources();
+    console.log(
+      `  ${JSON.stringify({ recovery_blocks: chain.getHeight() - faultEndHeight, slowest_ledger: slowestLedger, ...measureLatency(record, startMs), ...resources })}`,
+    );
+    const failures = network.listFailures();
+    if (resources.max_rss_mib > MAX_RSS_MIB)
+      failures.push(`a process uses ${resources.max_rss_mib} MiB, expected at most ${MAX_RSS_MIB}`);
+    if (failures.length > 0) throw new Error(failures.join("\n"));
+    if (performance.now() >= endMs && options.minutes) return;
+    if (options.minutes) await rejoinOperators(session);
+  }
+}
+
+/** Requires every ledger to keep saving updates, while another program injects the faults. */
+export async function observeExternalFaults(
+  session: CheckSession,
+  options: Options,
+): Promise<void> {
+  const { chain, record } = session;
+  for (const operator of options.byzantineOperators) record.byzantineOperators.add(operator);
+  console.log("The wallets are funded. Faults may start.");
+  const endMs = performance.now() + options.minutes * 60_000;
+  while (performance.now() < endMs) {
+    const startMs = performance.now();
+    await chain.waitForBlocks(2);
+    const startHeight = chain.getHeight();
+    const slowestLedger = await session.waitForRecovery();
+    console.log(
+      `block ${startHeight}: ${JSON.stringify({ recovery_blocks: chain.getHeight() - startHeight, slowest_ledger: slowestLedger, ...measureLatency(record, startMs) })}`,
+    );
+    await rejoinOperators(session);
+  }
+}
