@@ -139,6 +139,22 @@ test("a failed write halts the node, which then restarts normally", OPTIONS, asy
   assert.doesNotMatch((await restartProcess(operator)).log, /store_corrupt|amnesia/);
 });
 
+test("a failed sync halts a node and the chain, which then restart normally", OPTIONS, async () => {
+  const library = `${cluster.directory}/failing-sync.so`;
+  const triggerFile = `${cluster.directory}/failing-sync`;
+  execFileSync("cc", ["-shared", "-fPIC", "-o", library, `${import.meta.dirname}/failing-sync.c`]);
+  const names = [getOperator(4), "chain"] as const;
+  const environment = { LD_PRELOAD: library, FAILING_SYNC_FILE: triggerFile };
+  const servers = await Promise.all(names.map((name) => restartProcess(name, environment)));
+  writeFileSync(triggerFile, "");
+  for (const server of servers) {
+    assert.equal(await server.exitCode, 70);
+    assert.match(server.log, /process_halted.*sync.*Input\/output error/s);
+  }
+  for (const server of await Promise.all(names.map((name) => restartProcess(name))))
+    assert.doesNotMatch(server.log, /store_corrupt|amnesia/);
+});
+
 test("a second process on one data directory exits with an error", OPTIONS, async () => {
   const standby = new ServerProcess("node", `${cluster.getDirectory(5)}/config.json`);
   assert.equal(await standby.exitCode, 1);
