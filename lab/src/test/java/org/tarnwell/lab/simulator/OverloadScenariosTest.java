@@ -2,17 +2,22 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -59,6 +64,34 @@ class OverloadScenariosTest {
     assertThat(scenario.listOutcomes())
         .extracting(TakeoverOutcome::verdict)
         .containsExactly(Verdict.UNRESPONSIVE);
+  }
+
+  /** The page lets a censored sender prove that its request expired. */
+  @Test
+  void fullEscalationSlotsDoNotBlockCachedReads() {
+    Scenario scenario = new Scenario(5, 1);
+    List<Answer> nonceAnswers = new ArrayList<>();
+    List<Answer> cachedAnswers = new ArrayList<>();
+    PublicKey wallet = scenario.getWallet(0).key();
+    scenario
+        .world
+        .getNode(1)
+        .post(
+            node -> {
+              for (int index = 0; index < 65; index++) {
+                Call read = new Call.Read(wallet, new UUID(1, index), 0, 0);
+                node.onCall(new LedgerCall(0, true, read), nonceAnswers::add);
+              }
+              Call cached = new Call.Read(wallet, null, 0, 10);
+              node.onCall(new LedgerCall(0, true, cached), cachedAnswers::add);
+            });
+    scenario.simulation.runBlocks(0.5);
+
+    assertThat(nonceAnswers.getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Problem.class,
+            problem -> assertThat(problem.code()).isEqualTo(ProblemCode.OVERLOADED));
+    assertThat(cachedAnswers).singleElement().isInstanceOf(Answer.WalletPage.class);
   }
 
   @Test

@@ -102,7 +102,10 @@ final class CallHandler {
       return createUnavailable("this node is syncing ledger=" + replica.id);
     }
     // A credit's debit is already saved, so waiting for it is never refused for queued requests.
-    boolean isNewWork = call instanceof Call.Submit || call instanceof Call.Read;
+    // A cached read takes no escalation slot, so a flood cannot hide an expiry from its sender.
+    boolean isNewWork =
+        call instanceof Call.Submit
+            || (call instanceof Call.Read read && (proposer != null || read.nonce() != null));
     boolean isFull =
         proposer == null
             ? replica.escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
