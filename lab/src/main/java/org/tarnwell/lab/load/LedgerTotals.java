@@ -9,10 +9,12 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.lab.check.LedgerBooks;
 import org.tarnwell.lab.record.ChainState;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result.WalletEntry;
 import org.tarnwell.protocol.wallet.Address;
 
 /** A ledger's newest header, and how its balances divide between customers and operators. */
@@ -38,15 +40,13 @@ record LedgerTotals(Header header, long operatorBalances, long operatorNetInflow
                       .getBalance(new Address(ledger, key))
                       .thenAccept(views::add)
                       // A successor has no wallet before its first fee.
-                      .exceptionallyCompose(
-                          failure ->
-                              failure.getCause() instanceof ClientException exception
-                                      && exception.getCode() == ProblemCode.NOT_FOUND
-                                  ? CompletableFuture.allOf()
-                                  : CompletableFuture.failedFuture(failure)));
+                      .exceptionallyCompose(LedgerTotals::ignoreAbsentWallet));
     }
     // Only a cheater uses an operator's wallet, so other runs are spared the long fee histories.
     boolean hasCheater = state.hasConviction();
+    OperatorPayments payments =
+        new OperatorPayments(
+            wallet -> readHistory(client, wallet), wallet -> state.isConvicted(wallet.key()));
     return reads.thenCompose(
         _ -> {
           CompletableFuture<Long> inflow = CompletableFuture.completedFuture(0L);
@@ -54,12 +54,39 @@ record LedgerTotals(Header header, long operatorBalances, long operatorNetInflow
             Address wallet = new Address(ledger, view.state().key());
             inflow =
                 inflow.thenCombine(
-                    new OperatorPayments(client).readNetInflow(wallet, view.state().sequence()),
-                    Long::sum);
+                    payments.readNetInflow(wallet, view.state().sequence()), Long::sum);
           }
           long balances = views.stream().mapToLong(WalletView::getBalance).sum();
           return inflow.thenApply(sum -> new LedgerTotals(views.getLast().header(), balances, sum));
         });
+  }
+
+  private static CompletableFuture<Void> ignoreAbsentWallet(Throwable failure) {
+    return failure.getCause() instanceof ClientException exception
+            && exception.getCode() == ProblemCode.NOT_FOUND
+        ? CompletableFuture.allOf()
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private static CompletableFuture<List<WalletEntry>> readHistory(
+      NetworkClient client, Address wallet) {
+    List<WalletEntry> entries = new ArrayList<>();
+    return appendPages(client, wallet, entries)
+        .exceptionallyCompose(LedgerTotals::ignoreAbsentWallet)
+        .thenApply(_ -> entries);
+  }
+
+  private static CompletableFuture<Void> appendPages(
+      NetworkClient client, Address wallet, List<WalletEntry> entries) {
+    return client
+        .getHistory(wallet, entries.size(), Limits.MAX_HISTORY_PAGE_ENTRIES)
+        .thenCompose(
+            view -> {
+              entries.addAll(view.entries());
+              return entries.size() >= view.state().sequence()
+                  ? CompletableFuture.allOf()
+                  : appendPages(client, wallet, entries);
+            });
   }
 
   LedgerBooks.Holdings getHoldings() {

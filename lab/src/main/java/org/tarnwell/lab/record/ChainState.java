@@ -2,9 +2,11 @@ package org.tarnwell.lab.record;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tarnwell.protocol.chain.Block;
@@ -12,13 +14,13 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.PublicKey;
 
 /** The chain's ledger and epoch records after a prefix of its blocks. */
 public final class ChainState {
-  private boolean hasConviction;
-
   private record EpochKey(int ledger, int epoch) {}
 
+  private final Set<PublicKey> convictedKeys = new HashSet<>();
   private final SortedMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<EpochKey, EpochRecord> epochs = new HashMap<>();
 
@@ -29,13 +31,19 @@ public final class ChainState {
   }
 
   public void applyBlock(Block block) {
-    hasConviction |= block.operators().stream().anyMatch(OperatorRecord::convicted);
+    block.operators().stream()
+        .filter(OperatorRecord::convicted)
+        .forEach(operator -> convictedKeys.add(operator.key()));
     block.ledgers().forEach(ledger -> ledgers.put(ledger.id(), ledger));
     block.epochs().forEach(epoch -> epochs.put(new EpochKey(epoch.ledger(), epoch.epoch()), epoch));
   }
 
   public boolean hasConviction() {
-    return hasConviction;
+    return !convictedKeys.isEmpty();
+  }
+
+  public boolean isConvicted(PublicKey operatorKey) {
+    return convictedKeys.contains(operatorKey);
   }
 
   public Collection<LedgerRecord> listLedgers() {
