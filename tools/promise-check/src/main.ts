@@ -47,14 +47,15 @@ async function recordLocalSession(directory: string, options: Options): Promise<
 
 async function runCheck(options: Options): Promise<boolean> {
   const directory = mkdtempSync(`${tmpdir()}/promise-check-`);
-  console.log(`${JSON.stringify(options)} in ${directory}`);
-  const record = await (options.sharedDirectory === undefined
+  const { seed, sharedDirectory } = options;
+  console.log(`${JSON.stringify(sharedDirectory ? { seed } : options)} in ${directory}`);
+  const record = await (sharedDirectory === undefined
     ? recordLocalSession(directory, options)
-    : recordSession(options.sharedDirectory, options, (session) =>
+    : recordSession(sharedDirectory, options, (session) =>
         observeExternalFaults(session, options),
       ));
   const violations = checkRecord(record);
-  console.log(JSON.stringify({ seed: options.seed, ...summarizeRecord(record) }));
+  console.log(JSON.stringify({ seed, ...summarizeRecord(record) }));
   if (violations.length === 0) {
     console.log("No promise was violated.");
     rmSync(directory, { recursive: true });

@@ -2,7 +2,7 @@ import { randomInt } from "node:crypto";
 import { parseArgs } from "node:util";
 
 export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
-       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--seed N] [--rate N]
+       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--partitions F]
 Checks the promises of docs/promises.md on a temporary network under faults.
   --minutes N      Rolling faults for N minutes (default: two rounds)
   --seed N         Seeds the keys, traffic and faults (default: random)
@@ -12,6 +12,7 @@ Checks the promises of docs/promises.md on a temporary network under faults.
   --shared DIR     Checks the running, unused network of this "tarnwell-lab prepare" directory
                    instead. You start its servers and inject its faults.
   --byzantine I,I  With --shared, the operators that you make cheat (default: none)
+  --partitions F   With --shared, a JSON file of your partitions, read when the load ends
 Exit code: 0 no violation, 1 a violation, 2 invalid arguments.`;
 
 export function parseOptions() {
@@ -25,6 +26,7 @@ export function parseOptions() {
       rate: text,
       shared: text,
       byzantine: text,
+      partitions: text,
       help: { type: "boolean" },
     },
   });
@@ -47,11 +49,14 @@ export function parseOptions() {
     if (minutes === 0) throw new Error("--shared requires --minutes of at least 1");
     if (values.operators ?? values["block-ms"])
       throw new Error("--shared excludes --operators and --block-ms, which its network fixes");
+  } else if (values.byzantine ?? values.partitions) {
+    throw new Error("--byzantine and --partitions require --shared");
   }
-  if (values.byzantine !== undefined && !(values.shared && /^\d+(,\d+)*$/.test(values.byzantine)))
-    throw new Error(`--byzantine=${values.byzantine} requires --shared and operator indexes`);
+  if (values.byzantine !== undefined && !/^\d+(,\d+)*$/.test(values.byzantine))
+    throw new Error(`--byzantine=${values.byzantine} must be a list of operator indexes`);
   return {
     sharedDirectory: values.shared,
+    partitionsFile: values.partitions,
     byzantineOperators: values.byzantine?.split(",").map(Number) ?? [],
     minutes,
     seed: getInteger("seed", 0, randomInt(1e9)),

@@ -48,6 +48,13 @@ export interface LedgerRemainder {
   operatorBalances: bigint;
 }
 
+/** A time, by the chain's clock, in which operators on different sides could not connect. */
+export interface Partition {
+  start_ms: number;
+  end_ms: number;
+  sides: number[][];
+}
+
 /** Everything that the clients sent and verified. The checks read nothing else. */
 export class RunRecord {
   blockIntervalMs = 0;
@@ -64,6 +71,8 @@ export class RunRecord {
   streams = new Map<string, WalletEntry[]>();
   invalidAnswers: { node: number; detail: string }[] = [];
   byzantineOperators = new Set<number>();
+  /** Declared by whoever injects faults from outside. */
+  partitions: Partition[] = [];
   /** Timeouts, unexpected exits and other failures of the run itself. */
   failures: string[] = [];
   initialRemainders: LedgerRemainder[] = [];

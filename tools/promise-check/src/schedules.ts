@@ -4,7 +4,7 @@ import { drawRound, listByzantineOperators, ROUND_KINDS, type RoundKind } from "
 import type { Options } from "./options.js";
 import type { CheckSession } from "./session.js";
 import { measureLatency } from "./summary.js";
-import { requireValue, SeededRandom } from "./support.js";
+import { readJson, requireValue, SeededRandom } from "./support.js";
 
 const SHORT_ROUNDS: RoundKind[] = ["disk", "fraud"];
 const MAX_RSS_MIB = 1024;
@@ -97,4 +97,5 @@ export async function observeExternalFaults(
     );
     await rejoinOperators(session);
   }
+  if (options.partitionsFile) record.partitions = readJson(options.partitionsFile);
 }

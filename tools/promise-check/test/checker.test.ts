@@ -6,6 +6,7 @@ import { after, before, test } from "node:test";
 import { ZERO_HASH } from "../src/api/encoding.js";
 import type { WalletEntry } from "../src/api/types.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
+import { checkSettlementDeadline } from "../src/checks/transfers.js";
 import type { RunRecord } from "../src/record.js";
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
@@ -65,6 +66,15 @@ function findRequest(record: RunRecord, status: string) {
   );
 }
 
+function delayCredit(record: RunRecord): void {
+  const { entry } = findEntry(record, "credit");
+  const debitHeight = Number(entry.chain_height);
+  entry.chain_height = String(debitHeight + 4);
+  record.reads = record.reads.flatMap((read) =>
+    [0, 1, 2, 3].map((offset) => ({ ...read, chainHeight: debitHeight + offset })),
+  );
+}
+
 const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => unknown][] = [
   [
     "checkAcknowledgedEntries",
@@ -113,18 +123,7 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
     (record) =>
       record.requests.splice(record.requests.indexOf(findRequest(record, "completed")), 1),
   ],
-  [
-    "checkSettlementDeadline",
-    "a credit four live blocks late",
-    (record) => {
-      const { entry } = findEntry(record, "credit");
-      const debitHeight = Number(entry.chain_height);
-      entry.chain_height = String(debitHeight + 4);
-      record.reads = record.reads.flatMap((read) =>
-        [0, 1, 2, 3].map((offset) => ({ ...read, chainHeight: debitHeight + offset })),
-      );
-    },
-  ],
+  ["checkSettlementDeadline", "a credit four live blocks late", delayCredit],
   [
     "checkHeaderChains",
     "a fork",
@@ -232,6 +231,19 @@ for (const [check, defect, mutate] of MUTATIONS) {
     assert.ok(checkRecord(record).some((violation) => violation.check === check));
   });
 }
+
+test("a late credit is excused only while a partition separates all replicas", () => {
+  const record = structuredClone(cleanRecord);
+  delayCredit(record);
+  const countViolations = (end_ms: number) => {
+    record.partitions = [{ start_ms: 0, end_ms, sides: [[0], [1], [2], [3]] }];
+    return [...checkSettlementDeadline(record)].length;
+  };
+  assert.ok(countViolations(Date.now()) > 0, "the quorums span the sides");
+  for (const epoch of record.blocks.flatMap((block) => block.epochs)) epoch.members = [];
+  assert.ok(countViolations(1) > 0, "the partition has ended");
+  assert.equal(countViolations(Date.now()), 0);
+});
 
 test("a rollback of every disk, which is outside the fault model, violates P1 and P3", async () => {
   session = cluster.createSession(randomInt(1e9));

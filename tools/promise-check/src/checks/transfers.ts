@@ -75,9 +75,32 @@ export function* checkExactlyOnce(record: RunRecord): Iterable<string> {
   }
 }
 
+/** Returns whether a partition kept every replica of one ledger from every replica of the other. */
+function areSeparated(record: RunRecord, ledgers: number[], height: number): boolean {
+  const [startMs = 0, endMs = 0] = [height - 1, height].map((index) =>
+    Number(record.blocks[index]?.timestamp_ms),
+  );
+  const listParticipants = (ledger: number) =>
+    record.blocks
+      .slice(0, height)
+      .flatMap((block) => block.epochs)
+      .filter((epoch) => epoch.ledger === ledger && epoch.state === "active")
+      .slice(-1)
+      .flatMap((epoch) => [epoch.operator, ...epoch.members.map((seat) => seat.operator)]);
+  return record.partitions
+    .filter(({ start_ms, end_ms }) => start_ms < endMs && startMs < end_ms)
+    .some(({ sides }) => {
+      const [source, destination] = ledgers
+        .map(listParticipants)
+        .map((nodes) => sides.find((side) => nodes.every((node) => side.includes(node))));
+      return source && destination && source !== destination;
+    });
+}
+
 /**
  * A ledger is live at a chain height if it saved a linearizable read there within half a block. A
- * transfer must not stay open through four consecutive heights at which both ledgers are live.
+ * transfer must not stay open through four consecutive heights at which both ledgers are live and
+ * not separated.
  */
 export function* checkSettlementDeadline(record: RunRecord): Iterable<string> {
   const liveHeights = new Set(
@@ -98,9 +121,8 @@ export function* checkSettlementDeadline(record: RunRecord): Iterable<string> {
       height < Number(end.chain_height) && liveCount <= 3;
       height++
     ) {
-      liveCount = ledgers.every((ledger) => liveHeights.has(`${ledger}/${height}`))
-        ? liveCount + 1
-        : 0;
+      const areLive = ledgers.every((ledger) => liveHeights.has(`${ledger}/${height}`));
+      liveCount = areLive && !areSeparated(record, ledgers, height) ? liveCount + 1 : 0;
     }
     if (liveCount > 3)
       yield `transfer ${request.id} between live ledgers ${ledgers} was open from block ${debit.chain_height} to ${end.chain_height}`;
