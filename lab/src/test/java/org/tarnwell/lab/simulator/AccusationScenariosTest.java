@@ -5,6 +5,7 @@ import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,8 @@ import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.replication.host.CommitTuning;
@@ -109,6 +112,32 @@ class AccusationScenariosTest {
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(3);
     assertThat(scenario.listOutcomes()).hasSize(1);
+  }
+
+  /** The operator keeps the ledger through three epochs whose newcomers cannot sync. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void epochsThatSaveNothingDoNotAddUpToCensorship(long seed) {
+    Scenario scenario = new Scenario(3, seed);
+    List<PeerMessage.Accuse> messages = scenario.recordMessages(PeerMessage.Accuse.class);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SnapshotChunk);
+    // The payments fill the operator's pipeline before it receives the escalated read.
+    for (int round = 0; round < 1000; round++) {
+      scenario.payLocally();
+      scenario.simulation.runBlocks(0.01);
+      if (round == 20) {
+        scenario.faults.crash(3, UNTIL_HEALED);
+      } else if (round == 40) {
+        Call read = new Call.Read(scenario.getWallet(0).key(), new UUID(1, 1), 0, 0);
+        scenario.world.getNode(1).post(node -> node.onCall(new LedgerCall(0, true, read), _ -> {}));
+      }
+    }
+
+    assertThat(scenario.listOutcomes()).hasSizeGreaterThan(1);
+    assertThat(messages)
+        .flatExtracting(PeerMessage.Accuse::accusations)
+        .extracting(signed -> signed.accusation().kind())
+        .containsOnly(Accusation.Kind.STALL);
   }
 
   @Test

@@ -121,7 +121,11 @@ final class FaultDetector {
       silentMicros += elapsedMicros;
     }
     boolean isCaughtUp = replica.head.getHeight() >= certifiedHeight;
-    long watchedMicros = isSaving && isCaughtUp && operator != null ? elapsedMicros : 0;
+    // The timers outlast the epoch, so a new quorum's wait for its first votes must not add to
+    // them.
+    boolean isAwaitingFirstSave = !hasSaved && replica.head.getHeight() > certifiedHeight;
+    long watchedMicros =
+        isSaving && isCaughtUp && !isAwaitingFirstSave && operator != null ? elapsedMicros : 0;
     // Censorship is timed only while the operator is heard, so an operator that saves updates but
     // withholds its heartbeats must lose its epoch some other way. A broken link looks the same.
     if (watchedMicros > 0) {
