@@ -17,8 +17,8 @@ import org.tarnwell.protocol.wallet.EntryType;
 
 /** Moves value out of vaults on certificates: anchors against the pool, and withdrawals. */
 final class Clearing {
-  /** Above the urgency of any anchor that is ordered by its amount. */
-  private static final long SHORT_OF_HEADROOM_URGENCY = 1L << 62;
+  /** The urgency of a draw whose receivable equals its ledger's liquidity. */
+  private static final double EXHAUSTED_URGENCY = 1e15;
 
   private record Draw(LedgerState ledger, long amount) {}
 
@@ -60,20 +60,17 @@ final class Clearing {
     if (Certificates.raisesOpenWindow(ledger, header)) {
       return Effect.createDeferring(Priority.DEADLINE, ledger.id, action);
     }
-    return Effect.create(
-            Priority.ANCHOR, computeUrgency(ledger, totals, payable, receivable), action)
-        .withReadiness(() -> payable > 0 || receivable == 0 || state.poolBalance > requestedAmount);
+    if (receivable <= payable) {
+      return Effect.create(Priority.ANCHOR, payable, action);
+    }
+    return Effect.create(Priority.DRAW, computeDrawUrgency(totals, receivable), action)
+        .withReadiness(() -> state.poolBalance > requestedAmount);
   }
 
-  /** Orders ledgers short of headroom first, then by amount, with a debt weighted double. */
-  private static long computeUrgency(
-      LedgerState ledger, Totals totals, long payable, long receivable) {
-    long urgency = Math.min(Math.max(payable, receivable / 2), SHORT_OF_HEADROOM_URGENCY - 1);
-    // Only a draw adds headroom: a payment was booked before the anchor.
-    boolean isShort =
-        receivable > 0
-            && totals.getHeadroom() < Math.max(receivable, ledger.published.minimumHeadroom());
-    return isShort ? SHORT_OF_HEADROOM_URGENCY + urgency : urgency;
+  /** Orders draws by the share of the ledger's liquidity that the receivable uses. */
+  private static long computeDrawUrgency(Totals totals, long receivable) {
+    double liquidity = (double) totals.getHeadroom() + totals.netPosition();
+    return (long) (EXHAUSTED_URGENCY * receivable / Math.max(1, liquidity));
   }
 
   private void applyAnchor(LedgerState ledger, Header header, long payable, long receivable) {

@@ -34,7 +34,7 @@ final class Mempool {
   private static final int MAX_UNREADY_BLOCKS = 30;
 
   private static final List<Priority> AGING_PRIORITIES =
-      Stream.of(Priority.values()).filter(priority -> !priority.isUrgent()).toList();
+      Stream.of(Priority.values()).filter(Priority::isAging).toList();
 
   private static final Comparator<Queued> BLOCK_ORDER =
       Comparator.<Queued, Priority>comparing(entry -> entry.effect().priority())

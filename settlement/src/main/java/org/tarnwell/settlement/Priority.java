@@ -13,6 +13,8 @@ enum Priority {
   /** Certificates for an open window, and redemptions. */
   DEADLINE,
   ROTATION,
+  /** An anchor that takes more from the pool than it pays in. */
+  DRAW,
   ANCHOR,
   WITHDRAWAL,
   ORDER;
@@ -20,5 +22,13 @@ enum Priority {
   /** Returns whether no aged transaction may precede it. Only faults create such transactions. */
   boolean isUrgent() {
     return compareTo(DEADLINE) <= 0;
+  }
+
+  /**
+   * Returns whether waiting earns it a reserved slot. The pool never covers all receivables under
+   * load, so an aged draw would take the funds of a ledger that is closer to refunding credits.
+   */
+  boolean isAging() {
+    return !isUrgent() && this != DRAW;
   }
 }

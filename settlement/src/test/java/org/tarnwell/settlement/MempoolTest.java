@@ -27,13 +27,35 @@ class MempoolTest {
     Transaction shortOfHeadroom = network.createAnchor(3, 1, 0, 20, 5);
     Block block =
         network.commitTransactions(
-            network.createAnchor(4, 1, 0, 100, 4000),
+            network.createAnchor(4, 1, 100, 0, 4000),
             smallDebtor,
             network.createAnchor(1, 1, 5, 0, 1000),
             largeDebtor,
             network.createAnchor(1, 2, 6, 0, 1000),
             shortOfHeadroom);
     assertThat(block.transactions()).containsExactly(shortOfHeadroom, largeDebtor, smallDebtor);
+  }
+
+  @Test
+  void givesAScarcePoolToTheLargestShareOfLiquidityRatherThanTheOldestOrLargestDraw() {
+    TestNetwork network = new TestNetwork(12, 5, 10, 1);
+    network.submitValid(network.createAnchor(0, 1, 0, 900, 9000));
+    network.createBlocks(Mempool.AGING_BLOCKS + 1);
+    network.commitTransactions(
+        network.createAnchor(1, 1, 0, 300, 700), network.createAnchor(2, 1, 200, 0, 1000));
+    assertThat(network.getLedger(1).vault().drawnFromPool()).isEqualTo(200);
+    assertThat(network.getLedger(0).vault().drawnFromPool()).isZero();
+  }
+
+  @Test
+  void anchorsLedgersThatAreBothDebtorAndCreditorFromAnEmptyPool() {
+    TestNetwork network = new TestNetwork(12, 5, 10, 1);
+    Block block =
+        network.commitTransactions(
+            network.createAnchor(0, 1, 100, 300, 1000), network.createAnchor(1, 1, 300, 100, 1000));
+    assertThat(block.poolBalance()).isZero();
+    assertThat(network.getLedger(0).vault().drawnFromPool()).isEqualTo(300);
+    assertThat(network.getLedger(1).vault().drawnFromPool()).isEqualTo(100);
   }
 
   @Test
