@@ -28,7 +28,7 @@ public final class Ledger {
   /** True while the state is not that of the head: during an update, and after an invalid one. */
   private boolean isUpdating;
 
-  private Ledger(LedgerState state) {
+  Ledger(LedgerState state) {
     this.state = state;
     headId = UpdateId.createOrigin(state.ledgerId);
   }
@@ -43,9 +43,9 @@ public final class Ledger {
    * @throws MalformedException unless the chunks match the header's state root and totals
    */
   public static Ledger restore(Header header, List<Bytes> chunks) {
-    Ledger ledger = new Ledger(SnapshotReader.readSnapshot(header, chunks));
-    ledger.setHead(header);
-    return ledger;
+    SnapshotReader reader = new SnapshotReader(header);
+    chunks.forEach(reader::readChunk);
+    return reader.createLedger();
   }
 
   /** Returns chunks of at most 1 MiB, which are identical on all replicas with this head. */

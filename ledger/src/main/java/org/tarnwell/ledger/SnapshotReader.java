@@ -9,36 +9,52 @@ import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 
 /**
- * Rebuilds a ledger's state from untrusted chunks. The comparison with the state root decides; the
- * other checks protect the data structures until then.
+ * Rebuilds a ledger's state from untrusted chunks, with work in proportion to one chunk per call.
+ * The comparison with the state root decides; the other checks protect the data structures until
+ * then. After a {@link MalformedException} the reader is unusable.
  */
-final class SnapshotReader {
+public final class SnapshotReader {
   private final Header header;
   private final LedgerState state;
   private final List<ChannelState> declaredChannels = new ArrayList<>();
 
   private long balanceSum;
 
-  private SnapshotReader(Header header) {
+  /** Begins to restore the state after header. */
+  public SnapshotReader(Header header) {
     this.header = header;
     state = new LedgerState(header.ledger());
     state.chainHeight = header.chainHeight();
   }
 
-  static LedgerState readSnapshot(Header header, List<Bytes> chunks) {
-    SnapshotReader reader = new SnapshotReader(header);
-    for (Bytes bytes : chunks) {
-      int length = bytes.getArray().length;
-      if (length > SnapshotChunk.MAX_BYTES) {
-        throw new MalformedException(
-            "snapshot chunk has " + length + " bytes; the limit is " + SnapshotChunk.MAX_BYTES);
-      }
-      SnapshotChunk chunk = Encoding.decode(SnapshotChunk.class, bytes.getArray());
-      requireEqual("version", SnapshotChunk.VERSION, chunk.version());
-      chunk.items().forEach(reader::readItem);
+  /**
+   * Adds the next chunk.
+   *
+   * @throws MalformedException if no valid snapshot continues with bytes
+   */
+  public void readChunk(Bytes bytes) {
+    int length = bytes.getLength();
+    if (length > SnapshotChunk.MAX_BYTES) {
+      throw new MalformedException(
+          "snapshot chunk has " + length + " bytes; the limit is " + SnapshotChunk.MAX_BYTES);
     }
-    reader.verifyState();
-    return reader.state;
+    SnapshotChunk chunk = Encoding.decode(SnapshotChunk.class, bytes.getArray());
+    requireEqual("version", SnapshotChunk.VERSION, chunk.version());
+    chunk.items().forEach(this::readItem);
+    // The tree keeps these hashes, so the final root costs no pass over all wallets.
+    state.wallets.computeRoot();
+  }
+
+  /**
+   * Returns the restored ledger.
+   *
+   * @throws MalformedException unless the chunks match the header's state root and totals
+   */
+  public Ledger createLedger() {
+    verifyState();
+    Ledger ledger = new Ledger(state);
+    ledger.setHead(header);
+    return ledger;
   }
 
   private void readItem(SnapshotChunk.Item item) {

@@ -9,7 +9,6 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
-import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
@@ -42,10 +41,9 @@ public final class Archive {
             Execution execution = ledger.execute(update, chain);
             log.append(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
           }
-          List<Bytes> chunks = ledger.createSnapshot();
-          new SnapshotStore(store, id)
-              .replace(
-                  new SnapshotManifest(genesis.getLast().header(), null, chunks.size()), chunks);
+          SnapshotStore.Draft draft = new SnapshotStore(store, id).createDraft();
+          ledger.createSnapshot().forEach(draft::addChunk);
+          draft.commitSnapshot(genesis.getLast().header(), null);
         });
   }
 

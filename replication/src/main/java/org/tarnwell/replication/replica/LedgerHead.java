@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
-import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
@@ -68,7 +68,11 @@ final class LedgerHead {
     SnapshotManifest manifest = snapshots.findManifest();
     Ledger restored;
     if (manifest != null) {
-      restored = Ledger.restore(manifest.header(), snapshots.listChunks(manifest));
+      SnapshotReader reader = new SnapshotReader(manifest.header());
+      for (int index = 0; index < manifest.chunkCount(); index++) {
+        reader.readChunk(snapshots.getChunk(index));
+      }
+      restored = reader.createLedger();
     } else if (canStartEmpty()) {
       restored = Ledger.createEmpty(ledgerId);
     } else {
@@ -150,9 +154,9 @@ final class LedgerHead {
   }
 
   /** Replaces the state with a verified snapshot above the head. */
-  void install(SnapshotManifest manifest, List<Bytes> chunks, Ledger restored) {
+  void install(SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
     log.skipTo(manifest.header());
-    snapshots.replace(manifest, chunks);
+    draft.commitSnapshot(manifest.header(), manifest.proof());
     clearCaches();
     ledger = restored;
   }

@@ -353,6 +353,8 @@ public final class Replica {
     closed = true;
     sessions.values().forEach(EpochSession::close);
     sessions.clear();
+    download.stop();
+    snapshotter.reset();
     pendingCalls.failAll("the node left the ledger");
   }
 

@@ -1,9 +1,9 @@
 package org.tarnwell.replication.replica;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -12,13 +12,12 @@ import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.SnapshotStore;
 
 /** Fetches and verifies a snapshot for a replica that has no state or is far behind. */
 final class SnapshotDownload {
   /** A replica that is further behind than this fetches a snapshot instead of updates. */
   private static final int MAX_CATCH_UP_UPDATES = 4096;
-
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
 
   /**
    * Chunks cannot be verified before the last one arrives, so the first round of peers may offer
@@ -30,14 +29,21 @@ final class SnapshotDownload {
   private static final int MIN_CHUNKS_PER_TICK = 8;
   private static final int ATTEMPTS_PER_PEER = 3;
 
+  /** A snapshot that is restored and stored as its chunks arrive, so that no event takes long. */
+  private record Transfer(
+      SnapshotManifest manifest, SnapshotReader reader, SnapshotStore.Draft draft) {}
+
   private final Replica replica;
   private final NodeContext context;
-  private final List<Bytes> chunks = new ArrayList<>();
-  private @Nullable SnapshotManifest manifest;
+  private @Nullable Transfer transfer;
   private int peer = -1;
   private int peerIndex;
   private int idleTickCount;
   private int peerTickCount;
+
+  /** This node's own time on the peer's chunks, which does not count against the peer. */
+  private long restoreMicros;
+
   private int attemptCount;
   private int chunkLimit = INITIAL_CHUNK_LIMIT;
 
@@ -63,18 +69,21 @@ final class SnapshotDownload {
       attemptCount = 0;
       chunkLimit = INITIAL_CHUNK_LIMIT;
     } else if (peer < 0
-        || ++idleTickCount >= (manifest == null ? 2 : ATTEMPTS_PER_PEER)
-        || ++peerTickCount > chunkLimit / MIN_CHUNKS_PER_TICK) {
+        || ++idleTickCount >= (transfer == null ? 2 : ATTEMPTS_PER_PEER)
+        || ++peerTickCount
+            > chunkLimit / MIN_CHUNKS_PER_TICK + restoreMicros / context.getTickMicros()) {
       switchPeer();
     } else {
       requestChunk();
     }
   }
 
-  private void stop() {
+  void stop() {
     peer = -1;
-    manifest = null;
-    chunks.clear();
+    if (transfer != null) {
+      transfer.draft().discardChunks();
+      transfer = null;
+    }
   }
 
   private void switchPeer() {
@@ -85,6 +94,7 @@ final class SnapshotDownload {
       peer = holders.get(++peerIndex % holders.size());
       idleTickCount = 0;
       peerTickCount = 0;
+      restoreMicros = 0;
       if (++attemptCount > holders.size()) {
         attemptCount = 1;
         chunkLimit = Math.min(2 * chunkLimit, MAX_CHUNK_LIMIT);
@@ -94,33 +104,58 @@ final class SnapshotDownload {
   }
 
   private void requestChunk() {
-    long height = manifest == null ? 0 : manifest.header().height();
-    context.send(peer, new PeerMessage.FetchSnapshot(replica.id, height, chunks.size()));
+    long height = transfer == null ? 0 : transfer.manifest().header().height();
+    context.send(peer, new PeerMessage.FetchSnapshot(replica.id, height, getNextChunkIndex()));
+  }
+
+  private int getNextChunkIndex() {
+    return transfer == null ? 0 : transfer.draft().getChunkCount();
   }
 
   void onChunk(int sender, PeerMessage.SnapshotChunk chunk) {
+    SnapshotManifest manifest = chunk.manifest();
     if (sender != peer
-        || chunk.chunkIndex() != chunks.size()
-        || chunk.data().getLength() > MAX_CHUNK_BYTES
-        || (manifest == null
-            ? !isAcceptable(chunk.manifest())
-            : !manifest.equals(chunk.manifest()))) {
+        || chunk.chunkIndex() != getNextChunkIndex()
+        || (transfer == null ? !isAcceptable(manifest) : !transfer.manifest().equals(manifest))) {
       return;
     }
-    SnapshotManifest accepted = chunk.manifest();
-    manifest = accepted;
+    if (transfer == null) {
+      transfer =
+          new Transfer(
+              manifest,
+              new SnapshotReader(manifest.header()),
+              replica.head.getSnapshots().createDraft());
+    }
     idleTickCount = 0;
-    chunks.add(chunk.data());
-    if (chunks.size() < accepted.chunkCount()) {
-      requestChunk();
-      return;
-    }
+    Ledger restored;
     try {
-      install(accepted, Ledger.restore(accepted.header(), chunks));
+      restored = restoreChunk(transfer, chunk.data());
     } catch (MalformedException exception) {
       context.host().log("invalid_snapshot", replica.id, "peer=" + sender);
+      stop();
+      return;
     }
-    stop();
+    if (restored == null) {
+      requestChunk();
+    } else if (manifest.header().height() > replica.head.getHeight()) {
+      SnapshotStore.Draft draft = transfer.draft();
+      transfer = null;
+      peer = -1;
+      install(sender, manifest, draft, restored);
+    } else {
+      stop();
+    }
+  }
+
+  /** Returns the verified state after the last chunk, and null before. */
+  private @Nullable Ledger restoreChunk(Transfer current, Bytes chunk) {
+    long startMicros = context.getTimeMicros();
+    current.reader().readChunk(chunk);
+    current.draft().addChunk(chunk);
+    restoreMicros += context.getTimeMicros() - startMicros;
+    return current.draft().getChunkCount() < current.manifest().chunkCount()
+        ? null
+        : current.reader().createLedger();
   }
 
   private boolean isAcceptable(SnapshotManifest offered) {
@@ -142,19 +177,17 @@ final class SnapshotDownload {
         && context.verify(proof.certificate());
   }
 
-  private void install(SnapshotManifest accepted, Ledger restored) {
-    if (accepted.header().height() <= replica.head.getHeight()) {
-      return;
-    }
+  private void install(
+      int sender, SnapshotManifest accepted, SnapshotStore.Draft draft, Ledger restored) {
     context.host().log("snapshot_installed", replica.id, "height=" + accepted.header().height());
-    replica.head.install(accepted, List.copyOf(chunks), restored);
+    replica.head.install(accepted, draft, restored);
     replica.snapshotter.reset();
     replica.outbound.reset();
     replica.deferredChecks.reset();
     if (accepted.proof() != null) {
       replica.addCertificate(accepted.proof().certificate());
     }
-    replica.synchronizer.fetchNow(peer, Long.MAX_VALUE);
+    replica.synchronizer.fetchNow(sender, Long.MAX_VALUE);
     replica.onChainAdvanced();
   }
 }

@@ -8,7 +8,7 @@ import org.tarnwell.ledger.SnapshotWriter;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
-import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.SnapshotStore;
 
 /** Decides when to snapshot a ledger, so that restart time is bounded by the size of the state. */
 final class Snapshotter {
@@ -37,14 +37,15 @@ final class Snapshotter {
   private static final class Pending {
     final Header header;
     final SnapshotWriter writer;
-    int chunkCount;
+    final SnapshotStore.Draft draft;
     long byteCount;
     boolean isUrgent;
     long progressAtMicros;
 
-    Pending(Header header, SnapshotWriter writer) {
+    Pending(Header header, SnapshotWriter writer, SnapshotStore.Draft draft) {
       this.header = header;
       this.writer = writer;
+      this.draft = draft;
     }
   }
 
@@ -60,7 +61,10 @@ final class Snapshotter {
 
   void reset() {
     replayWork = 0;
-    pending = null;
+    if (pending != null) {
+      pending.draft.discardChunks();
+      pending = null;
+    }
   }
 
   void countUpdate(Execution execution) {
@@ -109,7 +113,8 @@ final class Snapshotter {
     Ledger ledger = replica.head.findLedger();
     Header header = ledger == null ? null : ledger.getHead();
     if (ledger != null && header != null) {
-      Pending snapshot = new Pending(header, ledger.beginSnapshot());
+      Pending snapshot =
+          new Pending(header, ledger.beginSnapshot(), replica.head.getSnapshots().createDraft());
       pending = snapshot;
       replayWork = 0;
       writeChunk(snapshot);
@@ -121,7 +126,7 @@ final class Snapshotter {
       return;
     }
     Bytes chunk = snapshot.writer.createNextChunk();
-    replica.head.getSnapshots().putChunk(snapshot.chunkCount++, chunk);
+    snapshot.draft.addChunk(chunk);
     snapshot.byteCount += chunk.getLength();
     snapshot.progressAtMicros = replica.context.getTimeMicros();
     if (snapshot.writer.hasNextChunk()) {
@@ -144,10 +149,7 @@ final class Snapshotter {
             ? null
             : replica.head.findHeaderProof(pending.header.height());
     if (pending != null && proof != null) {
-      replica
-          .head
-          .getSnapshots()
-          .commitSnapshot(new SnapshotManifest(pending.header, proof, pending.chunkCount));
+      pending.draft.commitSnapshot(pending.header, proof);
       pending = null;
       freshUntilMicros = replica.context.getTimeMicros() + replica.context.getBlockMicros();
     }

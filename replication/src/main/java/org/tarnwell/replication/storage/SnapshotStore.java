@@ -1,23 +1,54 @@
 package org.tarnwell.replication.storage;
 
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.SnapshotManifest;
 
 /**
- * One ledger's newest snapshot of a saved state. Its successor is written chunk by chunk to a
- * second slot, and replaces it only in {@link #commitSnapshot}.
+ * One ledger's newest snapshot of a saved state. A successor is written chunk by chunk to another
+ * slot, and replaces it only in {@link Draft#commitSnapshot}.
  */
 public final class SnapshotStore {
-  /** The committed snapshot, and the slot (0 or 1) that holds its chunks. */
+  /** The committed snapshot, and the slot that holds its chunks. */
   public record Committed(SnapshotManifest manifest, int slot) {}
+
+  /** An incomplete snapshot. It holds its slot until it is committed or discarded. */
+  public final class Draft {
+    private final int slot;
+    private int chunkCount;
+
+    private Draft(int slot) {
+      this.slot = slot;
+    }
+
+    public int getChunkCount() {
+      return chunkCount;
+    }
+
+    public void addChunk(Bytes chunk) {
+      store.put(createKey(slot, chunkCount++), chunk.getArray());
+    }
+
+    /** Makes the added chunks the ledger's snapshot of the state after header. */
+    public void commitSnapshot(Header header, @Nullable HeaderProof proof) {
+      delete();
+      committed = new Committed(new SnapshotManifest(header, proof, chunkCount), slot);
+      rows.put(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger), committed);
+    }
+
+    public void discardChunks() {
+      releaseSlot(slot, chunkCount);
+    }
+  }
 
   private final Store store;
   private final Rows rows;
   private final int ledger;
+  private final BitSet usedSlots = new BitSet();
   private @Nullable Committed committed;
 
   public SnapshotStore(Store store, int ledger) {
@@ -25,6 +56,9 @@ public final class SnapshotStore {
     this.rows = new Rows(store);
     this.ledger = ledger;
     committed = rows.find(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger));
+    if (committed != null) {
+      usedSlots.set(committed.slot());
+    }
   }
 
   public @Nullable SnapshotManifest findManifest() {
@@ -32,49 +66,32 @@ public final class SnapshotStore {
   }
 
   public Bytes getChunk(int chunkIndex) {
-    byte[] chunk = store.get(createKey(1 - getFreeSlot(), chunkIndex));
+    byte[] chunk = committed == null ? null : store.get(createKey(committed.slot(), chunkIndex));
     if (chunk == null) {
       throw new IllegalStateException("ledger=" + ledger + " lacks snapshot chunk=" + chunkIndex);
     }
     return Bytes.wrap(chunk);
   }
 
-  public List<Bytes> listChunks(SnapshotManifest manifest) {
-    return IntStream.range(0, manifest.chunkCount()).mapToObj(this::getChunk).toList();
-  }
-
-  /** Stores a chunk of the next snapshot. */
-  public void putChunk(int chunkIndex, Bytes chunk) {
-    store.put(createKey(getFreeSlot(), chunkIndex), chunk.getArray());
-  }
-
-  /** Makes the chunks from {@link #putChunk} the ledger's snapshot. */
-  public void commitSnapshot(SnapshotManifest manifest) {
-    Committed next = new Committed(manifest, getFreeSlot());
-    delete();
-    committed = next;
-    rows.put(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger), next);
-  }
-
-  public void replace(SnapshotManifest manifest, List<Bytes> chunks) {
-    for (int index = 0; index < chunks.size(); index++) {
-      putChunk(index, chunks.get(index));
-    }
-    commitSnapshot(manifest);
+  public Draft createDraft() {
+    int slot = usedSlots.nextClearBit(0);
+    usedSlots.set(slot);
+    return new Draft(slot);
   }
 
   public void delete() {
     if (committed != null) {
-      for (int index = 0; index < committed.manifest().chunkCount(); index++) {
-        store.delete(createKey(committed.slot(), index));
-      }
+      releaseSlot(committed.slot(), committed.manifest().chunkCount());
       store.delete(Table.SNAPSHOT_MANIFEST.createKey(ledger));
       committed = null;
     }
   }
 
-  private int getFreeSlot() {
-    return committed == null ? 0 : 1 - committed.slot();
+  private void releaseSlot(int slot, int chunkCount) {
+    for (int index = 0; index < chunkCount; index++) {
+      store.delete(createKey(slot, index));
+    }
+    usedSlots.clear(slot);
   }
 
   private byte[] createKey(int slot, int chunkIndex) {

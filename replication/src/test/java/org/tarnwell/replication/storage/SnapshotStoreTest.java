@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Bytes;
@@ -12,32 +13,53 @@ import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.replication.message.SnapshotManifest;
 
 final class SnapshotStoreTest {
+  private final MemoryStore store = new MemoryStore();
+
   @Test
   void unfinishedSnapshotLeavesTheCommittedOneIntact() {
-    MemoryStore store = new MemoryStore();
     for (int height = 1; height <= 4; height++) {
-      Header header =
-          new Header(
-              0,
-              1,
-              height,
-              Hash.ZERO,
-              0,
-              Hash.ZERO,
-              Hash.ZERO,
-              Hash.ZERO,
-              Hash.ZERO,
-              new Totals(0, 0, 0, 0, 0, 0, 0),
-              0);
       List<Bytes> chunks = Collections.nCopies(5 - height, Bytes.wrap(new byte[height]));
-      SnapshotManifest manifest = new SnapshotManifest(header, null, chunks.size());
       SnapshotStore snapshots = new SnapshotStore(store, 0);
-      snapshots.replace(manifest, chunks);
-      snapshots.putChunk(0, Bytes.EMPTY);
+      SnapshotStore.Draft draft = snapshots.createDraft();
+      chunks.forEach(draft::addChunk);
+      draft.commitSnapshot(createHeader(height), null);
+      snapshots.createDraft().addChunk(Bytes.EMPTY);
 
-      SnapshotStore restarted = new SnapshotStore(store, 0);
-      assertThat(restarted.findManifest()).isEqualTo(manifest);
-      assertThat(restarted.listChunks(manifest)).isEqualTo(chunks);
+      assertStoredSnapshot(height, chunks);
     }
+  }
+
+  @Test
+  void concurrentDraftsKeepTheirOwnChunks() {
+    SnapshotStore snapshots = new SnapshotStore(store, 0);
+    SnapshotStore.Draft download = snapshots.createDraft();
+    Bytes downloaded = Bytes.wrap(new byte[9]);
+    download.addChunk(downloaded);
+    for (int height = 1; height <= 3; height++) {
+      SnapshotStore.Draft local = snapshots.createDraft();
+      local.addChunk(Bytes.wrap(new byte[height]));
+      local.commitSnapshot(createHeader(height), null);
+    }
+    SnapshotStore.Draft abandoned = snapshots.createDraft();
+    abandoned.addChunk(Bytes.EMPTY);
+    download.commitSnapshot(createHeader(9), null);
+    abandoned.discardChunks();
+
+    assertStoredSnapshot(9, List.of(downloaded));
+    assertThat(store.scan(Table.SNAPSHOT_CHUNK.createKey(0), Table.SNAPSHOT_CHUNK.createKey(1), 10))
+        .hasSize(1);
+  }
+
+  private void assertStoredSnapshot(long height, List<Bytes> chunks) {
+    SnapshotStore restarted = new SnapshotStore(store, 0);
+    assertThat(restarted.findManifest())
+        .isEqualTo(new SnapshotManifest(createHeader(height), null, chunks.size()));
+    assertThat(IntStream.range(0, chunks.size()).mapToObj(restarted::getChunk)).isEqualTo(chunks);
+  }
+
+  private static Header createHeader(long height) {
+    Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
+    return new Header(
+        0, 1, height, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, totals, 0);
   }
 }
