@@ -37,6 +37,7 @@ public final class Replica {
   final Synchronizer synchronizer;
   final PredictedBase predictedBase;
   final Snapshotter snapshotter;
+  final SnapshotDownload download;
   final OutboundChannels outbound;
   final InboundChannels inbound;
   final InboundTags inboundTags;
@@ -44,7 +45,6 @@ public final class Replica {
   final Escalations escalations;
   private final DeliveryChecks deliveryChecks;
   private final CallHandler calls;
-  private final SnapshotDownload download;
   private final Backfill backfill;
   private final Anchorer anchorer;
   private final NavigableMap<Integer, EpochSession> sessions = new TreeMap<>();
@@ -171,6 +171,7 @@ public final class Replica {
   void append(Execution execution, Signature signature) {
     head.append(execution, signature);
     snapshotter.onAppended(execution);
+    download.onAppended(execution);
     outbound.onExecuted(execution);
     pendingCalls.onExecuted(execution);
     EpochSession session = sessions.get(execution.header().epoch());

@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -16,9 +17,6 @@ import org.tarnwell.replication.storage.SnapshotStore;
 
 /** Fetches and verifies a snapshot for a replica that has no state or is far behind. */
 final class SnapshotDownload {
-  /** A replica that is further behind than this fetches a snapshot instead of updates. */
-  private static final int MAX_CATCH_UP_UPDATES = 4096;
-
   /**
    * Chunks cannot be verified before the last one arrives, so the first round of peers may offer
    * only this many. The limit, and the time that a peer gets, double with every round that fails.
@@ -35,6 +33,7 @@ final class SnapshotDownload {
 
   private final Replica replica;
   private final NodeContext context;
+  private final CatchUpPolicy policy = new CatchUpPolicy();
   private @Nullable Transfer transfer;
   private int peer = -1;
   private int peerIndex;
@@ -53,8 +52,22 @@ final class SnapshotDownload {
   }
 
   private boolean isNeeded() {
+    SnapshotManifest own = replica.head.getSnapshots().findManifest();
     return replica.head.findLedger() == null
-        || replica.getProvenHeight() - replica.head.getHeight() > MAX_CATCH_UP_UPDATES;
+        || policy.prefersSnapshot(getMissingCount(), own == null ? 0 : own.chunkCount());
+  }
+
+  private long getMissingCount() {
+    return replica.getProvenHeight() - replica.head.getHeight();
+  }
+
+  void onAppended(Execution execution) {
+    policy.onAppended(execution.results().size(), getMissingCount());
+  }
+
+  /** Returns whether a peer is sending a certified state above the head. */
+  boolean isTransferring() {
+    return transfer != null;
   }
 
   void startIfStateless() {
@@ -181,6 +194,7 @@ final class SnapshotDownload {
       int sender, SnapshotManifest accepted, SnapshotStore.Draft draft, Ledger restored) {
     context.host().log("snapshot_installed", replica.id, "height=" + accepted.header().height());
     replica.head.install(accepted, draft, restored);
+    policy.onSnapshotInstalled();
     replica.snapshotter.reset();
     replica.outbound.reset();
     replica.deferredChecks.reset();

@@ -138,7 +138,8 @@ final class Synchronizer {
   }
 
   private void fetch(int peer) {
-    if (replica.head.findLedger() == null) {
+    // Updates that the snapshot covers would only take time from its download.
+    if (replica.head.findLedger() == null || replica.download.isTransferring()) {
       return;
     }
     requestedPeers.add(peer);
