@@ -25,6 +25,7 @@ import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.transport.NettyTransport;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.Entry;
 
 /** Measures whether a ledger's costs grow with its history, on real processes. */
@@ -94,15 +95,12 @@ public final class AgeBenchmark {
   }
 
   private AgeReport.Stage measureStage(int transferCount) throws IOException, InterruptedException {
-    List<Double> restartS = new ArrayList<>();
-    int stepCount = Math.min(TRANSFERS_BETWEEN_RESTARTS, transferCount / 10);
-    for (int remaining = RESTART_COUNT; remaining > 0; remaining--) {
-      filler.fillTo(transferCount - remaining * stepCount);
-      restartS.add(measureRestartS());
-    }
+    int stepCount = Math.min(TRANSFERS_BETWEEN_RESTARTS, transferCount / 12);
+    List<Double> burstRestartS =
+        measureRestarts(transferCount - RESTART_COUNT * stepCount, stepCount);
     // The unexpired ids are part of the state. Their number follows the rate, not the history.
     Thread.sleep(REPLAY_WINDOW);
-    filler.fillTo(transferCount);
+    List<Double> restartS = measureRestarts(transferCount, stepCount);
     SplittableRandom random = SEEDS.createRandom("reads", transferCount);
     double balanceMs =
         measureReadMs(() -> client.getBalance(wallets.getAddress(filler.drawWallet(random))));
@@ -125,11 +123,23 @@ public final class AgeBenchmark {
     return new AgeReport.Stage(
         transferCount,
         restartS,
-        measureFirstVoteS(),
+        burstRestartS,
+        measureFirstVote(),
         balanceMs,
         newestPageMs,
         oldestPageMs,
         (double) byteCount / transferCount);
+  }
+
+  /** Restarts after every stepCount transfers, the last time at transferCount. */
+  private List<Double> measureRestarts(int transferCount, int stepCount)
+      throws IOException, InterruptedException {
+    List<Double> restartS = new ArrayList<>();
+    for (int remaining = RESTART_COUNT - 1; remaining >= 0; remaining--) {
+      filler.fillTo(transferCount - remaining * stepCount);
+      restartS.add(measureRestartS());
+    }
+    return restartS;
   }
 
   /** Kills all nodes together, so that no survivor starts a takeover meanwhile. */
@@ -144,8 +154,9 @@ public final class AgeBenchmark {
   }
 
   /** Kills a member. Its successor's epoch saves nothing without the vote of all three members. */
-  private double measureFirstVoteS() throws IOException, InterruptedException {
-    int member = queryEpoch().members().getFirst().operator();
+  private AgeReport.FirstVote measureFirstVote() throws IOException, InterruptedException {
+    EpochRecord previous = queryEpoch();
+    int member = previous.members().getFirst().operator();
     cluster.getNode(member).kill();
     long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     EpochRecord epoch = queryEpoch();
@@ -158,7 +169,18 @@ public final class AgeBenchmark {
     }
     double elapsedS = (System.nanoTime() - startNs) / 1e9;
     cluster.startAll(TIMEOUT);
-    return elapsedS;
+    boolean isFormerMember =
+        epoch.members().stream()
+            .map(Seat::operator)
+            .anyMatch(
+                node -> previous.findSeat(node) == null && hasHeldSeat(node, previous.epoch()));
+    return new AgeReport.FirstVote(elapsedS, isFormerMember);
+  }
+
+  private boolean hasHeldSeat(int node, int beforeEpoch) {
+    return IntStream.range(1, beforeEpoch)
+        .mapToObj(number -> client.getChain().getEpoch(0, number).join().epoch())
+        .anyMatch(epoch -> epoch.findSeat(node) != null);
   }
 
   private static void sleepBefore(long deadlineNs, String awaited)

@@ -5,20 +5,28 @@ import java.util.stream.Collectors;
 
 /** The costs of one ledger at several lengths of its history. */
 public record AgeReport(int version, int walletCount, List<Stage> stages) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /**
+   * The time from the block that seats a newcomer to the first update that it has signed.
+   *
+   * @param isFormerMember whether the newcomer still stored the ledger from an earlier seat
+   */
+  public record FirstVote(double elapsedS, boolean isFormerMember) {}
 
   /**
    * The measurements after transferCount transfers, each of which made two history entries.
    *
    * @param restartS from starting the killed replicas to a linearizable read, for each restart
-   * @param firstVoteS from the block that seats a newcomer to the first update that it has signed
+   * @param burstRestartS the same before the ids of the preceding transfers have expired
    * @param oldestPageMs the median time to read and verify a wallet's first 20 entries
    * @param bytesPerTransfer the operator's data directory, divided by transferCount
    */
   public record Stage(
       int transferCount,
       List<Double> restartS,
-      double firstVoteS,
+      List<Double> burstRestartS,
+      FirstVote firstVote,
       double balanceMs,
       double newestPageMs,
       double oldestPageMs,
@@ -27,19 +35,25 @@ public record AgeReport(int version, int walletCount, List<Stage> stages) {
   public String formatText() {
     StringBuilder text =
         new StringBuilder(
-            " transfers  first vote s  balance ms  newest page ms  oldest page ms  bytes/transfer  restarts s\n");
+            " transfers  first vote s  newcomer  balance ms  newest page ms  oldest page ms  bytes/transfer  restarts s (after a burst)\n");
     for (Stage stage : stages) {
       text.append(
-          "%10d  %12.2f  %10.2f  %14.2f  %14.2f  %14.0f  %s%n"
+          "%10d  %12.2f  %8s  %10.2f  %14.2f  %14.2f  %14.0f  %s (%s)%n"
               .formatted(
                   stage.transferCount,
-                  stage.firstVoteS,
+                  stage.firstVote.elapsedS,
+                  stage.firstVote.isFormerMember ? "former" : "new",
                   stage.balanceMs,
                   stage.newestPageMs,
                   stage.oldestPageMs,
                   stage.bytesPerTransfer,
-                  stage.restartS.stream().map("%.1f"::formatted).collect(Collectors.joining(" "))));
+                  formatSeconds(stage.restartS),
+                  formatSeconds(stage.burstRestartS)));
     }
     return text.toString();
+  }
+
+  private static String formatSeconds(List<Double> seconds) {
+    return seconds.stream().map("%.1f"::formatted).collect(Collectors.joining(" "));
   }
 }
