@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * Outages in virtual time, from a fault until ledger 0 both pays and receives. Each test starts its
@@ -121,5 +122,39 @@ class OutageScenariosTest {
       assertThat(scenario.world.getLoop().getTimeMicros() - startMicros)
           .isLessThanOrEqualTo(EventLoop.convertBlocksToMicros(maxBlocks));
     }
+  }
+
+  @Test
+  void memberThatMissedThousandsOfUpdatesReplacesItsStateWithASnapshot() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.world.removeWorkLimits();
+    // Without the chain no rotation replaces the member meanwhile.
+    scenario.faults.crashChain(100);
+    boolean[] isWithheld = {true};
+    scenario.dropMessages(
+        (_, recipient, message) -> isWithheld[0] && recipient == 5 && message.ledger() == 0);
+    while (scenario.getSavedHead().height() < 4200) {
+      scenario.wallets.readBalance(scenario.getWallet(0));
+      scenario.simulation.runBlocks(0.0003);
+    }
+    long savedHeight = scenario.getSavedHead().height();
+    List<PeerMessage.SnapshotChunk> chunks =
+        scenario.recordMessages(PeerMessage.SnapshotChunk.class);
+    List<PeerMessage.Attest> attestations = scenario.recordMessages(PeerMessage.Attest.class);
+    // Execution takes no virtual time, so fetched updates would close the gap before the next tick.
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 5 && message instanceof PeerMessage.Updates && chunks.isEmpty());
+    isWithheld[0] = false;
+    scenario.simulation.runBlocks(1);
+
+    assertThat(chunks).isNotEmpty();
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+    assertThat(attestations)
+        .map(PeerMessage.Attest::attestation)
+        .anyMatch(
+            signed -> signed.signer() == 5 && signed.attestation().update().height() > savedHeight);
+    scenario.faults.crash(5, 0.1);
+    scenario.finish();
   }
 }
