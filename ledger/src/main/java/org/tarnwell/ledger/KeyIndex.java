@@ -40,11 +40,24 @@ final class KeyIndex<K extends Comparable<K>> {
     return slot == ABSENT ? shard.overflow.getOrDefault(key, ABSENT) : shard.references[slot];
   }
 
+  /** Makes room for keyCount keys at once, which saves the rehashing of each doubling. */
+  void reserveCapacity(int keyCount) {
+    for (Shard shard : shards) {
+      int slotCount = shard.tags.length;
+      while (shard.isOverloaded(keyCount / SHARD_COUNT, slotCount)) {
+        slotCount *= 2;
+      }
+      if (slotCount > shard.tags.length) {
+        shard.resize(slotCount);
+      }
+    }
+  }
+
   /** The key must be absent. */
   void insertKey(K key, int reference) {
     long hash = hashFunction.applyAsLong(key);
     Shard shard = getShard(hash);
-    if (++shard.keyCount * 100L > (long) shard.tags.length * shard.maxLoadPercent) {
+    if (shard.isOverloaded(++shard.keyCount, shard.tags.length)) {
       shard.resize(2 * shard.tags.length);
     }
     shard.storeKey(key, hash, reference);
@@ -59,6 +72,7 @@ final class KeyIndex<K extends Comparable<K>> {
       shard.overflow.remove(key);
     } else {
       shard.tags[slot] = 0;
+      shard.hasFreedSlots = true;
     }
     if (--shard.keyCount < shard.tags.length / 8) {
       shard.resize(shard.tags.length / 2);
@@ -82,9 +96,14 @@ final class KeyIndex<K extends Comparable<K>> {
 
     int[] references = new int[MIN_SLOT_COUNT];
     int keyCount;
+    boolean hasFreedSlots;
 
     Shard(int maxLoadPercent) {
       this.maxLoadPercent = maxLoadPercent;
+    }
+
+    boolean isOverloaded(int count, int slotCount) {
+      return count * 100L > (long) slotCount * maxLoadPercent;
     }
 
     void resize(int slotCount) {
@@ -94,6 +113,7 @@ final class KeyIndex<K extends Comparable<K>> {
       tags = new byte[slotCount];
       references = new int[slotCount];
       overflow = new TreeMap<>();
+      hasFreedSlots = false;
       for (int slot = 0; slot < oldTags.length; slot++) {
         if (oldTags[slot] != 0) {
           K key = keyReader.apply(oldReferences[slot]);
@@ -116,7 +136,7 @@ final class KeyIndex<K extends Comparable<K>> {
       overflow.put(key, reference);
     }
 
-    /** Scans past empty slots, so that a removal needs no tombstone. */
+    /** After a removal it scans past empty slots, so that no tombstones are needed. */
     int findSlot(K key, long hash) {
       byte tag = getTag(hash);
       int probeCount = Math.min(PROBE_COUNT, tags.length);
@@ -124,6 +144,9 @@ final class KeyIndex<K extends Comparable<K>> {
         int slot = getSlot(hash, probe);
         if (tags[slot] == tag && keyReader.apply(references[slot]).equals(key)) {
           return slot;
+        }
+        if (tags[slot] == 0 && !hasFreedSlots) {
+          break;
         }
       }
       return ABSENT;

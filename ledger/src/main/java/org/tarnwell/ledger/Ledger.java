@@ -1,7 +1,9 @@
 package org.tarnwell.ledger;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.crypto.MerklePath;
@@ -43,7 +45,7 @@ public final class Ledger {
    * @throws MalformedException unless the chunks match the header's state root and totals
    */
   public static Ledger restore(Header header, List<Bytes> chunks) {
-    SnapshotReader reader = new SnapshotReader(header);
+    SnapshotReader reader = new SnapshotReader(header, chunks.size());
     chunks.forEach(reader::readChunk);
     return reader.createLedger();
   }
@@ -85,6 +87,11 @@ public final class Ledger {
     return state.wallets.getWalletCount();
   }
 
+  /** Returns the size of the replay window. */
+  public int getFingerprintCount() {
+    return state.replayWindow.getFingerprintCount();
+  }
+
   /** Starts the operator's next update and books the vault events up to chainHeight. */
   public UpdateBuilder beginUpdate(int epoch, long chainHeight, ChainReader chain) {
     requireStateAtHead();
@@ -102,6 +109,24 @@ public final class Ledger {
    * @throws InvalidUpdateException if the update is invalid; this ledger is then unusable
    */
   public Execution execute(Update update, ChainReader chain) {
+    return executeUpdate(update, chain, true);
+  }
+
+  /**
+   * Executes updates that this node has executed before, and passes each to listener. Only the last
+   * one's state root is computed, so a wallet that several updates change is hashed once.
+   *
+   * @throws InvalidUpdateException as {@link #execute}
+   */
+  public void replayUpdates(
+      Iterator<Update> updates, ChainReader chain, Consumer<Execution> listener) {
+    while (updates.hasNext()) {
+      Update update = updates.next();
+      listener.accept(executeUpdate(update, chain, !updates.hasNext()));
+    }
+  }
+
+  private Execution executeUpdate(Update update, ChainReader chain, boolean checksStateRoot) {
     requireStateAtHead();
     Header header = update.header();
     String violation = checkSuccessor(header.epoch(), header.chainHeight(), chain);
@@ -124,7 +149,11 @@ public final class Ledger {
       }
     }
     Execution execution =
-        builder.finishBody(update.body(), header.bodyHash(), header.handoverEpoch());
+        builder.finishBody(
+            update.body(),
+            header.bodyHash(),
+            header.handoverEpoch(),
+            checksStateRoot ? null : header.stateRoot());
     if (!execution.header().equals(header)) {
       isUpdating = true;
       throw new InvalidUpdateException("expected " + execution.header() + ", actual " + header);

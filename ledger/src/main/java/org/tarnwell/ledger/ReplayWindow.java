@@ -92,9 +92,12 @@ final class ReplayWindow {
     return index.findReference(fingerprint) != KeyIndex.ABSENT;
   }
 
+  void reserveCapacity(int count) {
+    index.reserveCapacity(count);
+  }
+
   /** The fingerprint must be absent. */
   void addFingerprint(UUID fingerprint, long expiry) {
-
     Bucket bucket = ring[getRingSlot(expiry)];
     if (bucket == null) {
       bucket = new Bucket(expiry);

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.wallet.WalletState;
 record SnapshotChunk(int version, List<Item> items) {
   static final int VERSION = 1;
   static final int MAX_BYTES = 1024 * 1024;
+  static final int FINGERPRINT_BYTES = 16;
 
   sealed interface Item {}
 

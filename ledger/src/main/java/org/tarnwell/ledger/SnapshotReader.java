@@ -18,11 +18,13 @@ public final class SnapshotReader {
   private final LedgerState state;
   private final List<ChannelState> declaredChannels = new ArrayList<>();
 
+  private int remainingChunkCount;
   private long balanceSum;
 
-  /** Begins to restore the state after header. */
-  public SnapshotReader(Header header) {
+  /** Begins to restore the state after header. chunkCount only sizes the data structures. */
+  public SnapshotReader(Header header, int chunkCount) {
     this.header = header;
+    remainingChunkCount = chunkCount;
     state = new LedgerState(header.ledger());
     state.chainHeight = header.chainHeight();
   }
@@ -40,6 +42,7 @@ public final class SnapshotReader {
     }
     SnapshotChunk chunk = Encoding.decode(SnapshotChunk.class, bytes.getArray());
     requireEqual("version", SnapshotChunk.VERSION, chunk.version());
+    remainingChunkCount--;
     chunk.items().forEach(this::readItem);
     // The tree keeps these hashes, so the final root costs no pass over all wallets.
     state.wallets.computeRoot();
@@ -95,6 +98,12 @@ public final class SnapshotReader {
           "snapshot has expiry=" + expiry + " at chainHeight=" + state.chainHeight);
     }
     ReplayWindow window = state.replayWindow;
+    if (window.getFingerprintCount() == 0) {
+      // Fingerprints come last, so they fill the remaining chunks.
+      long count =
+          (long) remainingChunkCount * (SnapshotChunk.MAX_BYTES / SnapshotChunk.FINGERPRINT_BYTES);
+      window.reserveCapacity(Math.clamp(count, 0, LedgerLimits.MAX_REPLAY_FINGERPRINTS));
+    }
     for (UUID fingerprint : fingerprints.values()) {
       if (window.containsFingerprint(fingerprint)
           || window.getFingerprintCount() == LedgerLimits.MAX_REPLAY_FINGERPRINTS) {

@@ -19,7 +19,6 @@ public final class SnapshotWriter {
   // Upper bounds of encoded sizes.
   private static final int ROW_BYTES = 96;
   private static final int CHANNEL_ITEM_BYTES = 320;
-  private static final int FINGERPRINT_BYTES = 16;
 
   private static final int FINGERPRINTS_PER_ITEM = 1024;
 
@@ -82,7 +81,7 @@ public final class SnapshotWriter {
       case SnapshotChunk.Wallet _, SnapshotChunk.DrawLimit _, SnapshotChunk.Debt _ -> ROW_BYTES;
       case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;
       case SnapshotChunk.Fingerprints fingerprints ->
-          ROW_BYTES + fingerprints.values().size() * FINGERPRINT_BYTES;
+          ROW_BYTES + fingerprints.values().size() * SnapshotChunk.FINGERPRINT_BYTES;
     };
   }
 }

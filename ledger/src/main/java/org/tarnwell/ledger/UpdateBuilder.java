@@ -96,7 +96,7 @@ public final class UpdateBuilder {
       throw new IllegalArgumentException(violation);
     }
     UpdateBody body = new UpdateBody(List.copyOf(entries), List.copyOf(nonces));
-    return finishBody(body, Hashing.hash(body), handoverEpoch);
+    return finishBody(body, Hashing.hash(body), handoverEpoch, null);
   }
 
   /** Returns why the arguments of {@link #finish} are invalid, or null. */
@@ -111,7 +111,9 @@ public final class UpdateBuilder {
     return null;
   }
 
-  Execution finishBody(UpdateBody body, Hash bodyHash, int handoverEpoch) {
+  /** Computes the state root unless knownStateRoot is given. */
+  Execution finishBody(
+      UpdateBody body, Hash bodyHash, int handoverEpoch, @Nullable Hash knownStateRoot) {
     requireUnfinished();
     isFinished = true;
     if (context != null) {
@@ -129,7 +131,7 @@ public final class UpdateBuilder {
             state.chainHeight,
             bodyHash,
             resultsTree.getRoot(),
-            state.computeRoot(),
+            knownStateRoot == null ? state.computeRoot() : knownStateRoot,
             readsTree.getRoot(),
             state.books.getTotals(),
             handoverEpoch);

@@ -71,6 +71,9 @@ final class DataStructureTest {
     Map<UUID, Long> expiries = new HashMap<>();
     for (long height = 0; height < 200; height++) {
       window.removeExpired(height);
+      if (height % 70 == 20) {
+        window.reserveCapacity(4 * window.getFingerprintCount());
+      }
       for (int count = height < 100 ? 60 : 1; count > 0; count--) {
         UUID fingerprint =
             new UUID(random.nextBoolean() ? random.nextLong() : 0, random.nextLong());

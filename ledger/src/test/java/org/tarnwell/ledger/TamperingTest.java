@@ -93,6 +93,28 @@ final class TamperingTest {
   }
 
   @Test
+  void replayRebuildsTheStateAndChecksTheLastRoot() {
+    int firstIndex = ledger.updates.size();
+    for (int sender = 0; sender < 3; sender++) {
+      ledger.applyEntries(ledger.createTransfer(sender, ledger.getAddress(sender % 2), 5));
+    }
+    List<Update> updates = ledger.updates.subList(firstIndex, ledger.updates.size());
+    Ledger replica = Ledger.restore(head, snapshot);
+    List<Header> headers = new ArrayList<>();
+    replica.replayUpdates(updates.iterator(), chain, execution -> headers.add(execution.header()));
+    assertThat(headers).isEqualTo(updates.stream().map(Update::header).toList());
+    assertThat(replica.getWalletPath(ledger.getAddress(0).key()))
+        .isEqualTo(ledger.operator.getWalletPath(ledger.getAddress(0).key()));
+
+    // No update touches this wallet, so only the state root reveals the change.
+    Ledger damaged = Ledger.restore(head, snapshot);
+    WalletTable wallets = damaged.getState().wallets;
+    wallets.updateWallet(wallets.findIndex(ledger.getAddress(7).key()), 0, 9, Hash.ZERO);
+    assertThatThrownBy(() -> damaged.replayUpdates(updates.iterator(), chain, _ -> {}))
+        .isInstanceOf(InvalidUpdateException.class);
+  }
+
+  @Test
   void refusesAHeaderWithAnyDerivedFieldChanged() {
     ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 5));
     Update update = ledger.updates.getLast();

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
@@ -68,7 +69,7 @@ final class LedgerHead {
     SnapshotManifest manifest = snapshots.findManifest();
     Ledger restored;
     if (manifest != null) {
-      SnapshotReader reader = new SnapshotReader(manifest.header());
+      SnapshotReader reader = new SnapshotReader(manifest.header(), manifest.chunkCount());
       for (int index = 0; index < manifest.chunkCount(); index++) {
         reader.readChunk(snapshots.getChunk(index));
       }
@@ -79,15 +80,23 @@ final class LedgerHead {
       return;
     }
     ledger = restored;
-    for (long height = restored.getHeadId().height() + 1; height <= getHeight(); height++) {
-      Update stored = log.findUpdate(height);
-      if (stored == null) {
-        throw new IllegalStateException("ledger=" + ledgerId + " lacks stored height=" + height);
-      }
-      Execution execution = restored.execute(stored, context.chain());
-      cacheExecution(execution);
-      listener.accept(execution);
+    restored.replayUpdates(
+        LongStream.rangeClosed(restored.getHeadId().height() + 1, getHeight())
+            .mapToObj(this::getStoredUpdate)
+            .iterator(),
+        context.chain(),
+        execution -> {
+          cacheExecution(execution);
+          listener.accept(execution);
+        });
+  }
+
+  private Update getStoredUpdate(long height) {
+    Update stored = log.findUpdate(height);
+    if (stored == null) {
+      throw new IllegalStateException("ledger=" + ledgerId + " lacks stored height=" + height);
     }
+    return stored;
   }
 
   private boolean canStartEmpty() {

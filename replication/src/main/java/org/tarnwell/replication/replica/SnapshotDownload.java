@@ -136,7 +136,7 @@ final class SnapshotDownload {
       transfer =
           new Transfer(
               manifest,
-              new SnapshotReader(manifest.header()),
+              new SnapshotReader(manifest.header(), manifest.chunkCount()),
               replica.head.getSnapshots().createDraft());
     }
     idleTickCount = 0;

@@ -15,6 +15,9 @@ final class Snapshotter {
   /** Replay work is counted in results; an update itself counts as this many. */
   private static final int UPDATE_WORK = 10;
 
+  /** A restart restores and then removes the fingerprints that expired after the snapshot. */
+  private static final int FINGERPRINTS_PER_WORK = 4;
+
   private static final int MIN_REPLAY_WORK = 1000;
 
   /** About two seconds of a restart, unless that would exceed MAX_BYTES_PER_WORK. */
@@ -51,6 +54,7 @@ final class Snapshotter {
 
   private final Replica replica;
   private long replayWork;
+  private int fingerprintCount;
   private long snapshotBytes = -1;
   private long freshUntilMicros = Long.MIN_VALUE;
   private @Nullable Pending pending;
@@ -61,6 +65,7 @@ final class Snapshotter {
 
   void reset() {
     replayWork = 0;
+    fingerprintCount = 0;
     if (pending != null) {
       pending.draft.discardChunks();
       pending = null;
@@ -68,7 +73,12 @@ final class Snapshotter {
   }
 
   void countUpdate(Execution execution) {
-    replayWork += UPDATE_WORK + execution.results().size();
+    int previousCount = fingerprintCount;
+    fingerprintCount = Objects.requireNonNull(replica.head.findLedger()).getFingerprintCount();
+    replayWork +=
+        UPDATE_WORK
+            + execution.results().size()
+            + Math.max(0, previousCount - fingerprintCount) / FINGERPRINTS_PER_WORK;
   }
 
   void onAppended(Execution execution) {
