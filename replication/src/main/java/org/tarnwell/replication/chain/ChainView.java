@@ -123,10 +123,6 @@ public final class ChainView implements ChainReader {
     return tip.height();
   }
 
-  public long getPoolBalance() {
-    return tip.poolBalance();
-  }
-
   public Collection<OperatorRecord> listOperators() {
     return operators.values();
   }

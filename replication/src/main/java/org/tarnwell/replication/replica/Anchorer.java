@@ -67,10 +67,11 @@ final class Anchorer {
     }
     Vault vault = replica.getRecord().vault();
     Totals totals = certificate.header().totals();
+    // A creditor anchors on an empty pool too: draws empty it in almost every block, and a queued
+    // anchor ranks by the receivable in its certificate.
     boolean isDue =
         totals.paidToPool() > vault.paidToPool()
-            || (totals.drawnFromPool() + totals.netPosition() > vault.drawnFromPool()
-                && context.chain().getPoolBalance() > 0);
+            || totals.drawnFromPool() + totals.netPosition() > vault.drawnFromPool();
     dueBlockCount = isDue && vault.anchoredHeight() == anchoredHeight ? dueBlockCount + 1 : 0;
     anchoredHeight = vault.anchoredHeight();
     if (isDue
