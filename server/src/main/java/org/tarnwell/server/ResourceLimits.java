@@ -12,9 +12,10 @@ public record ResourceLimits(
     @Nullable Integer idleTimeoutMs,
     @Nullable Integer memtableMib,
     @Nullable Integer blockCacheMib,
-    @Nullable Integer verifierThreads) {
+    @Nullable Integer verifierThreads,
+    @Nullable Integer peerThreads) {
   public static final ResourceLimits DEFAULTS =
-      new ResourceLimits(null, null, null, null, null, null, null, null);
+      new ResourceLimits(null, null, null, null, null, null, null, null, null);
 
   public ResourceLimits {
     requireMinimum("max_connections", maxConnections, 1);
@@ -25,6 +26,7 @@ public record ResourceLimits(
     requireMinimum("memtable_mib", memtableMib, 1);
     requireMinimum("block_cache_mib", blockCacheMib, 1);
     requireMinimum("verifier_threads", verifierThreads, 0);
+    requireMinimum("peer_threads", peerThreads, 0);
   }
 
   private static void requireMinimum(String name, @Nullable Integer value, int minimum) {
@@ -59,6 +61,12 @@ public record ResourceLimits(
 
   public int getBlockCacheMib() {
     return Objects.requireNonNullElse(blockCacheMib, 8);
+  }
+
+  /** Returns 0 if the core thread serves the peer sockets itself. */
+  public int getPeerThreads() {
+    return Objects.requireNonNullElse(
+        peerThreads, Math.min(2, Runtime.getRuntime().availableProcessors() / 4));
   }
 
   /** Returns 0 if the core thread checks every signature itself. */

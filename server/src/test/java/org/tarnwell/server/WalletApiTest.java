@@ -339,7 +339,7 @@ class WalletApiTest {
 
   @Test
   void refusesCallsPastThePendingLimitUntilOthersFinish() throws Exception {
-    restartNode(new ResourceLimits(null, null, null, 2, null, null, null, null));
+    restartNode(new ResourceLimits(null, null, null, 2, null, null, null, null, null));
     List<Consumer<Answer>> replies = new CopyOnWriteArrayList<>();
     fixture.node.callHandler =
         (call, reply) -> {
@@ -360,7 +360,7 @@ class WalletApiTest {
 
   @Test
   void refusesOnlyTheSubmissionsOfABatchUnderOverload() throws Exception {
-    restartNode(new ResourceLimits(null, null, null, 64, null, null, null, null));
+    restartNode(new ResourceLimits(null, null, null, 64, null, null, null, null, null));
     fixture.node.callHandler = (_, reply) -> reply.accept(EMPTY_PAGE);
     List<LedgerCall> calls =
         new ArrayList<>(
@@ -383,7 +383,7 @@ class WalletApiTest {
 
   @Test
   void limitsTheRateOfAnAddress() throws Exception {
-    restartNode(new ResourceLimits(null, null, 2, null, null, null, null, null));
+    restartNode(new ResourceLimits(null, null, 2, null, null, null, null, null, null));
     assertThat(
             fixture
                 .sendRequest(port, "POST", "/v1/batch", Json.write(createBatch(1000)))
@@ -394,14 +394,14 @@ class WalletApiTest {
 
   @Test
   void limitsConnections() throws Exception {
-    restartNode(new ResourceLimits(1, null, null, null, null, null, null, null));
+    restartNode(new ResourceLimits(1, null, null, null, null, null, null, null, null));
     assertThat(fixture.sendGet(port, "/health").statusCode()).isEqualTo(200);
     assertThat(ServerFixture.sendRaw(port, "")).startsWith("HTTP/1.1 429");
   }
 
   @Test
   void closesIdleConnections() throws Exception {
-    restartNode(new ResourceLimits(null, null, null, null, 50, null, null, null));
+    restartNode(new ResourceLimits(null, null, null, null, 50, null, null, null, null));
     try {
       assertThat(ServerFixture.sendRaw(port, "GET /health HT")).isEmpty();
     } catch (SocketException reset) {

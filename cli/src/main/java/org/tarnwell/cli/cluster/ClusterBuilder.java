@@ -30,8 +30,7 @@ public final class ClusterBuilder {
   private static final int UPDATES_PER_CORE_SECOND = 50;
 
   /** All wallets of a test cluster share a few addresses, so only the node's own limits apply. */
-  private static final ResourceLimits LIMITS =
-      new ResourceLimits(null, null, 1_000_000, null, null, null, null, null);
+  private static final int CALLS_PER_SECOND_PER_ADDRESS = 1_000_000;
 
   private final ClusterSpec spec;
   private LaunchOptions launch = LaunchOptions.DEFAULT;
@@ -127,6 +126,13 @@ public final class ClusterBuilder {
                 assigned.chain())));
   }
 
+  private static ResourceLimits chooseLimits(ClusterAddresses assigned) {
+    // Nodes that share a machine have no idle cores to pay for the handoff to socket threads.
+    Integer peerThreads = assigned.getMaxNodesPerHost() > 1 ? Integer.valueOf(0) : null;
+    return new ResourceLimits(
+        null, null, CALLS_PER_SECOND_PER_ADDRESS, null, null, null, null, null, peerThreads);
+  }
+
   private static void writeNode(
       ProcessFiles files, int index, ClusterGenesis genesis, ClusterAddresses assigned)
       throws IOException {
@@ -147,7 +153,7 @@ public final class ClusterBuilder {
                 node.admin(),
                 ProcessFiles.ADMIN_TOKEN_FILE,
                 null,
-                LIMITS,
+                chooseLimits(assigned),
                 chooseUpdatePeriodMs(assigned))));
   }
 

@@ -39,13 +39,8 @@ final class JvmCommand {
   private static final List<String> INHERITED_PROPERTIES =
       List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
 
-  /**
-   * Up to this many cores a node that has its own machine gets the options that bin/tarnwell gives
-   * it.
-   */
-  private static final int MAX_DEDICATED_CORES = 4;
-
-  private static final int MAX_C1_ONLY_CORES = 2;
+  /** A node that has its own machine gets the options that bin/tarnwell gives it. */
+  private static final int MAX_SMALL_MACHINE_CORES = 2;
 
   private static final double WEIGHT_RATIO_PER_NICE_LEVEL = 1.25;
   private static final int MAX_NICENESS = 10;
@@ -96,11 +91,11 @@ final class JvmCommand {
     }
     String root = System.getProperty("tarnwell.root");
     int coreCount = Runtime.getRuntime().availableProcessors();
-    if (root == null || addresses.getMaxNodesPerHost() > 1 || coreCount > MAX_DEDICATED_CORES) {
+    if (root == null || addresses.getMaxNodesPerHost() > 1) {
       return List.of();
     }
-    String options = "@" + Path.of(root, "bin", "lib", "dedicated.options");
-    return coreCount > MAX_C1_ONLY_CORES ? List.of(options) : List.of(options, C1_ONLY_FLAG);
+    String name = coreCount > MAX_SMALL_MACHINE_CORES ? "large.options" : "small.options";
+    return List.of("@" + Path.of(root, "bin", "lib", name));
   }
 
   /**

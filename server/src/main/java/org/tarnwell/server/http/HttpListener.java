@@ -62,7 +62,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     this.loop = loop;
     this.settings = settings;
     this.router = router;
-    this.port = Sockets.listen(loop, settings.address(), this::acceptChannel);
+    this.port = Sockets.listen(loop, loop.getEventLoop(), settings.address(), this::acceptChannel);
     loop.addBackgroundWork(this);
     sweepConnections();
   }

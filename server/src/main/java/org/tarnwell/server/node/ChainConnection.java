@@ -75,7 +75,7 @@ final class ChainConnection {
       loop.write(channel, request);
       return;
     }
-    Sockets.connect(loop, address, this::initializeChannel);
+    Sockets.connect(loop, loop.getEventLoop(), address, this::initializeChannel);
     if (channel == null) {
       closeChannel();
     }

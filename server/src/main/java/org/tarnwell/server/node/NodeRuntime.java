@@ -69,7 +69,9 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.loop = loop;
     this.store = store;
     this.dataDirectory = configFile.resolveSibling(config.dataDirectory());
-    this.transport = new PeerTransport(loop, settings.signer(), settings.verifier(), this);
+    this.transport =
+        new PeerTransport(
+            loop, limits.getPeerThreads(), settings.signer(), settings.verifier(), this);
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
     this.submitter = new TransactionSubmitter(loop, settings.network().chainUrl());
     this.node = factory.create(settings, store, this);
@@ -215,5 +217,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public void close() {
     verifier.close();
+    transport.close();
   }
 }

@@ -1,24 +1,14 @@
 package org.tarnwell.server.peer;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.nio.ByteBuffer;
-import java.security.cert.CertificateEncodingException;
-import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -29,16 +19,16 @@ import org.tarnwell.server.runtime.Sockets;
 
 /**
  * One TLS connection and its framing. A frame is a u32 length, a type byte and a payload; the
- * length counts the type byte. Any violation closes this connection alone.
+ * length counts the type byte. Any violation closes this connection alone. Confined to the core
+ * loop; its {@link FrameDecoder} reads the socket.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class PeerConnection extends ByteToMessageDecoder {
+final class PeerConnection {
   static final byte HELLO = 1;
   static final byte MESSAGE = 2;
   static final byte PING = 3;
   static final byte PONG = 4;
 
-  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 256;
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 15;
 
   private static final int KEEPALIVE_IDLE_S = 20;
@@ -51,7 +41,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final PeerTransport transport;
   private final CoreLoop loop;
   private final EpollSocketChannel channel;
-  private final SslHandler tls;
+  private final FrameDecoder decoder;
   private final boolean dialer;
   private final Future<?> handshakeTimeout;
 
@@ -59,10 +49,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private @Nullable PeerLink link;
 
   private Hash remoteCertificate = Hash.ZERO;
-  private int partialFrameBytes;
-  private boolean helloSent;
-  private boolean helloReceived;
-  private boolean closed;
+  private volatile boolean helloSent;
+  private volatile boolean closed;
 
   PeerConnection(
       PeerTransport transport, EpollSocketChannel channel, @Nullable PeerLink dialedLink) {
@@ -71,14 +59,23 @@ final class PeerConnection extends ByteToMessageDecoder {
     this.channel = channel;
     this.link = dialedLink;
     this.dialer = dialedLink != null;
-    this.tls = transport.getTls().createHandler(channel.alloc(), dialer);
+    this.decoder = new FrameDecoder(this, loop, channel);
     this.handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
+    channel.eventLoop().execute(this::initializeChannel);
+    // Deferred, so that a link never changes state in the middle of one of its own methods.
+    channel.closeFuture().addListener(_ -> loop.runOnLoop(() -> loop.defer(this::handleClose)));
+  }
+
+  /** Runs on the socket's thread, which may close the socket at any other time. */
+  private void initializeChannel() {
+    if (!channel.isOpen()) {
+      return;
+    }
     // Middleboxes and tunnels forget an idle path, which would delay the next payment on it.
     channel.config().setKeepAlive(true).setTcpKeepIdle(KEEPALIVE_IDLE_S).setTcpKeepIntvl(1);
     channel.config().setTcpUserTimeout(USER_TIMEOUT_MS).setWriteBufferWaterMark(WATER_MARK);
-    channel.pipeline().addLast(tls, this);
-    // Deferred, so that a link never changes state in the middle of one of its own methods.
-    channel.closeFuture().addListener(_ -> loop.defer(this::handleClose));
+    channel.pipeline().addLast(transport.getTls().createHandler(channel.alloc(), dialer), decoder);
+    channel.config().setAutoRead(true);
   }
 
   static byte[] encodeFrame(byte type, byte[] payload) {
@@ -89,6 +86,12 @@ final class PeerConnection extends ByteToMessageDecoder {
         .array();
   }
 
+  /** Thread-safe. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Thread-safe. */
   boolean isHelloSent() {
     return helloSent;
   }
@@ -97,9 +100,9 @@ final class PeerConnection extends ByteToMessageDecoder {
     return channel.isWritable();
   }
 
-  /** Returns the bytes of unsent frames and of a partly received one. */
+  /** Returns the bytes of unsent frames and of received ones that are not yet handled. */
   long getBufferedBytes() {
-    return isOpen() ? Sockets.getUnsentBytes(channel) + partialFrameBytes : 0;
+    return isOpen() ? Sockets.getUnsentBytes(channel) + decoder.getBufferedBytes() : 0;
   }
 
   boolean isOpen() {
@@ -143,73 +146,61 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
   }
 
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event)
-      throws SSLPeerUnverifiedException, CertificateEncodingException {
-    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
-      remoteCertificate =
-          Hashing.hashBytes(tls.engine().getSession().getPeerCertificates()[0].getEncoded());
-      if (dialer) {
-        sendHello();
-      }
+  void countTraffic(int bytes) {
+    transport.countTraffic(bytes);
+  }
+
+  void handleHandshake(Hash certificate) {
+    remoteCertificate = certificate;
+    if (dialer) {
+      sendHello();
     }
   }
 
-  @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-    int newBytes = input.readableBytes() - partialFrameBytes;
+  void handleMessage(PeerMessage message) {
+    transport.deliverMessage(getLink().getId(), message);
+  }
+
+  void handlePing() {
+    if (isWritable()) {
+      writeFrame(encodeFrame(PONG, new byte[0]));
+    }
+  }
+
+  void handlePong() {
+    getLink().handlePong(this);
+  }
+
+  /** Only a hello can be the first frame, and an invalid one closes the connection. */
+  private PeerLink getLink() {
+    return Objects.requireNonNull(link);
+  }
+
+  void handleWritable() {
+    if (link != null) {
+      link.handleWritable(this);
+    }
+  }
+
+  void handleHello(Hello hello) {
+    PeerLink claimed;
     try {
-      while (!closed && input.readableBytes() >= Integer.BYTES) {
-        int length = input.getInt(input.readerIndex());
-        int limit =
-            helloSent && helloReceived
-                ? Limits.MAX_PEER_FRAME_BYTES
-                : MAX_UNAUTHENTICATED_FRAME_BYTES;
-        if (length < 1 || length > limit) {
-          throw new MalformedException("frame length=" + length + " is outside 1.." + limit);
-        }
-        if (input.readableBytes() - Integer.BYTES < length) {
-          break;
-        }
-        byte type = input.skipBytes(Integer.BYTES).readByte();
-        byte[] payload = new byte[length - 1];
-        input.readBytes(payload);
-        handleFrame(type, payload);
-      }
+      claimed = authenticatePeer(hello);
     } catch (MalformedException exception) {
       rejectConnection(String.valueOf(exception.getMessage()));
-    }
-    if (closed) {
-      input.skipBytes(input.readableBytes());
-    }
-    partialFrameBytes = input.readableBytes();
-    transport.countTraffic(newBytes);
-  }
-
-  private void handleFrame(byte type, byte[] payload) {
-    if (type == HELLO && !helloReceived) {
-      handleHello(Encoding.decode(Hello.class, payload));
       return;
     }
-    PeerLink owner = link;
-    if (owner == null || !helloReceived || !helloSent) {
-      throw new MalformedException("frame type=" + type + " precedes authentication");
-    }
-    switch (type) {
-      case MESSAGE ->
-          transport.deliverMessage(owner.getId(), Encoding.decode(PeerMessage.class, payload));
-      case PING -> {
-        if (isWritable()) {
-          writeFrame(encodeFrame(PONG, new byte[0]));
-        }
-      }
-      case PONG -> owner.handlePong(this);
-      default -> throw new MalformedException("unexpected frame type=" + type);
+    link = claimed;
+    transport.removeUnauthenticated(this);
+    if (dialer) {
+      claimed.handleDialAccepted(this);
+    } else {
+      claimed.handleIncoming(this);
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void handleHello(Hello hello) {
+  private PeerLink authenticatePeer(Hello hello) {
     if (hello.version() != Hello.VERSION) {
       throw new MalformedException(
           "peer protocol version=" + hello.version() + "; expected " + Hello.VERSION);
@@ -228,39 +219,13 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (!transport.getVerifier().verify(hello.key(), binding, hello.signature())) {
       throw new MalformedException("hello of key=" + hello.key() + " has an invalid signature");
     }
-    helloReceived = true;
-    link = claimed;
-    transport.removeUnauthenticated(this);
-    if (dialer) {
-      claimed.handleDialAccepted(this);
-    } else {
-      claimed.handleIncoming(this);
-    }
+    return claimed;
   }
 
-  private void rejectConnection(String reason) {
-    transport.reportRejection("remote=" + channel.remoteAddress() + " reason=" + reason);
-    close();
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    PeerLink owner = link;
-    if (owner != null && isWritable()) {
-      loop.defer(() -> owner.handleWritable(this));
+  void rejectConnection(String reason) {
+    if (!closed) {
+      transport.reportRejection("remote=" + channel.remoteAddress() + " reason=" + reason);
+      close();
     }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof DecoderException && !closed) {
-      rejectConnection(
-          String.valueOf(cause.getCause())
-              .lines()
-              .findFirst()
-              .orElse("")
-              .transform(text -> text.substring(0, Math.min(200, text.length()))));
-    }
-    close();
   }
 }

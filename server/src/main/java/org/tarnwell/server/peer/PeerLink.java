@@ -106,6 +106,7 @@ final class PeerLink {
     }
     Sockets.connect(
         transport.getLoop(),
+        transport.getSocketThreads(),
         address,
         channel -> dialing = new PeerConnection(transport, channel, this));
     // No channel exists if the process is out of file descriptors.

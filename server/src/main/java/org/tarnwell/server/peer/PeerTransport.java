@@ -1,5 +1,8 @@
 package org.tarnwell.server.peer;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.util.Collections;
@@ -7,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -20,7 +24,7 @@ import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.Sockets;
 
 /** Authenticated, encrypted, ordered messages between operators. Confined to the core loop. */
-public final class PeerTransport {
+public final class PeerTransport implements AutoCloseable {
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
 
   /** For all links together. It exceeds the largest frame to every member of a quorum of 7. */
@@ -48,6 +52,7 @@ public final class PeerTransport {
       long rejections) {}
 
   private final CoreLoop loop;
+  private final EventLoopGroup socketThreads;
   private final Signer signer;
   private final Verifier verifier;
   private final Listener listener;
@@ -67,9 +72,18 @@ public final class PeerTransport {
   private long resets;
   private long rejections;
 
-  public PeerTransport(CoreLoop loop, Signer signer, Verifier verifier, Listener listener)
+  /** With threadCount 0 the core loop also does the encryption, decoding and system calls. */
+  public PeerTransport(
+      CoreLoop loop, int threadCount, Signer signer, Verifier verifier, Listener listener)
       throws IOException {
     this.loop = loop;
+    this.socketThreads =
+        threadCount == 0
+            ? loop.getEventLoop()
+            : new MultiThreadIoEventLoopGroup(
+                threadCount,
+                Thread.ofPlatform().daemon().name("peer-", 0).factory(),
+                EpollIoHandler.newFactory());
     this.signer = signer;
     this.verifier = verifier;
     this.listener = listener;
@@ -78,7 +92,15 @@ public final class PeerTransport {
 
   /** Returns the bound port. */
   public int listen(String address) throws IOException {
-    return Sockets.listen(loop, address, this::acceptChannel);
+    return Sockets.listen(
+        loop,
+        socketThreads,
+        address,
+        channel -> {
+          // Input must wait until the connection has added its handlers.
+          channel.config().setAutoRead(false);
+          loop.runOnLoop(() -> acceptChannel(channel));
+        });
   }
 
   private void acceptChannel(EpollSocketChannel channel) {
@@ -201,6 +223,18 @@ public final class PeerTransport {
       lastRejectionLogNanos = nowNanos;
       Log.logWarning("peer_rejected", detail);
     }
+  }
+
+  /** Closes the sockets of the transport's own threads. The core loop closes those that it owns. */
+  @Override
+  public void close() {
+    if (socketThreads instanceof MultiThreadIoEventLoopGroup) {
+      socketThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  EventLoopGroup getSocketThreads() {
+    return socketThreads;
   }
 
   CoreLoop getLoop() {

@@ -17,13 +17,13 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that owns all sockets and the state machine. One turn polls the sockets, which handles
- * peer messages at once, runs deferred events, flushes, and then runs one bounded slice of client
- * work. Create it on the thread that will call {@link #runUntilStopped}; methods belong to that
- * thread unless they say otherwise.
+ * The thread that owns the state machine and, on a small machine, all sockets. One turn polls the
+ * sockets, which handles peer messages at once, runs deferred events, flushes, and then runs one
+ * bounded slice of client work. Create it on the thread that will call {@link #runUntilStopped};
+ * methods belong to that thread unless they say otherwise.
  */
 public final class CoreLoop implements AutoCloseable {
-  /** How long deferred events may run before the sockets are polled again. */
+  /** How long deferred events, or posted ones, may run before the sockets are polled again. */
   private static final long DEFERRED_BUDGET_NANOS = 2_000_000;
 
   /** An event that takes this long delays every ledger on the node, and is logged. */
@@ -109,6 +109,15 @@ public final class CoreLoop implements AutoCloseable {
     }
   }
 
+  /** Runs task now if called on the loop, and otherwise posts it. Thread-safe. */
+  public void runOnLoop(Runnable task) {
+    if (eventLoop.inEventLoop()) {
+      task.run();
+    } else {
+      post(task);
+    }
+  }
+
   /** Runs task once between events, before the next flush of the channels. */
   public void runBeforeFlush(Runnable task) {
     flushTasks.add(task);
@@ -138,14 +147,14 @@ public final class CoreLoop implements AutoCloseable {
     if (hasPendingWork()) {
       // Under overload the sockets must not take so much of each turn that queued events starve.
       long startNanos = System.nanoTime();
-      eventLoop.runNow();
+      eventLoop.runNow(DEFERRED_BUDGET_NANOS);
       budgetNanos = Math.max(budgetNanos, 2 * (System.nanoTime() - startNanos));
     } else {
       long pauseNanos = lastWakeNanos + minWakeIntervalNanos - System.nanoTime();
       if (pauseNanos > 0) {
         LockSupport.parkNanos(pauseNanos);
       }
-      eventLoop.run(0);
+      eventLoop.run(0, DEFERRED_BUDGET_NANOS);
       lastWakeNanos = System.nanoTime();
     }
     runDeferredAndFlush(budgetNanos);

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
@@ -19,12 +20,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.function.Consumer;
 
-/** Opens TCP sockets on the core loop. */
+/** Opens TCP sockets, each on one thread of the given group. Call it on the core loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Sockets {
-  /**
-   * One arena of 1 MiB chunks: only the core thread allocates, and Netty's default is far larger.
-   */
+  /** One arena of 1 MiB chunks: few threads allocate, and Netty's default is far larger. */
   public static final PooledByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 16, true);
 
@@ -42,13 +41,17 @@ public final class Sockets {
     return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
   }
 
-  /** Binds at once; connections are accepted when the loop runs. Returns the bound port. */
-  public static int listen(CoreLoop loop, String address, Consumer<EpollSocketChannel> initializer)
+  /**
+   * Binds at once; connections are accepted when the loop runs. The initializer runs on the
+   * accepted socket's thread. Returns the bound port.
+   */
+  public static int listen(
+      CoreLoop loop, EventLoopGroup group, String address, Consumer<EpollSocketChannel> initializer)
       throws IOException {
     InetSocketAddress parsed = parseAddress(address);
     Channel listener =
         new ServerBootstrap()
-            .group(loop.getEventLoop())
+            .group(loop.getEventLoop(), group)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
@@ -67,20 +70,28 @@ public final class Sockets {
   }
 
   /**
-   * Connects without blocking. The initializer receives the channel before it connects; if the
-   * connection fails the channel is closed.
+   * Connects without blocking. The initializer receives the channel within the call, before it
+   * connects; if the connection fails the channel is closed.
    */
   public static void connect(
-      CoreLoop loop, InetSocketAddress address, Consumer<EpollSocketChannel> initializer) {
+      CoreLoop loop,
+      EventLoopGroup group,
+      InetSocketAddress address,
+      Consumer<EpollSocketChannel> initializer) {
     Channel channel =
         new Bootstrap()
-            .group(loop.getEventLoop())
+            .group(group)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(wrapInitializer(initializer))
+            .handler(wrapInitializer(_ -> {}))
             .register()
             .channel();
+    // No socket exists if the process is out of file descriptors.
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return;
+    }
+    initializer.accept(socket);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.getHostString());
     if (literal != null) {
       loop.defer(() -> connectChannel(channel, new InetSocketAddress(literal, address.getPort())));

@@ -27,6 +27,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SeatAcceptance;
@@ -44,8 +47,11 @@ import org.tarnwell.server.runtime.Sockets;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
 
+@ParameterizedClass
+@ValueSource(ints = {0, 2})
 class PeerTransportTest {
   private static final Hash NETWORK = Hashing.hashBytes(new byte[] {1});
+  @Parameter int threadCount;
   private final List<TestPeer> peers = new ArrayList<>();
 
   private static Signer createSigner(int id) {
@@ -67,10 +73,15 @@ class PeerTransportTest {
       thread =
           new LoopThread(
               runLoop -> {
-                try (CoreLoop loop = new CoreLoop()) {
-                  transport =
-                      new PeerTransport(
-                          loop, createSigner(id), new Verifier(Ed25519.SCHEME, NETWORK), this);
+                try (CoreLoop loop = new CoreLoop();
+                    PeerTransport opened =
+                        new PeerTransport(
+                            loop,
+                            threadCount,
+                            createSigner(id),
+                            new Verifier(Ed25519.SCHEME, NETWORK),
+                            this)) {
+                  transport = opened;
                   port = transport.listen("0");
                   LoopThread.rethrowFailure(runLoop.apply(loop));
                 }
@@ -308,6 +319,7 @@ class PeerTransportTest {
         () ->
             Sockets.connect(
                 client.transport.getLoop(),
+                client.transport.getLoop().getEventLoop(),
                 Sockets.parseAddress("" + server.port),
                 (Consumer<EpollSocketChannel>)
                     channel -> {

@@ -36,7 +36,9 @@ class RocksStoreTest {
           try (CoreLoop loop = new CoreLoop();
               RocksStore opened =
                   new RocksStore(
-                      path, new ResourceLimits(null, null, null, null, null, 1, 1, null), loop)) {
+                      path,
+                      new ResourceLimits(null, null, null, null, null, 1, 1, null, null),
+                      loop)) {
             store = opened;
             LoopThread.rethrowFailure(runLoop.apply(loop));
           }

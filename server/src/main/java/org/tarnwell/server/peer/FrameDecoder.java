@@ -1,0 +1,166 @@
+package org.tarnwell.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertificateEncodingException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/**
+ * The part of a {@link PeerConnection} that runs on its socket's thread, which may not be the core
+ * loop. It decodes frames and passes every event to the connection on the core loop, in order.
+ */
+final class FrameDecoder extends ByteToMessageDecoder {
+  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 256;
+  private static final int MAX_REASON_LENGTH = 200;
+
+  /** Reading pauses while more than this waits for the core loop. */
+  private static final int MAX_QUEUED_BYTES = 64 * 1024;
+
+  /** An estimate of the heap that a queued frame takes beyond its bytes. */
+  private static final int FRAME_OVERHEAD_BYTES = 128;
+
+  private final PeerConnection connection;
+  private final CoreLoop loop;
+  private final Channel channel;
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private volatile int partialFrameBytes;
+  private boolean hasFirstFrame;
+  private boolean failed;
+
+  FrameDecoder(PeerConnection connection, CoreLoop loop, Channel channel) {
+    this.connection = connection;
+    this.loop = loop;
+    this.channel = channel;
+  }
+
+  /** Returns the bytes that are received but not yet handled. Thread-safe. */
+  long getBufferedBytes() {
+    return (long) partialFrameBytes + queuedBytes.get();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    int newBytes = input.readableBytes() - partialFrameBytes;
+    try {
+      while (!failed && !connection.isClosed() && input.readableBytes() >= Integer.BYTES) {
+        // The core loop closes the connection if the first frame is not a valid hello.
+        boolean isEstablished = hasFirstFrame && connection.isHelloSent();
+        int length = input.getInt(input.readerIndex());
+        int limit = isEstablished ? Limits.MAX_PEER_FRAME_BYTES : MAX_UNAUTHENTICATED_FRAME_BYTES;
+        if (length < 1 || length > limit) {
+          throw new MalformedException("frame length=" + length + " is outside 1.." + limit);
+        }
+        if (input.readableBytes() - Integer.BYTES < length) {
+          break;
+        }
+        byte type = input.skipBytes(Integer.BYTES).readByte();
+        byte[] payload = new byte[length - 1];
+        input.readBytes(payload);
+        enqueueEvent(decodeFrame(type, payload, isEstablished), length + FRAME_OVERHEAD_BYTES);
+        hasFirstFrame = true;
+      }
+    } catch (MalformedException exception) {
+      rejectConnection(String.valueOf(exception.getMessage()));
+    }
+    if (failed || connection.isClosed()) {
+      input.skipBytes(input.readableBytes());
+    }
+    partialFrameBytes = input.readableBytes();
+    if (partialFrameBytes > 0) {
+      loop.runOnLoop(() -> connection.countTraffic(newBytes));
+    }
+  }
+
+  /** The inherited method would request more input while reading is paused. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  private Runnable decodeFrame(byte type, byte[] payload, boolean isEstablished) {
+    if (type == PeerConnection.HELLO && !hasFirstFrame) {
+      Hello hello = Encoding.decode(Hello.class, payload);
+      return () -> connection.handleHello(hello);
+    }
+    if (!isEstablished) {
+      throw new MalformedException("frame type=" + type + " precedes authentication");
+    }
+    return switch (type) {
+      case PeerConnection.MESSAGE -> {
+        PeerMessage message = Encoding.decode(PeerMessage.class, payload);
+        yield () -> connection.handleMessage(message);
+      }
+      case PeerConnection.PING -> connection::handlePing;
+      case PeerConnection.PONG -> connection::handlePong;
+      default -> throw new MalformedException("unexpected frame type=" + type);
+    };
+  }
+
+  private void enqueueEvent(Runnable event, int bytes) {
+    queuedBytes.addAndGet(bytes);
+    loop.runOnLoop(
+        () -> {
+          int remainingBytes = queuedBytes.addAndGet(-bytes);
+          if (!connection.isClosed()) {
+            event.run();
+            connection.countTraffic(bytes);
+          }
+          if (remainingBytes <= MAX_QUEUED_BYTES && remainingBytes + bytes > MAX_QUEUED_BYTES) {
+            channel.eventLoop().execute(this::updateReading);
+          }
+        });
+    updateReading();
+  }
+
+  private void updateReading() {
+    channel.config().setAutoRead(queuedBytes.get() <= MAX_QUEUED_BYTES);
+  }
+
+  private void rejectConnection(String reason) {
+    failed = true;
+    loop.runOnLoop(() -> connection.rejectConnection(reason));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException, CertificateEncodingException {
+    if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+      SslHandler tls = context.pipeline().get(SslHandler.class);
+      Hash certificate =
+          Hashing.hashBytes(tls.engine().getSession().getPeerCertificates()[0].getEncoded());
+      loop.runOnLoop(() -> connection.handleHandshake(certificate));
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      loop.runOnLoop(() -> loop.defer(connection::handleWritable));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof DecoderException && !failed) {
+      String reason = String.valueOf(cause.getCause()).lines().findFirst().orElse("");
+      rejectConnection(reason.substring(0, Math.min(MAX_REASON_LENGTH, reason.length())));
+    } else {
+      failed = true;
+      loop.runOnLoop(connection::close);
+    }
+  }
+}
