@@ -26,6 +26,8 @@ The node had never run when the simulator was ready, so the simulator had to be 
 | `Liveness`, 1 of 16,000 | A member on the losing fork, shorter than the base, had buffered the other fork's next update before the base was decided. It dropped each repeat as a duplicate, so it never rolled back, and a majority never held the base. | The link check precedes the duplicate check. |
 | `Liveness`, 1 of 12,000 | A member froze with two Byzantine ones, which then withheld their reports and went on voting. The ledger served, but the frozen member endorsed nothing, so no rotation had a majority and it never voted again. | A member that has been frozen for 3 blocks with no takeover endorses rotations. |
 | `IntactDisksHaveNoAmnesia`, 2 of 4,000 | With shared signature checks a member prevotes for a forged update, then drops it from its log. After a restart its peers showed it a prevote above its head, which looked like a rolled-back disk. | The epoch's record keeps the signed height when the update is dropped. Trusting any frozen log was rejected: a node can freeze after a rollback and before it detects it. |
+| `Liveness`, seed 1107166 of 101,680 | A blameless takeover's reporters were all convicted, so the ranking held only the operator, which was dead. | Without an unconvicted revealer, the absent members rank last. |
+| `Liveness`, seed 1207161 of 101,680 | The fix above that restarts escalation timers with each epoch was too broad. A censor's accomplice caused one rotation after another, so no timer reached a block. | The timers restart only when the operator changes. |
 
 The false deposition passed every other invariant for 20,000 seeds, because the operator redeemed its stake. It was found
 within a minute of adding a check that no fault-free operator is ever deposed.
