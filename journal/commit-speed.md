@@ -65,6 +65,27 @@ ledgers changed epoch two or three times. Newcomers backfilled at full speed, me
 operators, and each retry to a frozen destination cost a signature check. With those three fixed there were no such
 accusations: 31 takeovers, and blameless freezes of the 20 ledgers that had lost two members.
 
+## The busiest node
+
+The largest ledger's core thread was 68% busy in row 8, and the concentrated and 60,000/s runs triple its load. These are
+single 25 s profiles of an operator on 5 cores that debits 2,000 and credits 2,000 transfers a second, with 31 peers, on a
+busy machine. The signature checks are the same in each run, so their time shows the noise.
+
+| collector | peer sockets | core thread busy | verifier threads | collection |
+| --- | --- | --- | --- | --- |
+| serial | core thread | 38% | 26% | paused 6% of the time |
+| ZGC, two runs | one thread | 41%, 36% | 25%, 23% | concurrent |
+| parallel | core thread | 40% | 24% | median pause 3 ms |
+| **parallel** | **one thread** | 32% | 22% | median pause 2 ms |
+
+The socket thread takes a fifth of the core thread's work, and adds about as much in total as it moves. So only machines
+with four or more cores get it. ZGC was the wrong guess: the state machine ran about a fifth slower, which undid that
+gain. What remains on the core thread is flat: history pages 16%, proposing 16%, encoding 13%, small batches of signatures
+5%, and waking verifier threads 4%.
+
+The first version set socket options on the core thread, and a peer that closed at once crashed the node.
+`PeerTransportTest` found that, and now runs with and without the threads.
+
 ## Not built
 
 | option | why not |
@@ -73,4 +94,4 @@ accusations: 31 takeovers, and blameless freezes of the 20 ledgers that had lost
 | Signatures sent straight to the destination | Saves one of 7 trips, at five times the delivery packets, on machines that are short of packets. |
 | One signature over all of a node's ledgers | Signing is 2% of the profile. |
 | All operators proposing on one time grid | Would share wake-ups and remove the second wait, but only with synchronized clocks and equal round trips. |
-| Sockets on several threads | The largest ledger's core thread is 68% busy at peak, so it bounds the concentrated and the 60,000/s runs. This is the next step. |
+| HTTP on other threads | 3% of the busiest core thread, because clients batch. |

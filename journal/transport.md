@@ -14,7 +14,7 @@ reasoning from them; the alternatives were not built or timed.
 
 | Option | Verdict |
 | --- | --- |
-| Netty I/O threads, and a state machine thread behind a queue | Two wake-ups per message. Rejected. |
+| Netty I/O threads, and a state machine thread behind a queue | Two wake-ups per message. Rejected for small machines, and later [added for large ones](commit-speed.md#the-busiest-node). |
 | The state machine as tasks on a stock Netty event loop | No wake-ups, but the stock loop has no priorities, and a task that requeues itself delays socket polling. Rejected. |
 | `ManualIoEventLoop`, driven by our own turn (`CoreLoop`) | Chosen. |
 
