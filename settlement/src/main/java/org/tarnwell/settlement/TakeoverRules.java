@@ -168,25 +168,11 @@ public final class TakeoverRules {
   }
 
   /** Counts the takeovers in the retention period after which frozen's operator kept the ledger. */
-  private static int countRetentions(ChainRecords chain, EpochRecord frozen) {
+  private static long countRetentions(ChainRecords chain, EpochRecord frozen) {
     long frozenAt = frozen.stoppedAt() == 0 ? chain.getHeight() + 1 : frozen.stoppedAt();
-    int retentionCount = 0;
-    EpochRecord successor = frozen;
-    for (int number = frozen.epoch() - 1;
-        number > 0 && successor.registeredAt() > frozenAt - RETENTION_PERIOD_BLOCKS;
-        number--) {
-      EpochRecord previous = chain.findEpoch(frozen.ledger(), number);
-      if (previous != null && previous.state() == EpochRecord.State.ENDED) {
-        // A rotation registers the successor before its predecessor stops; a claim does not.
-        boolean wasClaimed = successor.registeredAt() >= previous.stoppedAt();
-        if (wasClaimed
-            && previous.operator() == frozen.operator()
-            && successor.operator() == frozen.operator()) {
-          retentionCount++;
-        }
-        successor = previous;
-      }
-    }
-    return retentionCount;
+    return PastTakeover.listTakeovers(chain, frozen, frozenAt - RETENTION_PERIOD_BLOCKS).stream()
+        .filter(takeover -> takeover.frozen().operator() == frozen.operator())
+        .filter(takeover -> takeover.successor().operator() == frozen.operator())
+        .count();
   }
 }

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Configuration;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
@@ -24,6 +23,7 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Lottery;
+import org.tarnwell.settlement.PastTakeover;
 import org.tarnwell.settlement.SeatDraw;
 
 /**
@@ -225,22 +225,13 @@ final class Reconfigurer {
       session.members.forEach(member -> suspended.put(member, session.epoch));
       outcome.retainedMembers().forEach(suspended::remove);
     }
-    EpochRecord successor = session.getRecord();
     long oldestHeight = context.chain().getHeight() - SUSPENSION_BLOCKS;
-    for (int number = session.epoch - 1;
-        number > 0 && successor.registeredAt() > oldestHeight;
-        number--) {
-      EpochRecord previous = context.chain().findEpoch(replica.id, number);
-      if (previous != null && previous.state() == EpochRecord.State.ENDED) {
-        // A rotation registers the successor before its predecessor stops; a claim does not.
-        if (successor.registeredAt() >= previous.stoppedAt()) {
-          for (Seat seat : previous.members()) {
-            if (!Replica.isParticipant(successor, seat.operator())) {
-              suspended.putIfAbsent(seat.operator(), number);
-            }
-          }
+    for (PastTakeover takeover :
+        PastTakeover.listTakeovers(context.chain(), session.getRecord(), oldestHeight)) {
+      for (Seat seat : takeover.frozen().members()) {
+        if (!Replica.isParticipant(takeover.successor(), seat.operator())) {
+          suspended.putIfAbsent(seat.operator(), takeover.frozen().epoch());
         }
-        successor = previous;
       }
     }
     return suspended;
