@@ -92,11 +92,7 @@ final class Convictions {
   }
 
   private void requireValid(SignedAttestation signed, EpochRecord epoch) {
-    boolean hasRole =
-        signed.attestation().kind() == Attestation.Kind.PROPOSE
-            ? signed.signer() == epoch.operator()
-            : epoch.findSeat(signed.signer()) != null;
-    if (!hasRole) {
+    if (!epoch.hasSignerRole(signed)) {
       throw new RefusedException(
           "signer="
               + signed.signer()

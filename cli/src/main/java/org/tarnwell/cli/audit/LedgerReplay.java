@@ -129,8 +129,7 @@ final class LedgerReplay {
         return -1;
       }
     }
-    return Hashing.hash(update.body()).equals(header.bodyHash())
-            && checks.stream().allMatch(verifier::verify)
+    return update.hasMatchingBody() && checks.stream().allMatch(verifier::verify)
         ? checks.size() + deliverySignatureCount
         : -1;
   }

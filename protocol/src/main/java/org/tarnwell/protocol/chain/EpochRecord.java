@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 
@@ -52,6 +54,13 @@ public record EpochRecord(
       }
     }
     return null;
+  }
+
+  /** Returns whether a proposal's signer is the operator, or another attestation's is a member. */
+  public boolean hasSignerRole(SignedAttestation signed) {
+    return signed.attestation().kind() == Attestation.Kind.PROPOSE
+        ? signed.signer() == operator
+        : findSeat(signed.signer()) != null;
   }
 
   /** Returns whether the chain at chainHeight showed it registered, and not frozen or ended. */

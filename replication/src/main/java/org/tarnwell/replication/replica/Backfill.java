@@ -4,9 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
-import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -128,16 +126,12 @@ final class Backfill {
   private boolean isExpected(Update update, MerkleTree resultsTree, LedgerLog.State state) {
     UpdateId id = update.header().computeId();
     if (!id.hash().equals(state.backfillHash())
-        || !Hashing.hash(update.body()).equals(update.header().bodyHash())
         || !resultsTree.getRoot().equals(update.header().resultsRoot())) {
       return false;
     }
     EpochRecord epoch = context.chain().findEpoch(replica.id, id.epoch());
     return id.epoch() == 0
-        || (epoch != null
-            && context.verify(
-                epoch.operator(),
-                new Attestation(Attestation.Kind.PROPOSE, id),
-                update.signature()));
+        ? update.hasMatchingBody()
+        : epoch != null && context.isProposedBy(update, epoch.operator());
   }
 }

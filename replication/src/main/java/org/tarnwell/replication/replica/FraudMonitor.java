@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
@@ -81,9 +80,11 @@ final class FraudMonitor {
     SignedAttestation first = equivocation.first();
     SignedAttestation second = equivocation.second();
     UpdateId update = first.attestation().update();
+    // The chain refuses a signer without the role, which must not displace evidence that it
+    // accepts.
     if (first.signer() == second.signer()
-        && hasRole(first)
-        && hasRole(second)
+        && session.getRecord().hasSignerRole(first)
+        && session.getRecord().hasSignerRole(second)
         && update.ledger() == replica.id
         && update.epoch() == session.epoch
         && update.conflictsWith(second.attestation().update())
@@ -92,13 +93,6 @@ final class FraudMonitor {
         && context.verify(second)) {
       onConflict(first, second);
     }
-  }
-
-  /** The chain refuses other attestations, which must not displace evidence that it accepts. */
-  private boolean hasRole(SignedAttestation signed) {
-    return signed.attestation().kind() == Attestation.Kind.PROPOSE
-        ? signed.signer() == session.operator
-        : session.members.contains(signed.signer());
   }
 
   /** Handles two verified, conflicting attestations of one signer. */
@@ -167,13 +161,11 @@ final class FraudMonitor {
   /** Checks the deliveries of a disputed update, which stays in the log if it is there. */
   void inspectDeliveries(Update update) {
     Header header = update.header();
-    Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
     if (evidence != null
         || header.ledger() != replica.id
         || header.epoch() != session.epoch
         || header.chainHeight() > context.chain().getHeight()
-        || !context.verify(session.operator, proposal, update.signature())
-        || !Hashing.hash(update.body()).equals(header.bodyHash())) {
+        || !context.isProposedBy(update, session.operator)) {
       return;
     }
     List<SignatureCheck> checks = replica.inboundTags.listUntaggedChecks(update, Bytes.EMPTY);

@@ -15,7 +15,6 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
-import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -245,10 +244,8 @@ final class LedgerHead {
     if (signed == null || epoch == null) {
       return null;
     }
-    return new SignedAttestation(
-        new Attestation(Attestation.Kind.PROPOSE, signed.header().computeId()),
-        epoch.operator(),
-        signed.signature());
+    return SignedAttestation.createProposal(
+        signed.header().computeId(), epoch.operator(), signed.signature());
   }
 
   @Nullable HeaderProof findHeaderProof(long height) {

@@ -9,6 +9,8 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
@@ -62,6 +64,13 @@ public record NodeContext(
 
   boolean verify(SignedAttestation signed) {
     return verify(signed.signer(), signed.attestation(), signed.signature());
+  }
+
+  /** Returns whether operator signed the update's header, and that header commits to its body. */
+  boolean isProposedBy(Update update, int operator) {
+    UpdateId id = update.header().computeId();
+    return verify(SignedAttestation.createProposal(id, operator, update.signature()))
+        && update.hasMatchingBody();
   }
 
   /** Returns whether proof is valid for its epoch as the chain shows it now. */

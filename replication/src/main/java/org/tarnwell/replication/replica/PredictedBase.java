@@ -3,11 +3,7 @@ package org.tarnwell.replication.replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -67,12 +63,8 @@ final class PredictedBase {
   }
 
   private boolean isIntact(Update update) {
-    Header header = update.header();
-    EpochRecord epoch = context.chain().findEpoch(replica.id, header.epoch());
-    Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
-    return epoch != null
-        && Hashing.hash(update.body()).equals(header.bodyHash())
-        && context.verify(new SignedAttestation(proposal, epoch.operator(), update.signature()));
+    EpochRecord epoch = context.chain().findEpoch(replica.id, update.header().epoch());
+    return epoch != null && context.isProposedBy(update, epoch.operator());
   }
 
   /** Replaces the log's fork with the held updates once the chain has confirmed the base. */

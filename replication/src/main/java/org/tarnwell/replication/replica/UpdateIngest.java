@@ -14,11 +14,9 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -87,8 +85,7 @@ final class UpdateIngest {
     }
     UpdateId id = header.computeId();
     SignedAttestation proposal =
-        new SignedAttestation(
-            new Attestation(Attestation.Kind.PROPOSE, id), epoch.operator(), update.signature());
+        SignedAttestation.createProposal(id, epoch.operator(), update.signature());
     EpochSession session = replica.findSession(epoch.epoch());
     // Before the duplicate check: the update may have been held since before the base was decided.
     if (header.height() == replica.head.getHeight() + 1
@@ -114,8 +111,7 @@ final class UpdateIngest {
         || invalidHashes.contains(id.hash())
         || (rival != null && !saved && rival.update.header().equals(header))
         || (rival != null && !saved && rival.update.header().epoch() > header.epoch())
-        || !context.verify(proposal)
-        || !Hashing.hash(update.body()).equals(header.bodyHash())) {
+        || !context.isProposedBy(update, epoch.operator())) {
       return;
     }
     if (session != null) {
