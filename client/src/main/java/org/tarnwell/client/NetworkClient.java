@@ -145,13 +145,6 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   /**
-   * Returns the highest verified chain height plus the blocks that were due since; 0 before any.
-   */
-  public long estimateChainHeight() {
-    return clock.estimateHeight();
-  }
-
-  /**
    * Returns the expiry for a request signed now. A stale estimate is first renewed from the chain
    * or the ledger.
    */

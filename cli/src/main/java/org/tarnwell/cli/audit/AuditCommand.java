@@ -35,8 +35,7 @@ public final class AuditCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException {
-    NetworkDescriptor network =
-        JsonFiles.readFile(NetworkDescriptor.class, networkFile, "a network file");
+    NetworkDescriptor network = JsonFiles.readNetwork(networkFile);
     AuditReport report;
     try (NetworkClient client = new NetworkClient(network, ClientOptions.DEFAULTS)) {
       Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());

@@ -28,10 +28,6 @@ final class HeaderChain {
     this.node = node;
   }
 
-  long getHeight() {
-    return height;
-  }
-
   /** Appends the updates up to targetHeight, and passes them to consumer page by page. */
   void extendTo(long targetHeight, Consumer<List<Update>> consumer) {
     while (height < targetHeight) {

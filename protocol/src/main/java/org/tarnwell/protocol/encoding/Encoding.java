@@ -1,7 +1,5 @@
 package org.tarnwell.protocol.encoding;
 
-import java.nio.ByteBuffer;
-
 /**
  * The canonical binary encoding of records (docs/encoding.md): each value has exactly one encoding.
  * Thread-safe.
@@ -47,13 +45,6 @@ public final class Encoding {
           "trailingBytes=" + reader.getRemainingBytes() + " after " + type.getSimpleName());
     }
     return value;
-  }
-
-  /** Consumes and decodes all remaining bytes of {@code buffer}. */
-  public static <T> T decode(Class<T> type, ByteBuffer buffer) {
-    byte[] bytes = new byte[buffer.remaining()];
-    buffer.get(bytes);
-    return decode(type, bytes);
   }
 
   /** Decodes one value and leaves the bytes after it in {@code reader}. */

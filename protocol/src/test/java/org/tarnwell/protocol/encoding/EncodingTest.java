@@ -3,7 +3,6 @@ package org.tarnwell.protocol.encoding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -105,8 +104,7 @@ class EncodingTest {
   @Test
   void decodesLargeListsAsImmutable() {
     Numbers value = new Numbers(IntStream.range(0, 100_001).boxed().toList());
-    Numbers decoded =
-        Encoding.decode(Numbers.class, ByteBuffer.wrap(Encoding.encode(Numbers.class, value)));
+    Numbers decoded = Encoding.decode(Numbers.class, Encoding.encode(Numbers.class, value));
     assertThat(decoded).isEqualTo(value);
     assertThat(decoded.items()).isUnmodifiable();
   }
