@@ -55,6 +55,21 @@ class LauncherIT {
   }
 
   @Test
+  void clusterCommandStartsALabNetwork() throws Exception {
+    Outcome outcome =
+        runScript(
+            """
+        echo '{"network": {"operators": 4, "wallets": 8, "quorum_sizes": {"3": 1}},
+          "traffic": {"phases": [{"duration_s": 1, "rate": 1}]}}' >workload.json
+        "$ROOT/bin/tarnwell-lab" run workload.json --dir net --jvm-flag=-XX:TieredStopAtLevel=1
+        trap '"$ROOT/bin/tarnwell" cluster down --dir net' EXIT
+        "$ROOT/bin/tarnwell" cluster up --dir net --timeout 2m
+        """);
+    assertThat(outcome.output()).contains("Chain height");
+    assertThat(outcome.exitCode()).isZero();
+  }
+
+  @Test
   void refusesAnUnsupportedPlatform() throws Exception {
     Outcome outcome = runScript("HOSTTYPE=aarch64 \"$ROOT/bin/tarnwell\" --help");
     assertThat(outcome.output()).contains("aarch64 is not supported");
