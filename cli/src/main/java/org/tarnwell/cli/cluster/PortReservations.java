@@ -30,6 +30,9 @@ public final class PortReservations {
   private static final int BLOCK_PORTS = 16;
   private static final int BLOCK_COUNT = (FIRST_EPHEMERAL_PORT - FIRST_PORT) / BLOCK_PORTS;
 
+  /** Independent of java.io.tmpdir, because all processes of a machine share its ports. */
+  private static final String REGISTRY_PREFIX = "/tmp/tarnwell-ports-";
+
   private PortReservations() {}
 
   /** Returns portCount free ports, reserved for as long as ownerDirectory exists. */
@@ -37,10 +40,7 @@ public final class PortReservations {
       throws IOException {
     Path owner = ownerDirectory.toRealPath();
     Path registry =
-        Files.createDirectories(
-            Path.of(
-                System.getProperty("java.io.tmpdir"),
-                "tarnwell-ports-" + System.getProperty("user.name")));
+        Files.createDirectories(Path.of(REGISTRY_PREFIX + System.getProperty("user.name")));
     List<Integer> ports = new ArrayList<>();
     try (FileChannel channel = FileChannel.open(registry.resolve("lock"), CREATE, WRITE);
         FileLock _ = channel.lock()) {
