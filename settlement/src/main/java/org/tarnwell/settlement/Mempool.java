@@ -24,7 +24,10 @@ final class Mempool {
   /** The bound is per priority, so that no class of transactions can displace another. */
   static final int MAX_ENTRIES_PER_PRIORITY = 2048;
 
-  /** The age from which an entry competes for the slots that are reserved for aged entries. */
+  /**
+   * The age from which an entry competes for the slots that are reserved for aged entries. An
+   * interactive entry counts as aged at once, because anchors fill every block of a large network.
+   */
   static final int AGING_BLOCKS = 3;
 
   /** One in this many of the slots left by urgent transactions is reserved for aged entries. */
@@ -126,8 +129,10 @@ final class Mempool {
     int priorityCount = AGING_PRIORITIES.size();
     long[] rounds = new long[priorityCount];
     for (Queued entry : entries.values()) {
-      int index = AGING_PRIORITIES.indexOf(entry.effect().priority());
-      if (index >= 0 && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS) {
+      Priority priority = entry.effect().priority();
+      int index = AGING_PRIORITIES.indexOf(priority);
+      if (priority.isInteractive()
+          || (index >= 0 && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS)) {
         // The height rotates the first turn, for blocks with fewer aged slots than priorities.
         byTurn.put(
             rounds[index]++ * priorityCount + (index + state.getHeight()) % priorityCount, entry);

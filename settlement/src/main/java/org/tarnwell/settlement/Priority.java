@@ -31,4 +31,9 @@ enum Priority {
   boolean isAging() {
     return !isUrgent() && this != DRAW;
   }
+
+  /** Returns whether a user's command waits for it. */
+  boolean isInteractive() {
+    return this == WITHDRAWAL || this == ORDER;
+  }
 }

@@ -88,6 +88,16 @@ class MempoolTest {
         .hasSize(8);
   }
 
+  @Test
+  void includesANewOrderInABlockThatAnchorsWouldFill() {
+    TestNetwork network = new TestNetwork(12, 5, 5, 1);
+    for (int ledger = 0; ledger < 12; ledger++) {
+      network.submitValid(network.createAnchor(ledger, 1, 100, 0, 1000));
+    }
+    Transaction order = network.createOrder(0, 0, new AccountOrder.Pay(network.getKey(50), 1));
+    assertThat(network.commitTransactions(order).transactions()).hasSize(5).contains(order);
+  }
+
   @ParameterizedTest
   @CsvSource({"1", "5"})
   void starvesNothingUnderContinuousLargeAnchors(int blockCapacity) {
