@@ -5,7 +5,7 @@ import { formatJson, NetworkClient, parseKeyFile, Wallet } from "@tarnwell/sdk";
 const [networkFile, keyFile, to, amount, receiptFile] = process.argv.slice(2);
 const client = NetworkClient.parseNetworkFile(readFileSync(networkFile, "utf8"));
 const wallet = new Wallet(client, parseKeyFile(readFileSync(keyFile, "utf8")));
-const result = await wallet.pay({ to, amount: BigInt(amount), memo: "order 17" });
+const result = await wallet.sendPayment({ to, amount: BigInt(amount), memo: "order 17" });
 console.log(result.status, result.id);
 if (result.status === "completed")
   writeFileSync(receiptFile, formatJson("Receipt", result.receipt));

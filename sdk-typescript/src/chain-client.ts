@@ -1,16 +1,19 @@
 import { requireProof } from "./errors.js";
 import { hashRecord, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
-import { parseJson } from "./json.js";
+import { formatJson, parseJson, parsePublicKey } from "./json.js";
 import type {
   Block,
   ChainFact,
+  ChainFact_Account,
   ChainFact_Route,
   EpochRecord,
   NetworkDescriptor,
+  ResultProof,
 } from "./schema.generated.js";
 import { isValidSignature } from "./signatures.js";
 import { waitForDelay } from "./timeouts.js";
+import { getProvenHeader } from "./verification.js";
 
 interface RouteCache {
   route?: ChainFact_Route;
@@ -113,6 +116,42 @@ export class ChainClient {
     });
   }
 
+  async fetchAccount(publicKey: string): Promise<ChainFact_Account> {
+    const key = parsePublicKey(publicKey);
+    const account = await this.#fetchFact(`/v1/accounts/${key}`, "account");
+    requireProof(account.key === key, `account is for key=${account.key}, expected ${key}`);
+    return account;
+  }
+
+  /** Submits a verified withdrawal once per block, until the chain signs that it is paid. */
+  async collectPayout(proof: ResultProof, signal: AbortSignal): Promise<void> {
+    const { ledger } = getProvenHeader(proof.header);
+    const entryHash = hashVariant("Result", proof.result);
+    let submittedAtHeight = -1n;
+    let lastFailure: unknown;
+    while (!signal.aborted) {
+      try {
+        const path = `/v1/ledgers/${ledger}/payouts/${entryHash}`;
+        const payout = await this.#fetchFact(path, "payout", signal);
+        requireProof(
+          payout.ledger === ledger && payout.entryHash === entryHash,
+          `fact at path=${path} is for another payout`,
+        );
+        if (payout.paid) return;
+        if (payout.chainHeight > submittedAtHeight) {
+          // A restart of the chain loses its mempool, and a refusal may last only one block.
+          submittedAtHeight = payout.chainHeight;
+          const body = formatJson("Transaction", { kind: "withdrawal", proof });
+          await this.transport.fetchText(`${this.network.chainUrl}/v1/transactions`, body, signal);
+        }
+      } catch (error) {
+        if (!signal.aborted) lastFailure = error;
+      }
+      await waitForDelay(this.pollIntervalMs, signal);
+    }
+    throw lastFailure ?? signal.reason;
+  }
+
   async #queryRoute(ledger: number, cache: RouteCache): Promise<ChainFact_Route> {
     const delayMs = cache.queriedAtMs + this.pollIntervalMs - performance.now();
     if (delayMs > 0) await waitForDelay(delayMs);
@@ -128,8 +167,9 @@ export class ChainClient {
   async #fetchFact<Kind extends ChainFact["kind"]>(
     path: string,
     kind: Kind,
+    signal?: AbortSignal,
   ): Promise<Extract<ChainFact, { kind: Kind }>> {
-    const text = await this.transport.fetchText(this.network.chainUrl + path);
+    const text = await this.transport.fetchText(this.network.chainUrl + path, undefined, signal);
     const { fact, signature } = parseJson("SignedFact", text);
     this.#checkSignature(hashVariant("ChainFact", fact), signature);
     requireProof(

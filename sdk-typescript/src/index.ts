@@ -11,7 +11,7 @@ export { createKey, formatKeyFile, getKeyAddress, parseKeyFile, type WalletKey }
 export { type CallOptions, type ClientOptions, NetworkClient } from "./network-client.js";
 export type * from "./schema.generated.js";
 export { getBalanceChange, type VerifiedPayment, type WalletEntry } from "./verification.js";
-export { type Payment, type RequestResult, Wallet } from "./wallet.js";
+export { type Payment, type RequestResult, Wallet, type Withdrawal } from "./wallet.js";
 export {
   type FollowOptions,
   type HistoryOptions,

@@ -115,6 +115,11 @@ export function decodeJson<Name extends keyof Schema>(name: Name, json: unknown)
   return decodeValue(name, json, "") as Schema[Name];
 }
 
+/** Returns the canonical form of a public key in hexadecimal. */
+export function parsePublicKey(text: string): string {
+  return decodeValue("public_key", text, "") as string;
+}
+
 export function parseJsonText(text: string): unknown {
   try {
     return JSON.parse(text);

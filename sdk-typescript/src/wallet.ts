@@ -29,6 +29,12 @@ export interface Payment {
   maxFee?: bigint;
 }
 
+export interface Withdrawal {
+  amount: bigint;
+  /** The chain account's public key in hexadecimal. Defaults to the wallet's own key. */
+  account?: string;
+}
+
 export type RequestResult = { id: string } & (
   | { status: "completed" /** Present for a payment. */; receipt?: Receipt }
   | { status: "rejected" | "refunded"; reason: Reason }
@@ -39,6 +45,11 @@ export type RequestResult = { id: string } & (
       cause?: unknown;
     }
 );
+
+function checkAmount(amount: bigint): void {
+  if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n)
+    throw new FormatError(`amount=${amount} is not a bigint from 1 to 2^63 - 1`);
+}
 
 export class Wallet extends WalletReader {
   readonly #seed: Uint8Array;
@@ -51,7 +62,10 @@ export class Wallet extends WalletReader {
   /** Opens the wallet on its ledger, unless it is open. */
   openWallet(options: CallOptions = {}): Promise<void> {
     return runWithOptions(options, async (signal) => {
-      const result = await this.#send(await this.#signAction({ kind: "open" }, signal), signal);
+      const result = await this.#sendSigned(
+        await this.#signAction({ kind: "open" }, signal),
+        signal,
+      );
       if (result.status === "completed") return;
       const reason = "reason" in result ? result.reason : result.status;
       if (reason !== "already_open")
@@ -60,14 +74,13 @@ export class Wallet extends WalletReader {
   }
 
   /** Signs and sends a payment. An error means that nothing was sent. */
-  async pay(payment: Payment, options: CallOptions = {}): Promise<RequestResult> {
-    return runWithOptions(options, async (signal) => {
-      const signed = await this.preparePayment(payment, {
-        signal,
-        timeoutMs: Number.POSITIVE_INFINITY,
-      });
-      return this.#reportUnknown(signed.request.id, signed, () => this.#send(signed, signal));
-    });
+  sendPayment(payment: Payment, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#prepareAndSend((inner) => this.preparePayment(payment, inner), options);
+  }
+
+  /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */
+  withdrawFunds(withdrawal: Withdrawal, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#prepareAndSend((inner) => this.prepareWithdrawal(withdrawal, inner), options);
   }
 
   /** Signs a payment with a new id. Persist the result before sendRequest to survive a crash. */
@@ -77,9 +90,7 @@ export class Wallet extends WalletReader {
   ): Promise<SignedRequest> {
     return runWithOptions(options, async (signal) => {
       parseAddress(to);
-      if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n) {
-        throw new FormatError(`amount=${amount} is not a bigint from 1 to 2^63 - 1`);
-      }
+      checkAmount(amount);
       if (maxFee !== undefined && maxFee < 0n)
         throw new FormatError(`maxFee=${maxFee} is negative`);
       const memoBytes = new TextEncoder().encode(memo).length;
@@ -95,6 +106,17 @@ export class Wallet extends WalletReader {
         { kind: "transfer", recipient: to, amount, maxFee: fee, memo },
         signal,
       );
+    });
+  }
+
+  /** Like preparePayment, for a withdrawal. */
+  prepareWithdrawal(
+    { amount, account = this.publicKey }: Withdrawal,
+    options: CallOptions = {},
+  ): Promise<SignedRequest> {
+    return runWithOptions(options, async (signal) => {
+      checkAmount(amount);
+      return this.#signAction({ kind: "withdraw", account, amount }, signal);
     });
   }
 
@@ -116,7 +138,7 @@ export class Wallet extends WalletReader {
       );
     }
     return runWithOptions(options, (signal) =>
-      this.#reportUnknown(id, signed, () => this.#send(signed, signal)),
+      this.#reportUnknown(id, signed, () => this.#sendSigned(signed, signal)),
     );
   }
 
@@ -140,6 +162,16 @@ export class Wallet extends WalletReader {
         return this.#completeOutcome(id, outcome, signal);
       }),
     );
+  }
+
+  #prepareAndSend(
+    prepareRequest: (options: CallOptions) => Promise<SignedRequest>,
+    options: CallOptions,
+  ): Promise<RequestResult> {
+    return runWithOptions(options, async (signal) => {
+      const signed = await prepareRequest({ signal, timeoutMs: Number.POSITIVE_INFINITY });
+      return this.#reportUnknown(signed.request.id, signed, () => this.#sendSigned(signed, signal));
+    });
   }
 
   async #signAction(action: Action, signal: AbortSignal): Promise<SignedRequest> {
@@ -184,7 +216,7 @@ export class Wallet extends WalletReader {
     };
   }
 
-  async #send(signed: SignedRequest, signal: AbortSignal): Promise<RequestResult> {
+  async #sendSigned(signed: SignedRequest, signal: AbortSignal): Promise<RequestResult> {
     const { id } = signed.request;
     const outcome = await this.#submitUntilExpired(signed, signal);
     if (!outcome) return { id, status: "expired" };
@@ -229,6 +261,8 @@ export class Wallet extends WalletReader {
   ): Promise<RequestResult> {
     const { result } = proof;
     if (result.kind === "rejection") return { id, status: "rejected", reason: result.reason };
+    if (result.kind === "wallet_entry" && result.type === "withdrawal")
+      await this.client.chain.collectPayout(proof, signal);
     if (result.kind !== "wallet_entry" || result.type !== "debit")
       return { id, status: "completed" };
     const { dispatcher, verifier } = this.client;

@@ -10,6 +10,7 @@ import { hashRecord } from "../src/hashing.js";
 import {
   ConflictError,
   createKey,
+  FormatError,
   formatKeyFile,
   getKeyAddress,
   NetworkClient,
@@ -156,11 +157,11 @@ test("rejected, refunded, expired and local payments have the right status and b
   const balance = await payer.getBalance();
   const absentWallet = getKeyAddress(createKey(2));
   assert.equal(
-    formatResult(await payer.pay({ to: shop.address, amount: 2n ** 62n })),
+    formatResult(await payer.sendPayment({ to: shop.address, amount: 2n ** 62n })),
     "rejected insufficient_funds",
   );
   assert.equal(
-    formatResult(await payer.pay({ to: absentWallet, amount: 5n })),
+    formatResult(await payer.sendPayment({ to: absentWallet, amount: 5n })),
     "refunded unknown_recipient",
   );
   const { request } = await payer.preparePayment({ to: shop.address, amount: 5n });
@@ -170,11 +171,11 @@ test("rejected, refunded, expired and local payments have the right status and b
     "expired",
   );
   assert.equal(await payer.getBalance(), balance);
-  assert.equal((await payer.pay({ to: payer.address, amount: 5n })).status, "completed");
+  assert.equal((await payer.sendPayment({ to: payer.address, amount: 5n })).status, "completed");
   await assert.rejects(new WalletReader(client, absentWallet).getBalance(), { code: "not_found" });
-  await assert.rejects(payer.pay({ to: shop.address, amount: 0n }), /amount=0/);
+  await assert.rejects(payer.sendPayment({ to: shop.address, amount: 0n }), /amount=0/);
   await assert.rejects(
-    payer.pay({ to: shop.address, amount: 1n, memo: "é".repeat(65) }),
+    payer.sendPayment({ to: shop.address, amount: 1n, memo: "é".repeat(65) }),
     /130 bytes/,
   );
 });
@@ -195,7 +196,7 @@ test("the members answer when the operator's answers are false, replayed or miss
   for (const fault of faults) {
     const wallet = await interceptOperator(fault);
     const balance = await wallet.getBalance();
-    assert.equal((await wallet.pay({ to: shop.address, amount: 3n })).status, "completed");
+    assert.equal((await wallet.sendPayment({ to: shop.address, amount: 3n })).status, "completed");
     assert.equal(await wallet.getBalance(), await payer.getBalance());
     assert.ok((await payer.getBalance()) <= balance - 3n);
   }
@@ -211,6 +212,38 @@ test("a timeout gives the status unknown, and the same bytes complete later", as
   assert.equal((await payer.sendRequest(result.request)).status, "completed");
 });
 
+test("a withdrawal is unknown until the chain pays it, and is paid once", async () => {
+  const balance = await payer.getBalance();
+  const getAccountBalance = async (key: string) => (await client.chain.fetchAccount(key)).balance;
+  const signed = await payer.prepareWithdrawal({ amount: 40n, account: shop.publicKey });
+  const stopWaiting = new AbortController();
+  const interruptedClient = new NetworkClient(client.network, {
+    fetch: (url, init) => {
+      if (`${url}`.endsWith("/v1/transactions")) stopWaiting.abort();
+      return fetch(url, init);
+    },
+  });
+  const interrupted = await new Wallet(interruptedClient, payerKey).sendRequest(signed, {
+    signal: stopWaiting.signal,
+  });
+  assert.equal(interrupted.status, "unknown");
+  assert.equal(await getAccountBalance(shop.publicKey), 0n);
+
+  assert.equal((await payer.getStatus(signed.request.id)).status, "completed");
+  assert.equal((await payer.sendRequest(signed)).status, "completed");
+  assert.equal((await payer.withdrawFunds({ amount: 2n })).status, "completed");
+  assert.equal(await getAccountBalance(shop.publicKey), 40n);
+  assert.equal(await getAccountBalance(payer.publicKey), 2n);
+  const { entries } = await payer.getHistory({ limit: 2 });
+  const fees = entries.reduce((sum, { fee }) => sum + fee, 0n);
+  assert.equal(await payer.getBalance(), balance - 42n - fees);
+  assert.equal(
+    formatResult(await payer.withdrawFunds({ amount: balance })),
+    "rejected insufficient_funds",
+  );
+  await assert.rejects(payer.withdrawFunds({ amount: 1n, account: shop.address }), FormatError);
+});
+
 test("a network file with another chain key is refused", async () => {
   const otherClient = new NetworkClient({ ...client.network, chainKey: payer.publicKey });
   await assert.rejects(
@@ -222,14 +255,14 @@ test("a network file with another chain key is refused", async () => {
 test("payments and the event stream follow a takeover", async () => {
   const { sequence, balance } = await shop.getHistory();
   const stream = shop.followHistory({ after: sequence, signal: AbortSignal.timeout(120_000) });
-  const first = await payer.pay({ to: shop.address, amount: 1n });
+  const first = await payer.sendPayment({ to: shop.address, amount: 1n });
   assert.equal((await stream.next()).value.id, first.id);
   const nextEntry = stream.next();
 
   const killedOperator = await cluster.killOperator(shop.ledger);
   const [incoming, outgoing] = await Promise.all([
-    payer.pay({ to: shop.address, amount: 100n }),
-    shop.pay({ to: payer.address, amount: 20n }),
+    payer.sendPayment({ to: shop.address, amount: 100n }),
+    shop.sendPayment({ to: payer.address, amount: 20n }),
   ]);
   assert.deepEqual([incoming.status, outgoing.status], ["completed", "completed"]);
   assert.notEqual((await cluster.getOperator(shop.ledger)).id, killedOperator);

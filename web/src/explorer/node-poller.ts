@@ -9,6 +9,8 @@ import {
 } from "./node-metrics.js";
 
 const NODES_PER_SECOND = 40;
+/** Until every node has been polled twice, which the first traffic point needs. */
+const INITIAL_NODES_PER_SECOND = 100;
 const FETCH_TIMEOUT_MS = 3000;
 const MAX_TRAFFIC_POINTS = 300;
 
@@ -54,7 +56,9 @@ export class NodePoller {
         ];
       }
     }
-    for (let count = 0; count < Math.min(NODES_PER_SECOND, operators.length); count++) {
+    const rate =
+      this.#nextIndex < 2 * operators.length ? INITIAL_NODES_PER_SECOND : NODES_PER_SECOND;
+    for (let count = 0; count < Math.min(rate, operators.length); count++) {
       const operator = operators[this.#nextIndex++ % operators.length];
       if (operator) this.#pollNode(operator);
     }
