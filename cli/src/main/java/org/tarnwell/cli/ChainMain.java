@@ -8,6 +8,6 @@ public final class ChainMain {
   private ChainMain() {}
 
   public static void main(String[] arguments) throws Exception {
-    ChainServer.run(Path.of(arguments[0]));
+    ChainServer.runServer(Path.of(arguments[0]));
   }
 }

@@ -44,14 +44,14 @@ public final class Main {
 
   public static void main(String[] arguments) {
     System.exit(
-        execute(
+        executeCommand(
             new PrintWriter(System.out, false, StandardCharsets.UTF_8),
             new PrintWriter(System.err, false, StandardCharsets.UTF_8),
             arguments));
   }
 
   /** Runs one command and returns its exit code. */
-  public static int execute(PrintWriter output, PrintWriter errors, String... arguments) {
+  public static int executeCommand(PrintWriter output, PrintWriter errors, String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
     // Building a command's model dominates start-up, so only the one in use is built.
     List<Class<?>> selected =

@@ -9,6 +9,6 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) throws Exception {
-    NodeServer.run(Path.of(arguments[0]), Node::new);
+    NodeServer.runServer(Path.of(arguments[0]), Node::new);
   }
 }

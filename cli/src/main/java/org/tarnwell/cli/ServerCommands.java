@@ -23,7 +23,7 @@ final class ServerCommands {
 
     @Override
     public Integer call() throws Exception {
-      NodeServer.run(config.getPath(), Node::new);
+      NodeServer.runServer(config.getPath(), Node::new);
       return EXIT_SUCCESS;
     }
   }
@@ -36,7 +36,7 @@ final class ServerCommands {
 
     @Override
     public Integer call() throws Exception {
-      ChainServer.run(config.getPath());
+      ChainServer.runServer(config.getPath());
       return EXIT_SUCCESS;
     }
   }

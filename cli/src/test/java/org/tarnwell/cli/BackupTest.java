@@ -39,10 +39,13 @@ class BackupTest {
     Path network = directory.resolve("network.json");
     Files.write(
         network,
-        Json.write(
-            ClusterGenesis.create(ClusterSpec.create(4, 3).withSeed(1), Ed25519.SCHEME).network()));
+        Json.writeValue(
+            ClusterGenesis.createGenesis(ClusterSpec.createSpec(4, 3).withSeed(1), Ed25519.SCHEME)
+                .network()));
     List<String> addresses =
-        PortReservations.reserve(directory, 3).stream().map(port -> "127.0.0.1:" + port).toList();
+        PortReservations.reservePorts(directory, 3).stream()
+            .map(port -> "127.0.0.1:" + port)
+            .toList();
     Path created = directory.resolve(name);
     runMain(
             "operator",

@@ -37,7 +37,7 @@ record CommandRun(List<String> arguments, int exitCode, String output, String er
     String[] arguments = Arrays.stream(values).map(Object::toString).toArray(String[]::new);
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
-    int exitCode = Main.execute(new PrintWriter(output), new PrintWriter(errors), arguments);
+    int exitCode = Main.executeCommand(new PrintWriter(output), new PrintWriter(errors), arguments);
     return new CommandRun(List.of(arguments), exitCode, output.toString(), errors.toString());
   }
 
@@ -69,7 +69,7 @@ record CommandRun(List<String> arguments, int exitCode, String output, String er
 
   /** Returns the value at a path of property names and array indexes in the JSON output. */
   Object getValue(Object... path) {
-    Object value = Json.read(Object.class, output);
+    Object value = Json.readValue(Object.class, output);
     for (Object step : path) {
       value =
           step instanceof Integer index

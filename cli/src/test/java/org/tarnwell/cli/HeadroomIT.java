@@ -35,9 +35,9 @@ class HeadroomIT {
 
   @Test
   void creditsAreRefundedUntilAnchorsMoveReserves() throws Exception {
-    ClusterSpec spec = ClusterSpec.create(OPERATOR_COUNT, 3).withBlockIntervalMs(3000);
+    ClusterSpec spec = ClusterSpec.createSpec(OPERATOR_COUNT, 3).withBlockIntervalMs(3000);
     spec = spec.withLedger(0, spec.ledgers().getFirst().withLiquidity(LIQUIDITY));
-    try (TestCluster cluster = TestCluster.start(directory, spec);
+    try (TestCluster cluster = TestCluster.startCluster(directory, spec);
         NetworkClient client = cluster.openClient()) {
       Wallet recipient = cluster.openWallet(client, 0, 0);
       List<Wallet> payers = new ArrayList<>();
@@ -80,7 +80,8 @@ class HeadroomIT {
       // One round exceeds the headroom, so refunds do not depend on the speed of the machine.
       List<CompletableFuture<RequestResult>> round = new ArrayList<>();
       for (int index = 0; index < 2 * LIQUIDITY / AMOUNT; index++) {
-        round.add(payers.get(index % payers.size()).pay(recipient.getAddress(), AMOUNT, ""));
+        round.add(
+            payers.get(index % payers.size()).sendPayment(recipient.getAddress(), AMOUNT, ""));
       }
       round.forEach(payment -> results.add(payment.join()));
       Thread.sleep(PAUSE_MS);

@@ -46,7 +46,7 @@ class OperatorIT {
   void stopProcesses() throws Exception {
     try (TestCluster _ = cluster) {
       if (node != null) {
-        node.kill();
+        node.killProcess();
       }
     }
   }
@@ -54,7 +54,7 @@ class OperatorIT {
   @Test
   void walkThroughRunsFromInitToResignation() throws Exception {
     // The real block interval: the move to a new host must fit in two blocks of silence.
-    cluster = TestCluster.start(directory, ClusterSpec.create(JOINED_LEDGER, 3));
+    cluster = TestCluster.startCluster(directory, ClusterSpec.createSpec(JOINED_LEDGER, 3));
     createCertificate();
     assignHost("first-host");
     cluster.environment.putAll(
@@ -83,7 +83,7 @@ class OperatorIT {
         .runCluster(
             "fund",
             "--account",
-            KeyFiles.read(operatorKey).getPublicKey(),
+            KeyFiles.readKeyFile(operatorKey).getPublicKey(),
             "--amount",
             5_000_000_000L)
         .requireSuccess();
@@ -130,7 +130,7 @@ class OperatorIT {
     StringBuilder rows =
         new StringBuilder(
             "public_key,balance\n"
-                + KeyFiles.create(customer, JOINED_LEDGER).getPublicKey()
+                + KeyFiles.createKeyFile(customer, JOINED_LEDGER).getPublicKey()
                 + ",1000\n");
     for (int index = 1; index < CUSTOMER_COUNT; index++) {
       rows.append(Hashing.hashBytes(Integer.toString(index).getBytes(StandardCharsets.UTF_8)))
@@ -162,14 +162,14 @@ class OperatorIT {
       config = config.replace(":" + previous.get(port), ":" + cluster.environment.get(port));
     }
     Files.writeString(configFile, config);
-    node.stop();
+    node.stopProcess();
     startNode();
     runSection("Change the address").requireSuccess();
   }
 
   private void assignHost(String name) throws IOException {
     operatorDirectory = directory.resolve(name);
-    List<Integer> ports = PortReservations.reserve(directory, 3);
+    List<Integer> ports = PortReservations.reservePorts(directory, 3);
     cluster.environment.putAll(
         Map.of(
             "DIR", operatorDirectory.toString(),
@@ -191,7 +191,7 @@ class OperatorIT {
                         word.replace("/opt/tarnwell", CommandRun.ROOT.toString())
                             .replace("/var/lib/tarnwell", operatorDirectory.toString()))
                 .toList());
-    node.start();
+    node.startProcess();
   }
 
   private CommandRun runSection(String heading) throws Exception {

@@ -110,7 +110,7 @@ final class PaymentLoad implements AutoCloseable {
       Address recipient = wallets.get(random.nextInt(wallets.size())).getAddress();
       SignedRequest signed =
           sender.preparePayment(UUID.randomUUID(), recipient, random.nextLong(1, 1000), "").join();
-      RequestResult result = client.send(signed).join();
+      RequestResult result = client.sendRequest(signed).join();
       payments.add(new Payment(signed.request(), result));
       if (result.status() == Status.COMPLETED) {
         completions.release();

@@ -23,7 +23,8 @@ class RestartIT {
   @Test
   void killingEveryProcessLosesNoAcknowledgedTransfer() throws Exception {
     try (TestCluster cluster =
-            TestCluster.start(directory, ClusterSpec.create(4, 3).withBlockIntervalMs(3000));
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(3000));
         PaymentLoad load = new PaymentLoad(cluster)) {
       for (int round = 0; round < 2; round++) {
         load.waitForPayments(300);
@@ -42,11 +43,11 @@ class RestartIT {
    */
   @Test
   void rollingRestartLosesNothingAndDeposesNobody() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, ClusterSpec.create(6, 5));
+    try (TestCluster cluster = TestCluster.startCluster(directory, ClusterSpec.createSpec(6, 5));
         PaymentLoad load = new PaymentLoad(cluster)) {
       for (ManagedProcess process : cluster.processes.listProcesses()) {
         load.waitForPayments(100);
-        process.stop();
+        process.stopProcess();
         cluster.runCluster("up").requireSuccess();
       }
       // An accusation made during the last restart reaches the chain within two blocks.
@@ -65,7 +66,8 @@ class RestartIT {
   @Test
   void walletCommandsPayWhileTheChainIsDown() throws Exception {
     try (TestCluster cluster =
-        TestCluster.start(directory, ClusterSpec.create(4, 3).withBlockIntervalMs(3000))) {
+        TestCluster.startCluster(
+            directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(3000))) {
       Path payer = directory.resolve("payer.key");
       String payerAddress = cluster.createWallet(payer, 0);
       cluster.runCluster("fund", "--to", payerAddress, "--amount", 1000).requireSuccess();
@@ -74,9 +76,9 @@ class RestartIT {
       String payeeAddress = cluster.runWallet("address", payee).getString("address");
       Object[] payment = {"--to", payeeAddress, "--amount", 100};
 
-      cluster.processes.getChain().pause();
+      cluster.processes.getChain().pauseProcess();
       cluster.runWallet("pay", payer, payment).requireSuccess();
-      cluster.processes.getChain().kill();
+      cluster.processes.getChain().killProcess();
       cluster.runWallet("pay", payer, payment).requireSuccess();
       assertThat(cluster.getBalance(payer)).isEqualTo("798");
 

@@ -38,7 +38,8 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Omits the optimizing compiler, which would take most of a two-core machine. */
-  static TestCluster start(Path directory, ClusterSpec spec, String... jvmFlags) throws Exception {
+  static TestCluster startCluster(Path directory, ClusterSpec spec, String... jvmFlags)
+      throws Exception {
     List<String> flags = new ArrayList<>(List.of(jvmFlags));
     flags.add("-XX:TieredStopAtLevel=1");
     TestCluster cluster =
@@ -47,7 +48,7 @@ final class TestCluster implements AutoCloseable {
             new ClusterBuilder(spec)
                 .setLaunchOptions(
                     new LaunchOptions(LaunchOptions.DEFAULT.nodeMainClass(), null, flags))
-                .build(directory.resolve("cluster")));
+                .buildCluster(directory.resolve("cluster")));
     try {
       cluster.runCluster("up").requireSuccess();
     } catch (Exception | AssertionError failure) {
@@ -98,7 +99,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   NetworkClient openClient() throws IOException {
-    return NetworkClient.open(
+    return NetworkClient.openNetwork(
         processes.getNetworkFile(),
         ClientOptions.DEFAULTS.withTimeout(TIMEOUT).withExpiryBlocks(Limits.MAX_EXPIRY_BLOCKS));
   }
@@ -106,10 +107,10 @@ final class TestCluster implements AutoCloseable {
   /** Opens a new wallet, and pays it balance from the wallet of the ledger's first operator. */
   Wallet openWallet(NetworkClient client, int ledger, long balance) throws IOException {
     Wallet wallet = client.getWallet(ledger, KeyFiles.generateSeed());
-    assertThat(wallet.open().join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.openWallet().join().status()).isEqualTo(Status.COMPLETED);
     if (balance > 0) {
       Wallet operator = client.loadWallet(processes.getNode(ledger).getFiles().getKeyFile());
-      assertThat(operator.pay(wallet.getAddress(), balance, "").join().status())
+      assertThat(operator.sendPayment(wallet.getAddress(), balance, "").join().status())
           .isEqualTo(Status.COMPLETED);
     }
     return wallet;

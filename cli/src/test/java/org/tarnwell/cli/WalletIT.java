@@ -64,7 +64,7 @@ class WalletIT {
             "--block-interval",
             "2s")
         .requireSuccess();
-    cluster = new TestCluster(clusterDirectory, LocalCluster.open(path));
+    cluster = new TestCluster(clusterDirectory, LocalCluster.openCluster(path));
   }
 
   @AfterAll
@@ -82,14 +82,14 @@ class WalletIT {
     payer = directory.resolve("payer.key");
     payee = directory.resolve("payee.key");
     try (NetworkClient client = cluster.openClient()) {
-      KeyFiles.create(payer, 0);
-      KeyFiles.create(payee, 1);
-      client.loadWallet(payer).open().join();
-      client.loadWallet(payee).open().join();
+      KeyFiles.createKeyFile(payer, 0);
+      KeyFiles.createKeyFile(payee, 1);
+      client.loadWallet(payer).openWallet().join();
+      client.loadWallet(payee).openWallet().join();
       payeeAddress = client.loadWallet(payee).getAddress().toString();
       client
           .loadWallet(cluster.processes.getNode(0).getFiles().getKeyFile())
-          .pay(client.loadWallet(payer).getAddress(), 1000, "")
+          .sendPayment(client.loadWallet(payer).getAddress(), 1000, "")
           .join();
     }
   }
@@ -178,7 +178,7 @@ class WalletIT {
     UUID expiredId = UUID.randomUUID();
     try (NetworkClient client = cluster.openClient()) {
       Wallet wallet = client.loadWallet(payer);
-      Address recipient = Address.parse(payeeAddress);
+      Address recipient = Address.parseAddress(payeeAddress);
       storePendingRequest(wallet.preparePayment(liveId, recipient, 100, "").join());
       storePendingRequest(
           wallet.signRequest(expiredId, 0, new Action.Transfer(recipient, 100, 1, "")));
@@ -208,7 +208,7 @@ class WalletIT {
                 signed.request().id());
     Files.write(
         Files.createDirectories(directory.resolve("payer.key.pending")).resolve(name),
-        Json.write(Map.of("version", 1, "request", signed)));
+        Json.writeValue(Map.of("version", 1, "request", signed)));
   }
 
   @Test
@@ -234,7 +234,7 @@ class WalletIT {
         .runWallet("pay", payer, "--to", payeeAddress, "--amount", 1000)
         .requireFailure("insufficient_funds");
     Address unopened =
-        new Address(1, KeyFiles.create(directory.resolve("unopened.key"), 1).getPublicKey());
+        new Address(1, KeyFiles.createKeyFile(directory.resolve("unopened.key"), 1).getPublicKey());
     assertThat(
             cluster
                 .runWallet("pay", payer, "--to", unopened, "--amount", 5)
@@ -256,13 +256,16 @@ class WalletIT {
       Wallet wallet = client.loadWallet(payer);
       Request request =
           wallet
-              .preparePayment(UUID.randomUUID(), Address.parse(payeeAddress), 5, "")
+              .preparePayment(UUID.randomUUID(), Address.parseAddress(payeeAddress), 5, "")
               .join()
               .request();
-      Signer otherNetwork = KeyFiles.read(payer).createSigner(Hashing.hashBytes(new byte[] {1}));
+      Signer otherNetwork =
+          KeyFiles.readKeyFile(payer).createSigner(Hashing.hashBytes(new byte[] {1}));
       LedgerCall call =
           new LedgerCall(
-              0, false, new Call.Submit(new SignedRequest(request, otherNetwork.sign(request))));
+              0,
+              false,
+              new Call.Submit(new SignedRequest(request, otherNetwork.signRecord(request))));
       assertThat(client.callNode(cluster.processes.getNode(0).getUrl(), call).join())
           .isInstanceOfSatisfying(
               Answer.Problem.class,

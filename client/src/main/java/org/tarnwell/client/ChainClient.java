@@ -77,7 +77,7 @@ public final class ChainClient {
     return signed != null
             && signed.fact() instanceof ChainFact.Route route
             && route.ledger().id() == ledger
-            && verifier.verify(network.chainKey(), route, signed.signature())
+            && verifier.verifySignature(network.chainKey(), route, signed.signature())
         ? route
         : null;
   }
@@ -107,7 +107,7 @@ public final class ChainClient {
    */
   public CompletableFuture<BlockPage> getBlocks(long fromHeight, boolean waitForBlock) {
     String path = "/v1/blocks?from=" + fromHeight + (waitForBlock ? "&wait=true" : "");
-    return exchange(
+    return sendRequest(
         path,
         null,
         body -> {
@@ -124,8 +124,8 @@ public final class ChainClient {
 
   /** Completes when the chain has queued transaction, which does not prove that it will apply. */
   public CompletableFuture<Transaction> submitTransaction(Transaction transaction) {
-    return exchange(
-        "/v1/transactions", format.encode(Transaction.class, transaction), _ -> transaction);
+    return sendRequest(
+        "/v1/transactions", format.encodeValue(Transaction.class, transaction), _ -> transaction);
   }
 
   /**
@@ -142,7 +142,7 @@ public final class ChainClient {
       throws InterruptedException {
     ChainFact.Account account = retryQuery(() -> getAccount(signer.getPublicKey()), deadlineNs);
     AccountOrder order = new AccountOrder(account.key(), account.nonce(), instruction);
-    Transaction transaction = new Transaction.Order(order, signer.sign(order));
+    Transaction transaction = new Transaction.Order(order, signer.signRecord(order));
     try {
       return waitForOrder(order, transaction, account.chainHeight() + 1, deadlineNs);
     } catch (ClientException exception) {
@@ -181,7 +181,7 @@ public final class ChainClient {
       throws InterruptedException {
     while (true) {
       try {
-        return Scheduler.await(
+        return Scheduler.awaitResult(
             query
                 .get()
                 .copy()
@@ -274,7 +274,7 @@ public final class ChainClient {
 
   private <T extends Record & ChainFact> CompletableFuture<T> getFact(
       String path, Class<T> type, Predicate<T> isRequested) {
-    return exchange(
+    return sendRequest(
         path,
         null,
         body -> {
@@ -293,17 +293,17 @@ public final class ChainClient {
   }
 
   private void verifySignature(Record value, Signature signature) {
-    if (!verifier.verify(network.chainKey(), value, signature)) {
+    if (!verifier.verifySignature(network.chainKey(), value, signature)) {
       throw new VerificationException(
           "the signature is not by chainKey=" + network.chainKey() + "; check network.json");
     }
   }
 
-  private <T> CompletableFuture<T> exchange(
+  private <T> CompletableFuture<T> sendRequest(
       String path, byte @Nullable [] requestBody, Function<ResponseBuffer, T> parser) {
     CompletableFuture<T> future = scheduler.createFuture();
     URI uri = NodeBatcher.resolveUri(network.chainUrl(), path);
-    transport.send(
+    transport.sendExchange(
         new Transport.Exchange(
             uri, format.getMediaType(), requestBody, timing.getExchangeTimeout()),
         new Transport.ResponseHandler() {
@@ -317,7 +317,7 @@ public final class ChainClient {
 
           @Override
           public void onData(ByteBuffer data) {
-            body.append(data);
+            body.appendData(data);
           }
 
           @Override

@@ -26,7 +26,7 @@ final class CoarseTimers {
       this.task = task;
     }
 
-    void cancel() {
+    void cancelTimer() {
       task = null;
     }
   }

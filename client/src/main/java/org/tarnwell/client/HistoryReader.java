@@ -46,7 +46,7 @@ final class HistoryReader {
   }
 
   WalletView readLatest(Address wallet, long deadlineNs) throws InterruptedException {
-    return Scheduler.await(
+    return Scheduler.awaitResult(
         readPage(wallet, true, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES, deadlineNs));
   }
 
@@ -62,7 +62,7 @@ final class HistoryReader {
       int limit = (int) Math.min(Limits.MAX_HISTORY_PAGE_ENTRIES, oldest.sequence() - 1);
       Call.Read read = new Call.Read(wallet.key(), null, oldest.sequence() - 1 - limit, limit);
       entries =
-          Scheduler.await(
+          Scheduler.awaitResult(
               caller.startCall(
                   wallet.ledger(),
                   read,
@@ -93,7 +93,7 @@ final class HistoryReader {
       WalletView view = caughtUp ? watchWallet(wallet, cursor, deadlineNs) : null;
       if (view == null) {
         view =
-            Scheduler.await(
+            Scheduler.awaitResult(
                 readPage(wallet, true, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlineNs));
       }
       for (Result.WalletEntry entry : view.entries()) {
@@ -111,7 +111,7 @@ final class HistoryReader {
     Call.Watch watch = new Call.Watch(wallet.key(), after);
     long watchDeadlineNs = Math.min(deadlineNs, System.nanoTime() + caller.getTiming().blockNs());
     try {
-      return Scheduler.await(
+      return Scheduler.awaitResult(
           caller.startCall(
               wallet.ledger(),
               watch,

@@ -27,9 +27,9 @@ public final class KeyFiles {
     return seed;
   }
 
-  /** Generates a key and writes it as {@link #write} does. */
-  public static KeyFile create(Path file, @Nullable Integer ledger) throws IOException {
-    return write(file, generateSeed(), ledger);
+  /** Generates a key and writes it as {@link #writeKeyFile} does. */
+  public static KeyFile createKeyFile(Path file, @Nullable Integer ledger) throws IOException {
+    return writeKeyFile(file, generateSeed(), ledger);
   }
 
   /**
@@ -37,8 +37,9 @@ public final class KeyFiles {
    *
    * @throws java.nio.file.FileAlreadyExistsException if file exists; a key is never overwritten
    */
-  public static KeyFile write(Path file, byte[] seed, @Nullable Integer ledger) throws IOException {
-    KeyFile key = new KeyFile(KeyFile.VERSION, Bytes.wrap(seed.clone()), ledger);
+  public static KeyFile writeKeyFile(Path file, byte[] seed, @Nullable Integer ledger)
+      throws IOException {
+    KeyFile key = new KeyFile(KeyFile.VERSION, Bytes.wrapArray(seed.clone()), ledger);
     ByteBuffer content = StandardCharsets.UTF_8.encode(Json.writeIndented(key));
     try (FileChannel channel =
         FileChannel.open(
@@ -59,9 +60,9 @@ public final class KeyFiles {
   /**
    * Reads a key file, or throws {@link MalformedException} with a message that omits its content.
    */
-  public static KeyFile read(Path file) throws IOException {
+  public static KeyFile readKeyFile(Path file) throws IOException {
     try {
-      return Json.read(KeyFile.class, Files.readAllBytes(file));
+      return Json.readValue(KeyFile.class, Files.readAllBytes(file));
     } catch (MalformedException exception) {
       // The parser's message may quote the secret.
       throw new MalformedException(

@@ -60,7 +60,7 @@ final class LedgerCallTask<T> {
         call instanceof Call.Watch ? deadlineNs : startNs + timing.getEscalationDelayNs();
   }
 
-  CompletableFuture<T> start() {
+  CompletableFuture<T> startCall() {
     result.whenComplete((_, _) -> releaseResources());
     if (directory.findRoute() != null && directory.isOutdated()) {
       synchronized (this) {
@@ -69,7 +69,7 @@ final class LedgerCallTask<T> {
       }
       directory.refreshRoute().whenComplete((_, _) -> onRouteChange());
     }
-    advance();
+    advanceCall();
     return result;
   }
 
@@ -85,14 +85,14 @@ final class LedgerCallTask<T> {
   /** Timers share a thread's task, which an exception from one call's listener must not end. */
   private void advanceOrFail() {
     try {
-      advance();
+      advanceCall();
     } catch (RuntimeException exception) {
       result.completeExceptionally(exception);
     }
   }
 
   /** Sends the attempts that are due, and sets the timer for the next ones. */
-  private void advance() {
+  private void advanceCall() {
     long nowNs = System.nanoTime();
     if (result.isDone()) {
       return;
@@ -272,7 +272,7 @@ final class LedgerCallTask<T> {
 
   private synchronized void setTimer(long timeNs) {
     if (timer != null) {
-      timer.cancel();
+      timer.cancelTimer();
     }
     if (!result.isDone()) {
       timer =
@@ -289,7 +289,7 @@ final class LedgerCallTask<T> {
 
   private synchronized void releaseResources() {
     if (timer != null) {
-      timer.cancel();
+      timer.cancelTimer();
     }
     if (waiting) {
       directory.removeWaitingCall(this);

@@ -40,7 +40,7 @@ final class LedgerCaller {
 
   <T> CompletableFuture<T> startCall(
       int ledger, Call call, long deadlineNs, AnswerHandler<T> handler) {
-    return new LedgerCallTask<>(this, getDirectory(ledger), call, deadlineNs, handler).start();
+    return new LedgerCallTask<>(this, getDirectory(ledger), call, deadlineNs, handler).startCall();
   }
 
   void sendAttempt(String nodeUrl, NodeBatcher.Attempt attempt) {
@@ -59,11 +59,11 @@ final class LedgerCaller {
       attempt
           .receiver()
           .accept(
-              Answer.Problem.create(
+              Answer.Problem.createProblem(
                   ProblemCode.UNAVAILABLE, "invalid apiUrl: " + exception.getMessage()));
       return;
     }
-    batcher.enqueue(attempt);
+    batcher.enqueueAttempt(attempt);
   }
 
   LedgerDirectory getDirectory(int ledger) {

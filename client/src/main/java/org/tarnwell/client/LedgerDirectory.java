@@ -113,7 +113,7 @@ final class LedgerDirectory {
       if (query == null) {
         CompletableFuture<LedgerRoute> newQuery = scheduler.createFuture();
         routeQuery = newQuery;
-        scheduler.schedule(
+        scheduler.scheduleTask(
             lastQueryEndNs + timing.getPollIntervalNs() - System.nanoTime(),
             () -> queryRoute(newQuery));
         return newQuery;
@@ -156,7 +156,7 @@ final class LedgerDirectory {
               epochQueries.computeIfAbsent(epoch, this::queryEpoch);
           query.whenComplete(
               (_, _) ->
-                  scheduler.schedule(
+                  scheduler.scheduleTask(
                       timing.getPollIntervalNs(), () -> epochQueries.remove(epoch, query)));
           return query;
         });
@@ -206,7 +206,7 @@ final class LedgerDirectory {
             result.complete(stored);
           }
         };
-    scheduler.schedule(timing.getEscalationDelayNs(), useStoredRoute);
+    scheduler.scheduleTask(timing.getEscalationDelayNs(), useStoredRoute);
     chain
         .getRoute(ledger)
         .whenComplete(
@@ -238,7 +238,7 @@ final class LedgerDirectory {
                 cached.chainHeight() < fact.chainHeight()
                     && cached.epoch().state() != EpochRecord.State.ENDED
                     && cached.epoch().state() != EpochRecord.State.CANCELLED);
-    LedgerRoute newRoute = LedgerRoute.create(fact);
+    LedgerRoute newRoute = LedgerRoute.createRoute(fact);
     route = newRoute;
     if (newRoute.successorUrl() == null) {
       usesSuccessor = false;

@@ -24,7 +24,7 @@ record LedgerRoute(
     @Nullable String successorUrl,
     Set<String> memberUrls,
     Set<String> currentMemberUrls) {
-  static LedgerRoute create(ChainFact.Route fact) {
+  static LedgerRoute createRoute(ChainFact.Route fact) {
     Map<Integer, String> urls = new HashMap<>();
     fact.operators().forEach(operator -> urls.put(operator.id(), operator.apiUrl()));
     EpochRecord current = fact.epochs().getFirst();

@@ -74,13 +74,14 @@ public final class NetworkClient implements AutoCloseable {
     this.requests = new RequestTracker(caller, history, proofs, verifier, clock);
   }
 
-  public static NetworkClient open(Path networkFile) throws IOException {
-    return open(networkFile, ClientOptions.DEFAULTS);
+  public static NetworkClient openNetwork(Path networkFile) throws IOException {
+    return openNetwork(networkFile, ClientOptions.DEFAULTS);
   }
 
-  public static NetworkClient open(Path networkFile, ClientOptions options) throws IOException {
+  public static NetworkClient openNetwork(Path networkFile, ClientOptions options)
+      throws IOException {
     return new NetworkClient(
-        Json.read(NetworkDescriptor.class, Files.readAllBytes(networkFile)), options);
+        Json.readValue(NetworkDescriptor.class, Files.readAllBytes(networkFile)), options);
   }
 
   public NetworkDescriptor getNetwork() {
@@ -93,7 +94,7 @@ public final class NetworkClient implements AutoCloseable {
 
   /** Returns the wallet of a key file that names its ledger. Contacts nobody. */
   public Wallet loadWallet(Path keyFile) throws IOException {
-    KeyFile key = KeyFiles.read(keyFile);
+    KeyFile key = KeyFiles.readKeyFile(keyFile);
     Integer ledger = key.ledger();
     if (ledger == null) {
       throw new IllegalArgumentException(
@@ -122,7 +123,7 @@ public final class NetworkClient implements AutoCloseable {
           int ledgerCount = chain.retryQuery(chain::getSummary, deadlineNs).ledgerCount();
           int concurrency = 16;
           for (int first = 0; first < ledgerCount; first += concurrency) {
-            Scheduler.await(
+            Scheduler.awaitResult(
                 CompletableFuture.allOf(
                     IntStream.range(first, Math.min(ledgerCount, first + concurrency))
                         .mapToObj(this::getRoute)
@@ -162,21 +163,21 @@ public final class NetworkClient implements AutoCloseable {
         .thenApply(_ -> clock.getVerifiedHeight() + options.expiryBlocks());
   }
 
-  public CompletableFuture<RequestResult> send(SignedRequest request) {
-    return send(request, options.timeout());
+  public CompletableFuture<RequestResult> sendRequest(SignedRequest request) {
+    return sendRequest(request, options.timeout());
   }
 
   /**
    * Sends the same bytes until the request has a final status, or returns UNKNOWN after timeout.
    * Repeating it is safe. Fails with {@link ConflictException} if the id had other content.
    */
-  public CompletableFuture<RequestResult> send(SignedRequest request, Duration timeout) {
+  public CompletableFuture<RequestResult> sendRequest(SignedRequest request, Duration timeout) {
     return requests.sendRequest(request, Timing.computeDeadlineNs(timeout));
   }
 
   /**
-   * As {@link #send}, for an id that may have been signed before with another expiry. The request
-   * leaves this process only if the verified history has no entry for the id.
+   * As {@link #sendRequest}, for an id that may have been signed before with another expiry. The
+   * request leaves this process only if the verified history has no entry for the id.
    */
   public CompletableFuture<RequestResult> sendIfAbsent(SignedRequest request) {
     return requests.sendIfAbsent(request, computeDeadlineNs());
@@ -305,7 +306,7 @@ public final class NetworkClient implements AutoCloseable {
   /** Cancels all pending futures. Requests already sent may still apply. */
   @Override
   public void close() {
-    scheduler.close();
+    scheduler.stopThreads();
     transport.close();
   }
 

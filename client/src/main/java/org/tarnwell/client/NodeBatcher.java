@@ -86,7 +86,7 @@ final class NodeBatcher {
     return URI.create(baseUrl.endsWith("/") ? baseUrl + path.substring(1) : baseUrl + path);
   }
 
-  void enqueue(Attempt attempt) {
+  void enqueueAttempt(Attempt attempt) {
     options.listener().onSend(nodeUrl, attempt.call);
     boolean accepted;
     List<Attempt> batch;
@@ -98,7 +98,7 @@ final class NodeBatcher {
     if (!accepted) {
       deliverAnswer(
           attempt,
-          Answer.Problem.create(
+          Answer.Problem.createProblem(
               ProblemCode.OVERLOADED,
               "the client has queued " + MAX_QUEUED_CALLS + " calls for this node"));
     }
@@ -119,7 +119,7 @@ final class NodeBatcher {
     if (waitNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
       if (!flushScheduled) {
         flushScheduled = true;
-        scheduler.schedule(waitNs, this::onFlushTimer);
+        scheduler.scheduleTask(waitNs, this::onFlushTimer);
       }
       return List.of();
     }
@@ -155,8 +155,8 @@ final class NodeBatcher {
           maxItemBytes = Json.MAX_DOCUMENT_BYTES;
         }
       }
-      byte[] body = options.format().encode(Batch.class, new Batch(calls));
-      transport.send(
+      byte[] body = options.format().encodeValue(Batch.class, new Batch(calls));
+      transport.sendExchange(
           new Transport.Exchange(batchUri, options.format().getMediaType(), body, exchangeTimeout),
           new BatchResponse(batch, maxItemBytes));
     }
@@ -185,7 +185,7 @@ final class NodeBatcher {
 
     @Override
     public void onData(ByteBuffer data) {
-      body.append(data);
+      body.appendData(data);
       if (status == 200) {
         body.drainItems(this::onItem);
       }
@@ -195,7 +195,7 @@ final class NodeBatcher {
     public void onComplete() {
       finishBatch(
           status == 200
-              ? Answer.Problem.create(
+              ? Answer.Problem.createProblem(
                   ProblemCode.UNAVAILABLE, "the batch response ended without an answer")
               : body.decodeProblem(status));
     }
@@ -204,7 +204,7 @@ final class NodeBatcher {
     public void onFailure(Throwable failure) {
       Throwable cause = Scheduler.unwrapFailure(failure);
       finishBatch(
-          Answer.Problem.create(
+          Answer.Problem.createProblem(
               cause instanceof MalformedException ? ProblemCode.MALFORMED : ProblemCode.UNAVAILABLE,
               "exchange failed: " + cause));
     }

@@ -128,7 +128,7 @@ final class RequestTracker {
               Answer.Outcome outcome;
               try {
                 outcome =
-                    Scheduler.await(
+                    Scheduler.awaitResult(
                         caller.startCall(
                             wallet.ledger(),
                             call,
@@ -141,15 +141,16 @@ final class RequestTracker {
                 }
                 WalletView latest = history.readLatest(wallet, deadlineNs);
                 if (!history.containsRequest(wallet, id, latest, deadlineNs)) {
-                  return Scheduler.await(onAbsent.apply(latest));
+                  return Scheduler.awaitResult(onAbsent.apply(latest));
                 }
                 outcome =
-                    Scheduler.await(caller.startCall(wallet.ledger(), call, deadlineNs, handler));
+                    Scheduler.awaitResult(
+                        caller.startCall(wallet.ledger(), call, deadlineNs, handler));
               }
               if (request != null) {
                 requireSameContent(request, outcome);
               }
-              return Scheduler.await(finishRequest(wallet, id, outcome, deadlineNs));
+              return Scheduler.awaitResult(finishRequest(wallet, id, outcome, deadlineNs));
             })
         .exceptionally(failure -> createUnknown(id, null, failure));
   }
@@ -258,7 +259,8 @@ final class RequestTracker {
 
     @Override
     public Disposition classifyProblem(Answer.Problem problem) {
-      if (problem.code() == ProblemCode.BAD_SIGNATURE && !verifier.verify(signed.createCheck())) {
+      if (problem.code() == ProblemCode.BAD_SIGNATURE
+          && !verifier.verifySignature(signed.createCheck())) {
         return Disposition.FAIL;
       }
       boolean mayBeExpired =

@@ -25,7 +25,7 @@ final class ResponseBuffer {
     this.maxBytes = maxBytes;
   }
 
-  void append(ByteBuffer data) {
+  void appendData(ByteBuffer data) {
     int count = data.remaining();
     if (count > maxBytes - length) {
       throw new MalformedException("response item exceeds maxBytes=" + maxBytes);
@@ -50,15 +50,15 @@ final class ResponseBuffer {
   }
 
   <T> T decodeAll(Class<T> type) {
-    return format.decode(type, bytes, 0, length);
+    return format.decodeValue(type, bytes, 0, length);
   }
 
   /** Interprets the body as an RFC 9457 document, or only the status if a proxy answered. */
   Answer.Problem decodeProblem(int status) {
     try {
-      if (WireFormat.JSON.decode(Object.class, bytes, 0, length) instanceof Map<?, ?> document
+      if (WireFormat.JSON.decodeValue(Object.class, bytes, 0, length) instanceof Map<?, ?> document
           && document.get("code") instanceof String code) {
-        return Answer.Problem.create(
+        return Answer.Problem.createProblem(
             ProblemCode.valueOf(code.toUpperCase(Locale.ROOT)),
             String.valueOf(document.get("detail")));
       }
@@ -69,7 +69,7 @@ final class ResponseBuffer {
   }
 
   private static Answer.Problem createProblem(int status) {
-    return Answer.Problem.create(
+    return Answer.Problem.createProblem(
         status == ProblemCode.OVERLOADED.getHttpStatus()
             ? ProblemCode.OVERLOADED
             : ProblemCode.UNAVAILABLE,
@@ -90,7 +90,8 @@ final class ResponseBuffer {
       if (length - offset - Integer.BYTES < frameBytes) {
         break;
       }
-      consumer.accept(format.decode(Batch.Item.class, bytes, offset + Integer.BYTES, frameBytes));
+      consumer.accept(
+          format.decodeValue(Batch.Item.class, bytes, offset + Integer.BYTES, frameBytes));
       offset += Integer.BYTES + frameBytes;
     }
     return offset;
@@ -100,7 +101,7 @@ final class ResponseBuffer {
     int offset = 0;
     for (int index = scannedLength; index < length; index++) {
       if (bytes[index] == '\n') {
-        consumer.accept(format.decode(Batch.Item.class, bytes, offset, index - offset));
+        consumer.accept(format.decodeValue(Batch.Item.class, bytes, offset, index - offset));
         offset = index + 1;
       }
     }

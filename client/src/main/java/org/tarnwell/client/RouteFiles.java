@@ -17,7 +17,7 @@ import org.tarnwell.protocol.encoding.MalformedException;
 record RouteFiles(Path directory) {
   @Nullable SignedFact findRoute(int ledger) {
     try {
-      return Json.read(SignedFact.class, Files.readAllBytes(getFile(ledger)));
+      return Json.readValue(SignedFact.class, Files.readAllBytes(getFile(ledger)));
     } catch (IOException | MalformedException _) {
       return null;
     }
@@ -27,7 +27,7 @@ record RouteFiles(Path directory) {
     Path partial = directory.resolve(UUID.randomUUID() + ".partial");
     try {
       Files.createDirectories(directory);
-      Files.write(partial, Json.write(route));
+      Files.write(partial, Json.writeValue(route));
       Files.move(partial, getFile(ledger), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException _) {
       partial.toFile().delete();

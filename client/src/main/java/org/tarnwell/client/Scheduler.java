@@ -25,7 +25,7 @@ final class Scheduler {
 
   private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet(4096);
   private final CoarseTimers coarseTimers =
-      new CoarseTimers((task, delayNs) -> schedule(delayNs, task));
+      new CoarseTimers((task, delayNs) -> scheduleTask(delayNs, task));
   private volatile boolean closed;
 
   Scheduler() {
@@ -41,7 +41,7 @@ final class Scheduler {
     }
   }
 
-  Future<?> schedule(long delayNs, Runnable task) {
+  Future<?> scheduleTask(long delayNs, Runnable task) {
     return timers
         .get(ThreadLocalRandom.current().nextInt(timers.size()))
         .schedule(task, delayNs, TimeUnit.NANOSECONDS);
@@ -84,14 +84,14 @@ final class Scheduler {
     return future;
   }
 
-  void close() {
+  void stopThreads() {
     closed = true;
     pendingFutures.forEach(Scheduler::failClosed);
     timers.forEach(ScheduledThreadPoolExecutor::shutdownNow);
   }
 
   /** Blocks for a result, and throws a failure as it was thrown. */
-  static <T> T await(CompletableFuture<T> future) throws InterruptedException {
+  static <T> T awaitResult(CompletableFuture<T> future) throws InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException exception) {

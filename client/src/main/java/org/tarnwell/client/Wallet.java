@@ -38,10 +38,10 @@ public final class Wallet {
   /** Signs a request with a chosen expiry. Sends nothing. */
   public SignedRequest signRequest(UUID id, long expiry, Action action) {
     Request request = new Request(address, id, expiry, action);
-    return new SignedRequest(request, signer.sign(request));
+    return new SignedRequest(request, signer.signRecord(request));
   }
 
-  /** Signs a request for {@link NetworkClient#send}. Persist it first to survive a crash. */
+  /** Signs a request for {@link NetworkClient#sendRequest}. Persist it first to survive a crash. */
   public CompletableFuture<SignedRequest> prepareRequest(UUID id, Action action) {
     return client
         .chooseExpiry(address.ledger())
@@ -61,23 +61,24 @@ public final class Wallet {
 
   /** Signs and sends an action under an id that was never signed before. */
   public CompletableFuture<RequestResult> submitAction(UUID id, Action action) {
-    return prepareRequest(id, action).thenCompose(client::send);
+    return prepareRequest(id, action).thenCompose(client::sendRequest);
   }
 
   /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
-  public CompletableFuture<RequestResult> open() {
+  public CompletableFuture<RequestResult> openWallet() {
     return submitAction(RequestIds.createId(), new Action.Open());
   }
 
   /** Pays under a new id. */
-  public CompletableFuture<RequestResult> pay(Address recipient, long amount, String memo) {
-    return preparePayment(RequestIds.createId(), recipient, amount, memo).thenCompose(client::send);
+  public CompletableFuture<RequestResult> sendPayment(Address recipient, long amount, String memo) {
+    return preparePayment(RequestIds.createId(), recipient, amount, memo)
+        .thenCompose(client::sendRequest);
   }
 
   /**
    * Pays once per id: a repeat returns the first outcome, or fails with {@link ConflictException}.
    */
-  public CompletableFuture<RequestResult> pay(
+  public CompletableFuture<RequestResult> sendPayment(
       UUID id, Address recipient, long amount, String memo) {
     return preparePayment(id, recipient, amount, memo).thenCompose(client::sendIfAbsent);
   }
@@ -103,13 +104,13 @@ public final class Wallet {
   }
 
   /** Moves amount from a chain account into this open wallet, and returns the DEPOSIT entry. */
-  public CompletableFuture<Result.WalletEntry> deposit(Signer account, long amount) {
+  public CompletableFuture<Result.WalletEntry> depositFunds(Signer account, long amount) {
     long deadlineNs = client.computeDeadlineNs();
     return client
         .getScheduler()
         .runBlocking(
             () -> {
-              long after = Scheduler.await(getBalance()).cursor();
+              long after = Scheduler.awaitResult(getBalance()).cursor();
               long blockHeight =
                   client
                       .getChain()
@@ -143,7 +144,7 @@ public final class Wallet {
    * Moves amount to a chain account. COMPLETED means that the chain has paid. After UNKNOWN, repeat
    * the call with the same id, or call {@link #resumeWithdrawal}.
    */
-  public CompletableFuture<RequestResult> withdraw(UUID id, PublicKey account, long amount) {
+  public CompletableFuture<RequestResult> withdrawFunds(UUID id, PublicKey account, long amount) {
     long deadlineNs = client.computeDeadlineNs();
     return prepareRequest(id, new Action.Withdraw(account, amount))
         .thenCompose(client::sendIfAbsent)

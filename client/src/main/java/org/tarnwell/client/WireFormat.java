@@ -19,13 +19,13 @@ public enum WireFormat {
     return mediaType;
   }
 
-  public <T> byte[] encode(Class<T> type, T value) {
-    return this == BINARY ? Encoding.encode(type, value) : Json.write(value);
+  public <T> byte[] encodeValue(Class<T> type, T value) {
+    return this == BINARY ? Encoding.encodeValue(type, value) : Json.writeValue(value);
   }
 
-  public <T> T decode(Class<T> type, byte[] bytes, int offset, int length) {
+  public <T> T decodeValue(Class<T> type, byte[] bytes, int offset, int length) {
     return this == BINARY
-        ? Encoding.decode(type, bytes, offset, length)
-        : Json.read(type, Arrays.copyOfRange(bytes, offset, offset + length));
+        ? Encoding.decodeValue(type, bytes, offset, length)
+        : Json.readValue(type, Arrays.copyOfRange(bytes, offset, offset + length));
   }
 }

@@ -66,7 +66,7 @@ final class ClientVectorBuilder {
   }
 
   private List<RequestCase> listRequests() {
-    Bytes seed = Bytes.wrap(Hashing.hashBytes(new byte[] {10}).getArray());
+    Bytes seed = Bytes.wrapArray(Hashing.hashBytes(new byte[] {10}).getArray());
     List<RequestCase> cases = new ArrayList<>();
     for (Action action :
         List.of(
@@ -80,18 +80,18 @@ final class ClientVectorBuilder {
           new RequestCase(
               action.getClass().getSimpleName(),
               seed,
-              new SignedRequest(request, SIGNER.sign(request)),
-              Bytes.wrap(Encoding.encode(Request.class, request)),
-              Hashing.hash(request),
+              new SignedRequest(request, SIGNER.signRecord(request)),
+              Bytes.wrapArray(Encoding.encodeValue(Request.class, request)),
+              Hashing.hashRecord(request),
               true));
     }
     cases.add(
         new RequestCase(
             "signature of another request",
             seed,
-            new SignedRequest(localRequest, SIGNER.sign(remoteRequest)),
-            Bytes.wrap(Encoding.encode(Request.class, localRequest)),
-            Hashing.hash(localRequest),
+            new SignedRequest(localRequest, SIGNER.signRecord(remoteRequest)),
+            Bytes.wrapArray(Encoding.encodeValue(Request.class, localRequest)),
+            Hashing.hashRecord(localRequest),
             false));
     return cases;
   }
@@ -291,7 +291,7 @@ final class ClientVectorBuilder {
       List<Result.WalletEntry> entries = new ArrayList<>(full.entries());
       entries.set(
           index,
-          Json.read(
+          Json.readValue(
               Result.WalletEntry.class,
               Json.writeString(entries.get(index))
                   .replace("\"memo\":\"\"", "\"memo\":\"forged\"")));

@@ -37,7 +37,7 @@ class ClientVectorsTest {
     if (System.getProperty("updateVectors") != null) {
       Files.writeString(file, Json.writeIndented(new ClientVectorBuilder().buildVectors()));
     }
-    vectors = Json.read(ClientVectors.class, Files.readAllBytes(file));
+    vectors = Json.readValue(ClientVectors.class, Files.readAllBytes(file));
     verifier = new Verifier(Ed25519.SCHEME, vectors.networkId());
     proofs = createProofVerifier(vectors.epochs());
   }
@@ -56,7 +56,7 @@ class ClientVectorsTest {
       assertThat(signer.signDigest(vector.hash()).equals(vector.signed().signature()))
           .as(vector.description())
           .isEqualTo(vector.valid());
-      assertThat(verifier.verify(vector.signed().createCheck()))
+      assertThat(verifier.verifySignature(vector.signed().createCheck()))
           .as(vector.description())
           .isEqualTo(vector.valid());
     }
@@ -104,7 +104,7 @@ class ClientVectorsTest {
 
   @Test
   void refusesEveryFlippedByteOfAReceipt() {
-    byte[] encoding = Encoding.encode(Receipt.class, vectors.receipts().getFirst().receipt());
+    byte[] encoding = Encoding.encodeValue(Receipt.class, vectors.receipts().getFirst().receipt());
     Random random = new Random(1);
     for (int index = 0; index < encoding.length; index++) {
       byte[] corrupt = encoding.clone();
@@ -112,7 +112,8 @@ class ClientVectorsTest {
       assertThat(
               isValid(
                   () ->
-                      OutcomeChecks.verifyReceipt(proofs, Encoding.decode(Receipt.class, corrupt))))
+                      OutcomeChecks.verifyReceipt(
+                          proofs, Encoding.decodeValue(Receipt.class, corrupt))))
           .as("index=%d", index)
           .isFalse();
     }

@@ -22,7 +22,7 @@ final class CoarseTimersTest {
       long timeNs = firstNs + index * 100_000L;
       CoarseTimers.Timer timer = timers.scheduleAt(timeNs, () -> fired.add(timeNs));
       if (index % 2 == 1) {
-        timer.cancel();
+        timer.cancelTimer();
       }
     }
     assertThat(precise).hasSizeBetween(6, 7);

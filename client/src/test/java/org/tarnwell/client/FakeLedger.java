@@ -213,12 +213,12 @@ final class FakeLedger {
 
   synchronized Answer.WalletPage readPage(Call.Read read) {
     WalletState state = getState(read.wallet());
-    MerkleTree states = new MerkleTree(List.of(NETWORK_ID, Hashing.hash(state)));
+    MerkleTree states = new MerkleTree(List.of(NETWORK_ID, Hashing.hashRecord(state)));
     MerkleTree nonces =
         new MerkleTree(
             read.nonce() == null
                 ? List.of()
-                : List.of(Hashing.hash(new ReadNonce(read.nonce())), NETWORK_ID));
+                : List.of(Hashing.hashRecord(new ReadNonce(read.nonce())), NETWORK_ID));
     long after =
         read.after() == Call.Read.LATEST
             ? Math.max(0, state.sequence() - read.limit())
@@ -240,7 +240,7 @@ final class FakeLedger {
             id,
             currentEpoch,
             head == null ? 1 : head.height() + 1,
-            head == null ? Hash.ZERO : Hashing.hash(head),
+            head == null ? Hash.ZERO : Hashing.hashRecord(head),
             chainHeight,
             Hash.ZERO,
             resultsRoot,
@@ -257,7 +257,7 @@ final class FakeLedger {
     Attestation attestation = new Attestation(kind, header.computeId());
     List<NodeSignature> signatures =
         signers.stream()
-            .map(signer -> new NodeSignature(signer, NODES.get(signer).sign(attestation)))
+            .map(signer -> new NodeSignature(signer, NODES.get(signer).signRecord(attestation)))
             .toList();
     return new HeaderProof(List.of(), new QuorumProof.Certificate(header, signatures));
   }

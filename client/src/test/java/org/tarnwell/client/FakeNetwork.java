@@ -120,7 +120,7 @@ final class FakeNetwork implements AutoCloseable {
   }
 
   static Answer createProblem(ProblemCode code) {
-    return Answer.Problem.create(code, "scripted");
+    return Answer.Problem.createProblem(code, "scripted");
   }
 
   @Override
@@ -136,7 +136,7 @@ final class FakeNetwork implements AutoCloseable {
     int node = Integer.parseInt(exchange.getRequestURI().getPath().split("/")[2]);
     WireFormat format = getFormat(exchange);
     byte[] body = exchange.getRequestBody().readAllBytes();
-    List<LedgerCall> calls = format.decode(Batch.class, body, 0, body.length).calls();
+    List<LedgerCall> calls = format.decodeValue(Batch.class, body, 0, body.length).calls();
     batchCount.incrementAndGet();
     receivedCalls.addAll(calls);
     exchange.sendResponseHeaders(200, 0);
@@ -156,7 +156,7 @@ final class FakeNetwork implements AutoCloseable {
   }
 
   static byte[] encodeItem(WireFormat format, Batch.Item item) {
-    byte[] bytes = format.encode(Batch.Item.class, item);
+    byte[] bytes = format.encodeValue(Batch.Item.class, item);
     return format == WireFormat.BINARY
         ? ByteBuffer.allocate(4 + bytes.length).putInt(bytes.length).put(bytes).array()
         : ByteBuffer.allocate(1 + bytes.length).put(bytes).put((byte) '\n').array();
@@ -172,12 +172,14 @@ final class FakeNetwork implements AutoCloseable {
       body = "Bad Gateway".getBytes(StandardCharsets.UTF_8);
     } else if (path[2].equals("transactions")) {
       body = exchange.getRequestBody().readAllBytes();
-      receivedTransactions.add(format.decode(Transaction.class, body, 0, body.length));
+      receivedTransactions.add(format.decodeValue(Transaction.class, body, 0, body.length));
     } else if (findFact(path) instanceof ChainFact fact) {
-      body = format.encode(SignedFact.class, new SignedFact(fact, factSigner.sign((Record) fact)));
+      body =
+          format.encodeValue(
+              SignedFact.class, new SignedFact(fact, factSigner.signRecord((Record) fact)));
     } else {
       status = 404;
-      body = Json.write(Map.of("code", "NOT_FOUND", "detail", "no such record"));
+      body = Json.writeValue(Map.of("code", "NOT_FOUND", "detail", "no such record"));
     }
     exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);

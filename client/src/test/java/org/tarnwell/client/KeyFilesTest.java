@@ -18,19 +18,19 @@ class KeyFilesTest {
   @Test
   void createsAPrivateFileAndNeverOverwrites() throws IOException {
     Path file = directory.resolve("wallet.key");
-    KeyFile key = KeyFiles.create(file, 3);
+    KeyFile key = KeyFiles.createKeyFile(file, 3);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
-    assertThatThrownBy(() -> KeyFiles.create(file, 4))
+    assertThatThrownBy(() -> KeyFiles.createKeyFile(file, 4))
         .isInstanceOf(FileAlreadyExistsException.class);
-    assertThat(KeyFiles.read(file)).isEqualTo(key);
+    assertThat(KeyFiles.readKeyFile(file)).isEqualTo(key);
     assertThat(key.toString()).doesNotContain(key.seed().toString());
   }
 
   @Test
   void errorDoesNotQuoteTheSecret() throws IOException {
     Path file = Files.writeString(directory.resolve("raw.key"), "abcdef0123456789");
-    assertThatThrownBy(() -> KeyFiles.read(file))
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file))
         .isInstanceOf(MalformedException.class)
         .hasMessageNotContaining("abcdef")
         .hasNoCause();

@@ -72,17 +72,18 @@ class NetworkClientTest {
   @EnumSource(WireFormat.class)
   void reportsEachFinalStatus(WireFormat format) {
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withFormat(format));
-    RequestResult remote = wallet.pay(RECIPIENT, 5, "invoice\n\"7\"").join();
-    RequestResult local = wallet.pay(new Address(0, RECIPIENT.key()), 5, "").join();
+    RequestResult remote = wallet.sendPayment(RECIPIENT, 5, "invoice\n\"7\"").join();
+    RequestResult local = wallet.sendPayment(new Address(0, RECIPIENT.key()), 5, "").join();
     for (RequestResult result : List.of(remote, local)) {
       assertThat(result.status()).isEqualTo(Status.COMPLETED);
       assertThat(client.verifyReceipt(result.getReceipt()).join()).isEqualTo(result.getReceipt());
       assertThat(wallet.getStatus(result.id()).join()).isEqualTo(result);
     }
-    RequestResult rejected = wallet.pay(RECIPIENT, FakeLedger.OPENING_BALANCE + 1, "").join();
+    RequestResult rejected =
+        wallet.sendPayment(RECIPIENT, FakeLedger.OPENING_BALANCE + 1, "").join();
     assertThat(rejected.status()).isEqualTo(Status.REJECTED);
     assertThat(rejected.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
-    RequestResult refunded = wallet.pay(RECIPIENT, 5, "refuse").join();
+    RequestResult refunded = wallet.sendPayment(RECIPIENT, 5, "refuse").join();
     assertThat(refunded.status()).isEqualTo(Status.REFUNDED);
     assertThat(refunded.getReceipt()).isNull();
     assertThat(wallet.getBalance().join().getBalance()).isEqualTo(FakeLedger.OPENING_BALANCE - 12);
@@ -91,7 +92,7 @@ class NetworkClientTest {
 
   @Test
   void repeatedIdIsNeverSignedOntoTheWireAgain() {
-    RequestResult first = wallet.pay(ID, RECIPIENT, 5, "").join();
+    RequestResult first = wallet.sendPayment(ID, RECIPIENT, 5, "").join();
     source.chainHeight = 500;
     network.behaviors.put(
         0,
@@ -100,8 +101,8 @@ class NetworkClientTest {
                 ? createProblem(ProblemCode.NOT_FOUND)
                 : network.answerHonestly(call));
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
-    assertThat(wallet.pay(ID, RECIPIENT, 5, "").join()).isEqualTo(first);
-    assertThatThrownBy(() -> wallet.pay(ID, RECIPIENT, 6, "").join())
+    assertThat(wallet.sendPayment(ID, RECIPIENT, 5, "").join()).isEqualTo(first);
+    assertThatThrownBy(() -> wallet.sendPayment(ID, RECIPIENT, 6, "").join())
         .cause()
         .isInstanceOfSatisfying(
             ConflictException.class,
@@ -111,16 +112,17 @@ class NetworkClientTest {
 
   @Test
   void submitReportsConflict() {
-    client.send(signPayment(130)).join();
+    client.sendRequest(signPayment(130)).join();
     SignedRequest other =
         wallet.signRequest(ID, 130, new Action.Transfer(RECIPIENT, 5, 1, "other"));
-    assertThatThrownBy(() -> client.send(other).join()).hasCauseInstanceOf(ConflictException.class);
+    assertThatThrownBy(() -> client.sendRequest(other).join())
+        .hasCauseInstanceOf(ConflictException.class);
   }
 
   @Test
   void escalatesAtOnceOnForgedAndMismatchedOutcomes() {
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
-    RequestResult earlier = wallet.pay(RECIPIENT, 5, "").join();
+    RequestResult earlier = wallet.sendPayment(RECIPIENT, 5, "").join();
     network.behaviors.put(
         0,
         call -> {
@@ -134,7 +136,7 @@ class NetworkClientTest {
         });
     network.behaviors.put(1, _ -> new Answer.Outcome(earlier.decision(), null));
     network.behaviors.put(2, _ -> new Answer.Outcome(earlier.outcome(), null));
-    RequestResult result = client.send(signPayment(130)).join();
+    RequestResult result = client.sendRequest(signPayment(130)).join();
     assertThat(result.status()).isEqualTo(Status.COMPLETED);
     assertThat(((Result.WalletEntry) result.decision().result()).id()).isEqualTo(ID);
   }
@@ -150,7 +152,7 @@ class NetworkClientTest {
                 ? createProblem(ProblemCode.OVERLOADED)
                 : network.answerHonestly(call));
     SignedRequest request = signPayment(130);
-    assertThat(client.send(request).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.COMPLETED);
     assertThat(listSubmissions()).hasSize(4).containsOnly(request);
     assertThat(network.receivedCalls).noneMatch(LedgerCall::escalate);
   }
@@ -160,13 +162,13 @@ class NetworkClientTest {
   void noProblemFromTheOperatorEndsAPayment(ProblemCode code) {
     network.behaviors.put(0, _ -> createProblem(code));
     network.behaviors.put(1, _ -> createProblem(code));
-    assertThat(wallet.pay(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test
   void escalatesOnSilence() {
     network.behaviors.put(0, _ -> null);
-    assertThat(wallet.pay(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test
@@ -176,7 +178,7 @@ class NetworkClientTest {
     List.of(0, 2, 3, 4)
         .forEach(node -> network.behaviors.put(node, _ -> createProblem(ProblemCode.UNAVAILABLE)));
     List<CompletableFuture<RequestResult>> results =
-        IntStream.range(0, 200).mapToObj(_ -> wallet.pay(RECIPIENT, 5, "")).toList();
+        IntStream.range(0, 200).mapToObj(_ -> wallet.sendPayment(RECIPIENT, 5, "")).toList();
     source.startEpoch(5, List.of(1, 3, 4));
     assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
     long pollCount =
@@ -186,7 +188,7 @@ class NetworkClientTest {
 
   @Test
   void verifiesOutcomeOfAnEndedEpoch() {
-    RequestResult first = client.send(signPayment(130)).join();
+    RequestResult first = client.sendRequest(signPayment(130)).join();
     source.startEpoch(5, List.of(1, 3, 4));
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
     assertThat(wallet.getStatus(ID).join()).isEqualTo(first);
@@ -198,7 +200,7 @@ class NetworkClientTest {
     client.prefetchRoutes().join();
     network.chainDown = true;
     Thread.sleep(20 * 40);
-    assertThat(wallet.pay(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
     assertThat(listSubmissions())
         .isNotEmpty()
         .allMatch(
@@ -217,14 +219,14 @@ class NetworkClientTest {
                             ? createProblem(ProblemCode.EXPIRED)
                             : network.answerHonestly(call)));
     SignedRequest request = signPayment(100);
-    assertThat(client.send(request, Duration.ofSeconds(1)).join().status())
+    assertThat(client.sendRequest(request, Duration.ofSeconds(1)).join().status())
         .isEqualTo(Status.UNKNOWN);
     assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.UNKNOWN);
     source.chainHeight = 101;
     // Anyone can send the wallet a credit with the same id.
     source.saveResults(
         source.createEntry(SENDER.getPublicKey(), EntryType.CREDIT, 5, ID, RECIPIENT, 1, ""));
-    assertThat(client.send(request).join().status()).isEqualTo(Status.EXPIRED);
+    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.EXPIRED);
     assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.EXPIRED);
   }
 
@@ -243,7 +245,7 @@ class NetworkClientTest {
                     call.call() instanceof Call.Submit
                         ? ProblemCode.EXPIRED
                         : ProblemCode.NOT_FOUND));
-    assertThat(client.send(request).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.COMPLETED);
     assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.COMPLETED);
   }
 
@@ -303,7 +305,7 @@ class NetworkClientTest {
 
   @Test
   void withdrawalSubmitsItsProofAndResumes() {
-    RequestResult result = wallet.withdraw(ID, RECIPIENT.key(), 9).join();
+    RequestResult result = wallet.withdrawFunds(ID, RECIPIENT.key(), 9).join();
     assertThat(result.status()).isEqualTo(Status.COMPLETED);
     assertThat(wallet.resumeWithdrawal(ID).join()).isEqualTo(result);
     assertThat(network.receivedTransactions)
@@ -315,7 +317,7 @@ class NetworkClientTest {
     network.factSigner = SENDER;
     assertThatThrownBy(() -> client.getChain().getRoute(0).join())
         .hasMessageContaining("not by chainKey");
-    assertThat(client.send(signPayment(130), Duration.ofMillis(500)).join().status())
+    assertThat(client.sendRequest(signPayment(130), Duration.ofMillis(500)).join().status())
         .isEqualTo(Status.UNKNOWN);
     assertThat(network.receivedCalls).isEmpty();
   }
@@ -325,14 +327,15 @@ class NetworkClientTest {
     network.behaviors.put(0, _ -> createProblem(ProblemCode.BAD_SIGNATURE));
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
     assertFailsWith(
-        client.send(new SignedRequest(signPayment(130).request(), signPayment(131).signature())),
+        client.sendRequest(
+            new SignedRequest(signPayment(130).request(), signPayment(131).signature())),
         ProblemCode.BAD_SIGNATURE);
   }
 
   @Test
   void closeEndsPendingOperations() {
     IntStream.range(0, 5).forEach(node -> network.behaviors.put(node, _ -> null));
-    CompletableFuture<RequestResult> pending = client.send(signPayment(130));
+    CompletableFuture<RequestResult> pending = client.sendRequest(signPayment(130));
     client.close();
     assertThatThrownBy(pending::join).hasRootCauseInstanceOf(CancellationException.class);
     assertThatThrownBy(() -> wallet.getBalance().join()).isInstanceOf(CancellationException.class);

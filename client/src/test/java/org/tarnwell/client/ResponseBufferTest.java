@@ -23,7 +23,8 @@ class ResponseBufferTest {
           .mapToObj(
               index ->
                   new Batch.Item(
-                      index, Answer.Problem.create(ProblemCode.TIMEOUT, "é\n".repeat(index))))
+                      index,
+                      Answer.Problem.createProblem(ProblemCode.TIMEOUT, "é\n".repeat(index))))
           .toList();
 
   @ParameterizedTest
@@ -73,7 +74,7 @@ class ResponseBufferTest {
     List<Batch.Item> items = new ArrayList<>();
     for (int offset = 0; offset < bytes.length; ) {
       int length = Math.min(bytes.length - offset, random.nextInt(200));
-      buffer.append(ByteBuffer.wrap(bytes, offset, length));
+      buffer.appendData(ByteBuffer.wrap(bytes, offset, length));
       buffer.drainItems(items::add);
       offset += length;
     }

@@ -64,7 +64,7 @@ class OfflineWalletIT {
 
     public static void main(String[] arguments) throws IOException {
       Path configFile = Path.of(arguments[0]);
-      NodeServer.run(
+      NodeServer.runServer(
           configFile,
           (settings, store, host) -> {
             ByzantineNode node =
@@ -76,7 +76,7 @@ class OfflineWalletIT {
 
     private static void pollTrigger(Path trigger, ByzantineNode node, NodeHost host) {
       node.setBehavior(Behavior.FORGE_TRANSFER, Files.exists(trigger));
-      host.schedule(POLL_INTERVAL_MICROS, () -> pollTrigger(trigger, node, host));
+      host.scheduleTask(POLL_INTERVAL_MICROS, () -> pollTrigger(trigger, node, host));
     }
   }
 
@@ -87,7 +87,7 @@ class OfflineWalletIT {
             .setLaunchOptions(
                 new LaunchOptions(
                     ThiefMain.class.getName(), null, List.of("-XX:TieredStopAtLevel=1")))
-            .build(directory.resolve("cluster"));
+            .buildCluster(directory.resolve("cluster"));
     Path keyFile = directory.resolve("offline.key");
     try {
       cluster.startAll(TIMEOUT);
@@ -99,11 +99,11 @@ class OfflineWalletIT {
   }
 
   private static ClusterSpec createSpec() {
-    List<LedgerSpec> ledgers = new ArrayList<>(List.of(LedgerSpec.create(List.of(1, 2, 3))));
+    List<LedgerSpec> ledgers = new ArrayList<>(List.of(LedgerSpec.createSpec(List.of(1, 2, 3))));
     for (int ledger = 1; ledger < OPERATOR_COUNT; ledger++) {
       int first = ledger + 1;
       ledgers.add(
-          LedgerSpec.create(
+          LedgerSpec.createSpec(
               IntStream.range(first, first + 3)
                   .mapToObj(
                       index ->
@@ -112,30 +112,31 @@ class OfflineWalletIT {
                                   index - ORIGINAL_COUNT, OPERATOR_COUNT - ORIGINAL_COUNT))
                   .toList()));
     }
-    return ClusterSpec.create(ledgers).withBlockIntervalMs(2000);
+    return ClusterSpec.createSpec(ledgers).withBlockIntervalMs(2000);
   }
 
   /** Pays the wallet once in every epoch, and returns the payer's address. */
   private Address replaceAllNodes(LocalCluster cluster, Path keyFile) throws Exception {
     try (NetworkClient client = openClient(cluster.getNetworkFile())) {
-      KeyFiles.create(keyFile, 0);
+      KeyFiles.createKeyFile(keyFile, 0);
       Address wallet = client.loadWallet(keyFile).getAddress();
-      requireCompleted(client.loadWallet(keyFile).open());
+      requireCompleted(client.loadWallet(keyFile).openWallet());
       Wallet payer = client.loadWallet(cluster.getNode(PAYER_LEDGER).getFiles().getKeyFile());
       payWallet(payer, wallet);
 
       Files.createFile(cluster.getNode(0).getFiles().directory().resolve(THEFT_FILE));
       EpochRecord epoch = waitUntilRemoved(client, 0);
-      PublicKey thief = KeyFiles.read(cluster.getNode(0).getFiles().getKeyFile()).getPublicKey();
+      PublicKey thief =
+          KeyFiles.readKeyFile(cluster.getNode(0).getFiles().getKeyFile()).getPublicKey();
       assertThat(client.getChain().getAccount(thief).join().operator().convicted()).isTrue();
-      cluster.getNode(0).kill();
+      cluster.getNode(0).killProcess();
       payWallet(payer, wallet);
 
       // The successor goes first, then each original member that is left.
       Set<Integer> victims = new LinkedHashSet<>(List.of(epoch.operator(), 1, 2, 3));
       assertThat(victims).hasSize(3);
       for (int victim : victims) {
-        cluster.getNode(victim).kill();
+        cluster.getNode(victim).killProcess();
         epoch = waitUntilRemoved(client, victim);
         payWallet(payer, wallet);
       }
@@ -159,9 +160,9 @@ class OfflineWalletIT {
           .isEqualTo(receipts.stream().map(receipt -> receipt.credit().result()).toList());
       receipts.forEach(receipt -> client.verifyReceipt(receipt).join());
 
-      requireCompleted(wallet.pay(payer, 99, "back online"));
+      requireCompleted(wallet.sendPayment(payer, 99, "back online"));
       PublicKey account = wallet.getAddress().key();
-      requireCompleted(wallet.withdraw(UUID.randomUUID(), account, view.getBalance() - 100));
+      requireCompleted(wallet.withdrawFunds(UUID.randomUUID(), account, view.getBalance() - 100));
       assertThat(client.getChain().getAccount(account).join().balance())
           .isEqualTo(view.getBalance() - 100);
       assertThat(wallet.getBalance().join().getBalance()).isZero();
@@ -180,7 +181,8 @@ class OfflineWalletIT {
 
   private void payWallet(Wallet payer, Address wallet) {
     receipts.add(
-        requireCompleted(payer.pay(wallet, 1000, "payment " + receipts.size())).getReceipt());
+        requireCompleted(payer.sendPayment(wallet, 1000, "payment " + receipts.size()))
+            .getReceipt());
   }
 
   private static RequestResult requireCompleted(CompletableFuture<RequestResult> request) {
@@ -190,6 +192,6 @@ class OfflineWalletIT {
   }
 
   private static NetworkClient openClient(Path networkFile) throws IOException {
-    return NetworkClient.open(networkFile, ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
+    return NetworkClient.openNetwork(networkFile, ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
   }
 }

@@ -154,7 +154,7 @@ final class Books {
 
   Hash computeDebtsDigest() {
     if (cachedDebtsDigest == null) {
-      cachedDebtsDigest = Hashing.hash(new DebtList(listDebts()));
+      cachedDebtsDigest = Hashing.hashRecord(new DebtList(listDebts()));
     }
     return cachedDebtsDigest;
   }

@@ -39,7 +39,7 @@ final class Channel {
   }
 
   static Hash extendHead(Hash head, ChannelMessage message) {
-    return Hashing.combine(head, Hashing.hash(message));
+    return Hashing.combineHashes(head, Hashing.hashRecord(message));
   }
 
   ChannelState getState() {

@@ -12,7 +12,7 @@ final class ChannelTable {
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, Channel> channelsByPeer = new HashMap<>();
   private final IncrementalTree tree =
-      new IncrementalTree(index -> Hashing.hash(channels.get(index).getState()));
+      new IncrementalTree(index -> Hashing.hashRecord(channels.get(index).getState()));
 
   List<Channel> getChannels() {
     return channels;

@@ -13,21 +13,21 @@ public final class GenesisUpdates {
   private GenesisUpdates() {}
 
   /** Returns consecutive updates from the ledger's origin; none if wallets is empty. */
-  public static List<Update> create(int ledgerId, List<Entry.OpeningBalance> wallets) {
+  public static List<Update> createUpdates(int ledgerId, List<Entry.OpeningBalance> wallets) {
     Ledger ledger = Ledger.createEmpty(ledgerId);
-    Signature noSignature = Signature.wrap(new byte[Signature.LENGTH]);
+    Signature noSignature = Signature.wrapArray(new byte[Signature.LENGTH]);
     List<Update> updates = new ArrayList<>();
     for (int start = 0; start < wallets.size(); start += WALLETS_PER_UPDATE) {
       int end = Math.min(wallets.size(), start + WALLETS_PER_UPDATE);
       UpdateBuilder builder = ledger.beginGenesisUpdate();
       Entry allocation = new Entry.Allocation(List.copyOf(wallets.subList(start, end)));
-      if (builder.add(allocation) != Admission.APPLIED) {
+      if (builder.addEntry(allocation) != Admission.APPLIED) {
         throw new IllegalArgumentException(
             ("ledger=%d needs at most %d wallets with distinct keys and non-negative balances"
                     + " whose sum fits in 63 bits")
                 .formatted(ledgerId, LedgerLimits.MAX_WALLETS));
       }
-      Execution execution = builder.finish(List.of(), 0);
+      Execution execution = builder.finishUpdate(List.of(), 0);
       updates.add(new Update(execution.header(), noSignature, execution.body()));
     }
     return updates;

@@ -81,7 +81,7 @@ final class IncrementalTree {
     if (parent == parents.getRowCount()) {
       parents.appendRow();
     }
-    Hashing.combine(
+    Hashing.combineHashes(
         getNode(childLevel, 2 * parent).getArray(),
         0,
         getNode(childLevel, 2 * parent + 1).getArray(),
@@ -96,7 +96,7 @@ final class IncrementalTree {
     }
     PagedArray nodes = levels.get(level - 1);
     return index < nodes.getRowCount()
-        ? Hash.wrap(nodes.getBytes(index, 0, Hash.LENGTH))
+        ? Hash.wrapArray(nodes.getBytes(index, 0, Hash.LENGTH))
         : Hash.ZERO;
   }
 }

@@ -48,7 +48,7 @@ final class KeyIndex<K extends Comparable<K>> {
         slotCount *= 2;
       }
       if (slotCount > shard.tags.length) {
-        shard.resize(slotCount);
+        shard.resizeTable(slotCount);
       }
     }
   }
@@ -58,7 +58,7 @@ final class KeyIndex<K extends Comparable<K>> {
     long hash = hashFunction.applyAsLong(key);
     Shard shard = getShard(hash);
     if (shard.isOverloaded(++shard.keyCount, shard.tags.length)) {
-      shard.resize(2 * shard.tags.length);
+      shard.resizeTable(2 * shard.tags.length);
     }
     shard.storeKey(key, hash, reference);
   }
@@ -75,7 +75,7 @@ final class KeyIndex<K extends Comparable<K>> {
       shard.hasFreedSlots = true;
     }
     if (--shard.keyCount < shard.tags.length / 8) {
-      shard.resize(shard.tags.length / 2);
+      shard.resizeTable(shard.tags.length / 2);
     }
   }
 
@@ -106,7 +106,7 @@ final class KeyIndex<K extends Comparable<K>> {
       return count * 100L > (long) slotCount * maxLoadPercent;
     }
 
-    void resize(int slotCount) {
+    void resizeTable(int slotCount) {
       byte[] oldTags = tags;
       int[] oldReferences = references;
       Map<K, Integer> oldOverflow = overflow;

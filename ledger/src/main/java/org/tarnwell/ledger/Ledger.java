@@ -44,7 +44,7 @@ public final class Ledger {
    *
    * @throws MalformedException unless the chunks match the header's state root and totals
    */
-  public static Ledger restore(Header header, List<Bytes> chunks) {
+  public static Ledger restoreLedger(Header header, List<Bytes> chunks) {
     SnapshotReader reader = new SnapshotReader(header, chunks.size());
     chunks.forEach(reader::readChunk);
     return reader.createLedger();
@@ -108,7 +108,7 @@ public final class Ledger {
    *
    * @throws InvalidUpdateException if the update is invalid; this ledger is then unusable
    */
-  public Execution execute(Update update, ChainReader chain) {
+  public Execution executeUpdate(Update update, ChainReader chain) {
     return executeUpdate(update, chain, true);
   }
 
@@ -116,7 +116,7 @@ public final class Ledger {
    * Executes updates that this node has executed before, and passes each to listener. Only the last
    * one's state root is computed, so a wallet that several updates change is hashed once.
    *
-   * @throws InvalidUpdateException as {@link #execute}
+   * @throws InvalidUpdateException as {@link #executeUpdate}
    */
   public void replayUpdates(
       Iterator<Update> updates, ChainReader chain, Consumer<Execution> listener) {
@@ -142,7 +142,7 @@ public final class Ledger {
         new UpdateBuilder(
             this, header.epoch(), header.chainHeight(), header.epoch() == 0 ? null : chain, false);
     for (Entry entry : update.body().entries()) {
-      Admission admission = builder.add(entry);
+      Admission admission = builder.addEntry(entry);
       if (admission != Admission.APPLIED) {
         throw new InvalidUpdateException(
             "entry index=" + builder.getEntryCount() + ": expected APPLIED, actual " + admission);
@@ -161,7 +161,7 @@ public final class Ledger {
     return execution;
   }
 
-  /** Returns what {@link UpdateBuilder#add} would answer at the current chain height. */
+  /** Returns what {@link UpdateBuilder#addEntry} would answer at the current chain height. */
   public Admission checkRequest(Request request, ChainReader chain) {
     return AdmissionRules.checkProposedRequest(
         state, request, ReplayWindow.computeFingerprint(request), chain);

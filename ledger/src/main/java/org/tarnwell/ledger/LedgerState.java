@@ -36,7 +36,7 @@ final class LedgerState {
 
   Hash computeRoot() {
     summaryHash =
-        Hashing.hash(
+        Hashing.hashRecord(
             new Summary(
                 ledgerId,
                 chainHeight,
@@ -47,7 +47,7 @@ final class LedgerState {
                 channels.computeRoot(),
                 replayWindow.computeDigest(),
                 books.computeDebtsDigest()));
-    return Hashing.combine(wallets.computeRoot(), summaryHash);
+    return Hashing.combineHashes(wallets.computeRoot(), summaryHash);
   }
 
   /** The state must be unchanged since {@link #computeRoot}. */

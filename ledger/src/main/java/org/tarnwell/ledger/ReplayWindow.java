@@ -75,7 +75,7 @@ final class ReplayWindow {
   private @Nullable Hash cachedDigest;
 
   static UUID computeFingerprint(Request request) {
-    Hash hash = Hashing.hash(new RequestKey(request.wallet().key(), request.id()));
+    Hash hash = Hashing.hashRecord(new RequestKey(request.wallet().key(), request.id()));
     ByteBuffer words = ByteBuffer.wrap(hash.getArray());
     return new UUID(words.getLong(), words.getLong());
   }
@@ -110,7 +110,7 @@ final class ReplayWindow {
     int row = bucket.rows.appendRow();
     bucket.rows.setLong(row, 0, fingerprint.getMostSignificantBits());
     bucket.rows.setLong(row, Long.BYTES, fingerprint.getLeastSignificantBits());
-    bucket.digest = Hashing.hash(new BucketLink(bucket.digest, expiry, fingerprint));
+    bucket.digest = Hashing.hashRecord(new BucketLink(bucket.digest, expiry, fingerprint));
     index.insertKey(fingerprint, bucket.getReference(row));
     fingerprintCount++;
     cachedDigest = null;
@@ -136,7 +136,7 @@ final class ReplayWindow {
       for (Bucket bucket : buckets.values()) {
         digests.add(bucket.digest);
       }
-      cachedDigest = Hashing.hash(new BucketDigests(digests));
+      cachedDigest = Hashing.hashRecord(new BucketDigests(digests));
     }
     return cachedDigest;
   }

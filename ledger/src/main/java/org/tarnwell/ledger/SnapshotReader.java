@@ -40,7 +40,7 @@ public final class SnapshotReader {
       throw new MalformedException(
           "snapshot chunk has " + length + " bytes; the limit is " + SnapshotChunk.MAX_BYTES);
     }
-    SnapshotChunk chunk = Encoding.decode(SnapshotChunk.class, bytes.getArray());
+    SnapshotChunk chunk = Encoding.decodeValue(SnapshotChunk.class, bytes.getArray());
     requireEqual("version", SnapshotChunk.VERSION, chunk.version());
     remainingChunkCount--;
     chunk.items().forEach(this::readItem);

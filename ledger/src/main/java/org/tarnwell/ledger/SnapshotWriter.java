@@ -54,8 +54,8 @@ public final class SnapshotWriter {
       }
       nextItem = sources.isEmpty() ? null : sources.getFirst().next();
     }
-    return Bytes.wrap(
-        Encoding.encode(SnapshotChunk.class, new SnapshotChunk(SnapshotChunk.VERSION, items)));
+    return Bytes.wrapArray(
+        Encoding.encodeValue(SnapshotChunk.class, new SnapshotChunk(SnapshotChunk.VERSION, items)));
   }
 
   private void addSource(Stream<? extends SnapshotChunk.Item> items) {

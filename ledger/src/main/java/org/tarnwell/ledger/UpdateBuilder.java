@@ -25,7 +25,7 @@ import org.tarnwell.protocol.wallet.WalletState;
 
 /**
  * Executes the entries of one update, changing its ledger as they are added. The caller checks
- * their signatures first, and must call {@link #finish}: an update cannot be abandoned.
+ * their signatures first, and must call {@link #finishUpdate}: an update cannot be abandoned.
  */
 public final class UpdateBuilder {
   private final Ledger ledger;
@@ -67,7 +67,7 @@ public final class UpdateBuilder {
   }
 
   /** Executes the entry. Any answer but APPLIED means that nothing changed. */
-  public Admission add(Entry entry) {
+  public Admission addEntry(Entry entry) {
     requireUnfinished();
     long bytes = EntryChecks.estimateBytes(entry);
     int messages = EntryChecks.countMessages(entry);
@@ -90,16 +90,16 @@ public final class UpdateBuilder {
   }
 
   /** Completes the update, which becomes the ledger's head. */
-  public Execution finish(List<ReadNonce> nonces, int handoverEpoch) {
+  public Execution finishUpdate(List<ReadNonce> nonces, int handoverEpoch) {
     String violation = checkTrailer(epoch, nonces.size(), handoverEpoch);
     if (violation != null) {
       throw new IllegalArgumentException(violation);
     }
     UpdateBody body = new UpdateBody(List.copyOf(entries), List.copyOf(nonces));
-    return finishBody(body, Hashing.hash(body), handoverEpoch, null);
+    return finishBody(body, Hashing.hashRecord(body), handoverEpoch, null);
   }
 
-  /** Returns why the arguments of {@link #finish} are invalid, or null. */
+  /** Returns why the arguments of {@link #finishUpdate} are invalid, or null. */
   static @Nullable String checkTrailer(int epoch, int nonceCount, int handoverEpoch) {
     int maxNonceCount = epoch == 0 ? 0 : Limits.MAX_UPDATE_ENTRIES;
     if (nonceCount > maxNonceCount) {
@@ -120,7 +120,7 @@ public final class UpdateBuilder {
       context.closeUpdate(scansChannels);
     }
     MerkleTree resultsTree = log.createTree();
-    MerkleTree readsTree = new MerkleTree(body.nonces().stream().map(Hashing::hash).toList());
+    MerkleTree readsTree = new MerkleTree(body.nonces().stream().map(Hashing::hashRecord).toList());
     UpdateId parent = ledger.getHeadId();
     Header header =
         new Header(

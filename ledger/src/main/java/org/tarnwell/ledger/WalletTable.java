@@ -29,10 +29,11 @@ final class WalletTable {
   private final PagedArray rows = new PagedArray(HEAD_OFFSET + Hash.LENGTH);
   private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
   private final KeyIndex<PublicKey> keyIndex = new KeyIndex<>(WalletTable::hashKey, this::getKey);
-  private final IncrementalTree tree = new IncrementalTree(index -> Hashing.hash(getState(index)));
+  private final IncrementalTree tree =
+      new IncrementalTree(index -> Hashing.hashRecord(getState(index)));
   private final IncrementalTree enrollmentTree =
       new IncrementalTree(
-          word -> Hashing.hash(new EnrollmentWord(enrollmentWords.getLong(word, 0))));
+          word -> Hashing.hashRecord(new EnrollmentWord(enrollmentWords.getLong(word, 0))));
 
   private final List<Cursor> cursors = new ArrayList<>(0);
 
@@ -120,7 +121,7 @@ final class WalletTable {
         getKey(index),
         getBalance(index),
         rows.getLong(index, SEQUENCE_OFFSET),
-        Hash.wrap(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH)));
+        Hash.wrapArray(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH)));
   }
 
   boolean isEnrolled(int index) {
@@ -153,7 +154,7 @@ final class WalletTable {
   }
 
   private PublicKey getKey(int index) {
-    return PublicKey.wrap(rows.getBytes(index, KEY_OFFSET, PublicKey.LENGTH));
+    return PublicKey.wrapArray(rows.getBytes(index, KEY_OFFSET, PublicKey.LENGTH));
   }
 
   /** Mixes all bytes, because a deposit or an enrollment can open a wallet with any key. */

@@ -110,11 +110,12 @@ final class ChannelTest {
     }
     assertThat(source.offerEntry(source.createTransfer(0, recipient, 1)))
         .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
-    source.member = Ledger.restore(source.operator.getHead(), source.operator.createSnapshot());
+    source.member =
+        Ledger.restoreLedger(source.operator.getHead(), source.operator.createSnapshot());
 
     Entry delivery = source.createDelivery(destination);
     assertThat(EntryChecks.estimateBytes(delivery))
-        .isGreaterThanOrEqualTo(Encoding.encode(Entry.class, delivery).length);
+        .isGreaterThanOrEqualTo(Encoding.encodeValue(Entry.class, delivery).length);
     destination.applyEntries(delivery);
     source.applyEntries(destination.createDelivery(source));
     assertThat(source.operator.getTotals().pendingOutbound()).isZero();

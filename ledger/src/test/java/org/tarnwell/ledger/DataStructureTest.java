@@ -30,7 +30,7 @@ final class DataStructureTest {
     IncrementalTree tree = new IncrementalTree(leaves::get);
     while (leaves.size() < 4500) {
       for (int count = random.nextInt(1, 3 + leaves.size() / 4); count > 0; count--) {
-        Hash leaf = Hashing.hash(new ReadNonce(new UUID(0, random.nextLong())));
+        Hash leaf = Hashing.hashRecord(new ReadNonce(new UUID(0, random.nextLong())));
         int index = random.nextBoolean() ? leaves.size() : random.nextInt(leaves.size() + 1);
         if (index == leaves.size()) {
           leaves.add(leaf);
@@ -91,7 +91,7 @@ final class DataStructureTest {
     TestLedger ledger = new TestLedger(0, new TestChain(), 30_000, 5, 0);
     List<Bytes> chunks = ledger.operator.createSnapshot();
     assertThat(chunks).hasSizeGreaterThan(2).allMatch(chunk -> chunk.getArray().length <= 1 << 20);
-    assertThat(Ledger.restore(ledger.operator.getHead(), chunks).createSnapshot())
+    assertThat(Ledger.restoreLedger(ledger.operator.getHead(), chunks).createSnapshot())
         .isEqualTo(chunks);
   }
 

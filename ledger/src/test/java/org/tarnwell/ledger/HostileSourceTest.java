@@ -80,7 +80,8 @@ final class HostileSourceTest {
               .count();
       assertThat(victim.operator.getTotals().pendingOutbound()).isEqualTo(pendingCredits * 10);
     }
-    Ledger restored = Ledger.restore(victim.operator.getHead(), victim.operator.createSnapshot());
+    Ledger restored =
+        Ledger.restoreLedger(victim.operator.getHead(), victim.operator.createSnapshot());
     assertThat(restored.getTotals()).isEqualTo(victim.operator.getTotals());
   }
 
@@ -112,7 +113,7 @@ final class HostileSourceTest {
     Entry.Delivery delivery =
         forgeDelivery(List.of(new ChannelMessage(1, 0, createCredit(0, 1, ""))));
     Header ancestor = delivery.proof().header().getHeader();
-    Header certified = createHeader(2, Hashing.hash(ancestor), Hash.ZERO);
+    Header certified = createHeader(2, Hashing.hashRecord(ancestor), Hash.ZERO);
     HeaderProof header =
         new HeaderProof(List.of(ancestor), new QuorumProof.Certificate(certified, List.of()));
     ResultProof proof = new ResultProof(delivery.proof().result(), delivery.proof().path(), header);

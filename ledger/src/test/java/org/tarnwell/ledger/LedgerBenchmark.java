@@ -59,7 +59,7 @@ public final class LedgerBenchmark {
     long snapshotNanos = System.nanoTime() - startNanos;
     long baselineBytes = measureHeapBytes();
     startNanos = System.nanoTime();
-    Ledger restored = Ledger.restore(ledger.getHead(), chunks);
+    Ledger restored = Ledger.restoreLedger(ledger.getHead(), chunks);
     long restoreNanos = System.nanoTime() - startNanos;
     System.out.printf(
         "heap %.1f MB, %d wallets, %d fingerprints: snapshot %d ms, restore %d ms, %d chunks%n",
@@ -84,11 +84,11 @@ public final class LedgerBenchmark {
   private static Execution executeEntries(TestLedger ledger, List<Entry> entries) {
     UpdateBuilder builder = ledger.beginUpdate();
     for (Entry entry : entries) {
-      Admission admission = builder.add(entry);
+      Admission admission = builder.addEntry(entry);
       if (admission != Admission.APPLIED) {
         throw new IllegalStateException("expected APPLIED, actual " + admission);
       }
     }
-    return builder.finish(List.of(), 0);
+    return builder.finishUpdate(List.of(), 0);
   }
 }

@@ -112,7 +112,7 @@ final class NetworkPropertyTest {
   private void restoreMember(TestLedger ledger) {
     List<Bytes> snapshot = ledger.operator.createSnapshot();
     assertThat(ledger.member.createSnapshot()).isEqualTo(snapshot);
-    ledger.member = Ledger.restore(ledger.operator.getHead(), snapshot);
+    ledger.member = Ledger.restoreLedger(ledger.operator.getHead(), snapshot);
   }
 
   private void runRandomUpdate(TestLedger ledger) {
@@ -124,15 +124,15 @@ final class NetworkPropertyTest {
         ResultProof proof = random.nextBoolean() ? proofs.getLast() : chooseElement(proofs);
         Entry.Delivery delivery = peer.createDelivery(ledger, proof);
         boolean isDeliverable = ledger.operator.isDeliverable(delivery, chain);
-        assertThat(builder.add(delivery) == Admission.APPLIED).isEqualTo(isDeliverable);
+        assertThat(builder.addEntry(delivery) == Admission.APPLIED).isEqualTo(isDeliverable);
       } else {
         Entry.Submission request = createRandomRequest(ledger, peer);
-        assertThat(builder.add(request)).isEqualTo(Admission.APPLIED);
-        assertThat(builder.add(request)).isEqualTo(Admission.DUPLICATE);
+        assertThat(builder.addEntry(request)).isEqualTo(Admission.APPLIED);
+        assertThat(builder.addEntry(request)).isEqualTo(Admission.DUPLICATE);
       }
     }
     for (int source : ledger.operator.listDueAcknowledgements(random.nextInt(2))) {
-      assertThat(builder.add(new Entry.Acknowledge(source))).isEqualTo(Admission.APPLIED);
+      assertThat(builder.addEntry(new Entry.Acknowledge(source))).isEqualTo(Admission.APPLIED);
     }
     ledger.finishUpdate(builder);
   }
@@ -191,7 +191,7 @@ final class NetworkPropertyTest {
       }
     }
     for (WalletState wallet : expected.values()) {
-      assertThat(ledger.member.getWalletPath(wallet.key()).computeRoot(Hashing.hash(wallet)))
+      assertThat(ledger.member.getWalletPath(wallet.key()).computeRoot(Hashing.hashRecord(wallet)))
           .isEqualTo(ledger.operator.getHead().stateRoot());
     }
     assertThat(expected.values().stream().mapToLong(WalletState::balance).sum())
@@ -201,7 +201,7 @@ final class NetworkPropertyTest {
   /** The chain now holds records newer than every update, which must not matter. */
   private void assertReplayMatches(TestLedger ledger) {
     Ledger replica = Ledger.createEmpty(ledger.id);
-    ledger.updates.forEach(update -> replica.execute(update, chain));
+    ledger.updates.forEach(update -> replica.executeUpdate(update, chain));
     assertThat(replica.getHeadId()).isEqualTo(ledger.operator.getHeadId());
   }
 

@@ -85,7 +85,8 @@ final class RequestTest {
   void enrollsEachWalletOnceAcrossRestores() {
     ledger.applyEntries(ledger.createTransfer(0, operator, 500));
     ledger.applyEntries(ledger.createRequest(operator, new Action.Enroll(absent.key(), 40)));
-    ledger.member = Ledger.restore(ledger.operator.getHead(), ledger.operator.createSnapshot());
+    ledger.member =
+        Ledger.restoreLedger(ledger.operator.getHead(), ledger.operator.createSnapshot());
 
     assertRejected(operator, new Action.Enroll(absent.key(), 40), Reason.ALREADY_OPEN);
     assertThat(ledger.getBalance(absent)).isEqualTo(40);
@@ -117,9 +118,9 @@ final class RequestTest {
   void refusesEntriesPastTheUpdateLimit() {
     UpdateBuilder builder = ledger.beginUpdate();
     for (int id = 0; id < Limits.MAX_UPDATE_ENTRIES; id++) {
-      assertThat(builder.add(createOpen(id, 5))).isEqualTo(Admission.APPLIED);
+      assertThat(builder.addEntry(createOpen(id, 5))).isEqualTo(Admission.APPLIED);
     }
-    assertThat(builder.add(createOpen(-1, 5))).isEqualTo(Admission.UPDATE_FULL);
+    assertThat(builder.addEntry(createOpen(-1, 5))).isEqualTo(Admission.UPDATE_FULL);
     ledger.finishUpdate(builder);
   }
 
@@ -129,6 +130,6 @@ final class RequestTest {
         ledger.createRequest(
             first, new Action.Transfer(second, 1, 3, "x".repeat(Limits.MAX_MEMO_BYTES)));
     assertThat(EntryChecks.estimateBytes(entry))
-        .isGreaterThanOrEqualTo(Encoding.encode(Entry.class, entry).length);
+        .isGreaterThanOrEqualTo(Encoding.encodeValue(Entry.class, entry).length);
   }
 }

@@ -46,9 +46,9 @@ final class TamperingTest {
   }
 
   private void assertInvalid(Header header, UpdateBody body, String expectedMessage) {
-    Ledger replica = Ledger.restore(head, snapshot);
+    Ledger replica = Ledger.restoreLedger(head, snapshot);
     assertThatThrownBy(
-            () -> replica.execute(new Update(header, TestLedger.NO_SIGNATURE, body), chain))
+            () -> replica.executeUpdate(new Update(header, TestLedger.NO_SIGNATURE, body), chain))
         .isInstanceOf(InvalidUpdateException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -59,7 +59,7 @@ final class TamperingTest {
         0,
         epoch,
         head.height() + 1,
-        Hashing.hash(head),
+        Hashing.hashRecord(head),
         chainHeight,
         zero,
         zero,
@@ -77,18 +77,18 @@ final class TamperingTest {
       corruptions.add(flipBit(bytes, index));
       corruptions.add(Arrays.copyOf(bytes, index));
     }
-    List<SnapshotChunk.Item> items = Encoding.decode(SnapshotChunk.class, bytes).items();
+    List<SnapshotChunk.Item> items = Encoding.decodeValue(SnapshotChunk.class, bytes).items();
     assertThat(items.stream().map(Object::getClass).distinct()).hasSize(6);
     for (int index = 0; index < items.size(); index++) {
       List<SnapshotChunk.Item> remaining = new ArrayList<>(items);
       remaining.remove(index);
-      corruptions.add(Encoding.encode(SnapshotChunk.class, new SnapshotChunk(1, remaining)));
+      corruptions.add(Encoding.encodeValue(SnapshotChunk.class, new SnapshotChunk(1, remaining)));
     }
     for (byte[] corruption : corruptions) {
-      assertThatThrownBy(() -> Ledger.restore(head, List.of(Bytes.wrap(corruption))))
+      assertThatThrownBy(() -> Ledger.restoreLedger(head, List.of(Bytes.wrapArray(corruption))))
           .isInstanceOf(MalformedException.class);
     }
-    assertThatThrownBy(() -> Ledger.restore(head, List.of()))
+    assertThatThrownBy(() -> Ledger.restoreLedger(head, List.of()))
         .isInstanceOf(MalformedException.class);
   }
 
@@ -99,7 +99,7 @@ final class TamperingTest {
       ledger.applyEntries(ledger.createTransfer(sender, ledger.getAddress(sender % 2), 5));
     }
     List<Update> updates = ledger.updates.subList(firstIndex, ledger.updates.size());
-    Ledger replica = Ledger.restore(head, snapshot);
+    Ledger replica = Ledger.restoreLedger(head, snapshot);
     List<Header> headers = new ArrayList<>();
     replica.replayUpdates(updates.iterator(), chain, execution -> headers.add(execution.header()));
     assertThat(headers).isEqualTo(updates.stream().map(Update::header).toList());
@@ -107,7 +107,7 @@ final class TamperingTest {
         .isEqualTo(ledger.operator.getWalletPath(ledger.getAddress(0).key()));
 
     // No update touches this wallet, so only the state root reveals the change.
-    Ledger damaged = Ledger.restore(head, snapshot);
+    Ledger damaged = Ledger.restoreLedger(head, snapshot);
     WalletTable wallets = damaged.getState().wallets;
     wallets.updateWallet(wallets.findIndex(ledger.getAddress(7).key()), 0, 9, Hash.ZERO);
     assertThatThrownBy(() -> damaged.replayUpdates(updates.iterator(), chain, _ -> {}))
@@ -118,10 +118,10 @@ final class TamperingTest {
   void refusesAHeaderWithAnyDerivedFieldChanged() {
     ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 5));
     Update update = ledger.updates.getLast();
-    byte[] bytes = Encoding.encode(Header.class, update.header());
+    byte[] bytes = Encoding.encodeValue(Header.class, update.header());
     int checkedCount = 0;
     for (int index = 0; index < bytes.length; index++) {
-      Header header = Encoding.decode(Header.class, flipBit(bytes, index));
+      Header header = Encoding.decodeValue(Header.class, flipBit(bytes, index));
       // The caller checks the body hash, the epoch, the handover and its own chain height.
       if (header.bodyHash().equals(update.header().bodyHash())
           && header.epoch() == 1
@@ -154,7 +154,7 @@ final class TamperingTest {
 
   @Test
   void refusesAnUpdateAfterTheHandoverOfItsEpoch() {
-    ledger.beginUpdate().finish(List.of(), 2);
+    ledger.beginUpdate().finishUpdate(List.of(), 2);
     assertThatThrownBy(ledger::beginUpdate).hasMessageContaining("epoch=1 must be at least 2");
   }
 
@@ -168,7 +168,7 @@ final class TamperingTest {
             new Entry.OpeningBalance(large.key(), 0),
             new Entry.OpeningBalance(other, 1),
             new Entry.OpeningBalance(other, -1))) {
-      assertThatThrownBy(() -> GenesisUpdates.create(0, List.of(large, second)))
+      assertThatThrownBy(() -> GenesisUpdates.createUpdates(0, List.of(large, second)))
           .isInstanceOf(IllegalArgumentException.class);
     }
   }

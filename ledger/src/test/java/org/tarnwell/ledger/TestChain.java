@@ -33,7 +33,7 @@ final class TestChain implements ChainReader {
   private long height = 1;
 
   static PublicKey createKey(String name) {
-    return PublicKey.wrap(Hashing.hashBytes(name.getBytes(StandardCharsets.UTF_8)).getArray());
+    return PublicKey.wrapArray(Hashing.hashBytes(name.getBytes(StandardCharsets.UTF_8)).getArray());
   }
 
   void addLedger(int ledger, long allocated, long liquidity) {

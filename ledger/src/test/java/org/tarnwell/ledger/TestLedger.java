@@ -24,7 +24,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** An operator's ledger and a member's replica, which executes every update and must agree. */
 final class TestLedger {
-  static final Signature NO_SIGNATURE = Signature.wrap(new byte[Signature.LENGTH]);
+  static final Signature NO_SIGNATURE = Signature.wrapArray(new byte[Signature.LENGTH]);
 
   final int id;
   final TestChain chain;
@@ -48,9 +48,9 @@ final class TestLedger {
         IntStream.range(0, walletCount)
             .mapToObj(index -> new Entry.OpeningBalance(getAddress(index).key(), balance))
             .toList();
-    for (Update update : GenesisUpdates.create(id, wallets)) {
-      operator.execute(update, chain);
-      member.execute(update, chain);
+    for (Update update : GenesisUpdates.createUpdates(id, wallets)) {
+      operator.executeUpdate(update, chain);
+      member.executeUpdate(update, chain);
       updates.add(update);
     }
   }
@@ -105,9 +105,10 @@ final class TestLedger {
   }
 
   Execution finishUpdate(UpdateBuilder builder) {
-    Execution execution = builder.finish(List.of(new ReadNonce(new UUID(0, requestCount))), 0);
+    Execution execution =
+        builder.finishUpdate(List.of(new ReadNonce(new UUID(0, requestCount))), 0);
     Update update = new Update(execution.header(), NO_SIGNATURE, execution.body());
-    assertThat(member.execute(update, chain).results()).isEqualTo(execution.results());
+    assertThat(member.executeUpdate(update, chain).results()).isEqualTo(execution.results());
     updates.add(update);
     results.addAll(execution.results());
     for (int index = 0; index < execution.results().size(); index++) {
@@ -123,7 +124,7 @@ final class TestLedger {
   List<Result> applyEntries(Entry... entries) {
     UpdateBuilder builder = beginUpdate();
     for (Entry entry : entries) {
-      assertThat(builder.add(entry)).isEqualTo(Admission.APPLIED);
+      assertThat(builder.addEntry(entry)).isEqualTo(Admission.APPLIED);
     }
     return finishUpdate(builder).results();
   }
@@ -131,7 +132,7 @@ final class TestLedger {
   /** Offers one entry. The member's agreement shows that a refused one had no effect. */
   Admission offerEntry(Entry entry) {
     UpdateBuilder builder = beginUpdate();
-    Admission admission = builder.add(entry);
+    Admission admission = builder.addEntry(entry);
     finishUpdate(builder);
     return admission;
   }

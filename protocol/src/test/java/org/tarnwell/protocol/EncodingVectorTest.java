@@ -36,15 +36,15 @@ class EncodingVectorTest {
   void matchesThePublishedVector() throws IOException {
     byte[] document =
         Files.readAllBytes(ProtocolTypes.getRepositoryRoot().resolve("test-vectors/encoding.json"));
-    Vector vector = Json.read(Vector.class, document);
-    assertThat(Json.read(Object.class, Json.write(vector)))
-        .isEqualTo(Json.read(Object.class, document));
-    assertThat(Encoding.encode(Request.class, vector.request()))
+    Vector vector = Json.readValue(Vector.class, document);
+    assertThat(Json.readValue(Object.class, Json.writeValue(vector)))
+        .isEqualTo(Json.readValue(Object.class, document));
+    assertThat(Encoding.encodeValue(Request.class, vector.request()))
         .isEqualTo(vector.encoding().getArray());
-    assertThat(Hashing.hash(vector.request())).isEqualTo(vector.hash());
+    assertThat(Hashing.hashRecord(vector.request())).isEqualTo(vector.hash());
     Signer signer = new Signer(Ed25519.SCHEME, vector.networkId(), vector.seed().getArray());
     assertThat(signer.getPublicKey()).isEqualTo(vector.request().wallet().key());
-    assertThat(signer.sign(vector.request())).isEqualTo(vector.signature());
+    assertThat(signer.signRecord(vector.request())).isEqualTo(vector.signature());
     MerkleTree tree = new MerkleTree(vector.merkleLeaves());
     assertThat(tree.getRoot()).isEqualTo(vector.merkleRoot());
     assertThat(tree.getPath(vector.merklePath().index())).isEqualTo(vector.merklePath());

@@ -78,8 +78,8 @@ public final class Node implements NodeEvents {
   }
 
   @Override
-  public void start(List<Update> genesis) {
-    State stored = rows.find(State.class, Table.NODE_STATE.createKey(0));
+  public void startNode(List<Update> genesis) {
+    State stored = rows.findRow(State.class, Table.NODE_STATE.createKey(0));
     if (stored == null) {
       Archive.importGenesis(store, chain, genesis);
       setAmnesiaHeight(genesis.isEmpty() || settings.restored() ? UNKNOWN_HEIGHT : 0);
@@ -94,9 +94,9 @@ public final class Node implements NodeEvents {
     }
     startedAtMicros = host.getTimeMicros();
     chain.listOperators().forEach(host::updatePeer);
-    reconcile(List.of());
+    reconcileReplicas(List.of());
     lastTickMicros = host.getTimeMicros();
-    host.schedule(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
+    host.scheduleTask(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
   }
 
   private State createState(long height) {
@@ -106,7 +106,7 @@ public final class Node implements NodeEvents {
 
   private void setAmnesiaHeight(long height) {
     amnesiaHeight = height;
-    rows.put(State.class, Table.NODE_STATE.createKey(0), createState(height));
+    rows.putRow(State.class, Table.NODE_STATE.createKey(0), createState(height));
   }
 
   private long getTickMicros() {
@@ -140,7 +140,7 @@ public final class Node implements NodeEvents {
       setAmnesiaHeight(chain.getHeight());
     }
     if (context == null ? isAtTip : chain.getHeight() > heightBefore) {
-      reconcile(changed);
+      reconcileReplicas(changed);
     }
   }
 
@@ -148,7 +148,7 @@ public final class Node implements NodeEvents {
   private List<EpochRecord> applyBlocks(List<SignedBlock> blocks) {
     List<EpochRecord> changed = new ArrayList<>();
     for (SignedBlock signed : blocks) {
-      if (chain.apply(signed)) {
+      if (chain.applyBlock(signed)) {
         signed.block().operators().forEach(host::updatePeer);
         duties.recordStakeEvents(signed.block());
         changed.addAll(signed.block().epochs());
@@ -158,7 +158,7 @@ public final class Node implements NodeEvents {
   }
 
   /** Creates, updates and closes replicas to match the chain's records. */
-  private void reconcile(List<EpochRecord> changed) {
+  private void reconcileReplicas(List<EpochRecord> changed) {
     NodeContext current = findContext();
     if (current == null) {
       return;
@@ -170,7 +170,7 @@ public final class Node implements NodeEvents {
       if (isParticipant) {
         replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
       } else if (replicas.containsKey(ledger.id())) {
-        replicas.remove(ledger.id()).close();
+        replicas.remove(ledger.id()).closeReplica();
       }
     }
     for (Replica replica : replicas.values()) {
@@ -218,13 +218,13 @@ public final class Node implements NodeEvents {
     // A late tick means that the process was paused or starved, which no peer is blamed for.
     long elapsedMicros = Math.min(now - lastTickMicros, getTickMicros() * 5 / 4);
     lastTickMicros = now;
-    host.schedule(getTickDelayMicros(now), this::onTick);
+    host.scheduleTask(getTickDelayMicros(now), this::onTick);
     peersAhead.values().removeIf(height -> height <= chain.getHeight());
     if (wasBehindAtLastTick && !peersAhead.isEmpty()) {
       List<Integer> peers = List.copyOf(peersAhead.keySet());
       int peer = peers.get(Math.floorMod(now / getTickMicros(), peers.size()));
       peersAhead.remove(peer);
-      host.send(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
+      host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
     if (requests != null) {
@@ -238,14 +238,14 @@ public final class Node implements NodeEvents {
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
     Replica replica = replicas.get(message.ledger());
-    if (requests == null || requests.handle(peer, message, replica)) {
+    if (requests == null || requests.handleRequest(peer, message, replica)) {
       return;
     }
     if (message instanceof PeerMessage.Blocks blocks) {
       long heightBefore = chain.getHeight();
       List<EpochRecord> changed = applyBlocks(blocks.blocks());
       if (chain.getHeight() > heightBefore) {
-        reconcile(changed);
+        reconcileReplicas(changed);
       }
       return;
     }
@@ -272,7 +272,7 @@ public final class Node implements NodeEvents {
     Replica replica = replicas.get(call.ledger());
     if (context == null) {
       reply.accept(
-          Answer.Problem.create(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
+          Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
     } else if (call.call() instanceof Call.GetUpdates get) {
       reply.accept(new Archive(context).getUpdates(call.ledger(), get.fromHeight()));
     } else if (replica == null) {
@@ -283,9 +283,9 @@ public final class Node implements NodeEvents {
   }
 
   @Override
-  public boolean resign(int ledger) {
+  public boolean resignLedger(int ledger) {
     Replica replica = replicas.get(ledger);
-    return replica != null && replica.resign();
+    return replica != null && replica.resignLedger();
   }
 
   @Override

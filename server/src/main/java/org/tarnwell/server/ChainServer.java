@@ -22,13 +22,13 @@ public final class ChainServer {
    * Runs the chain on the calling thread until SIGTERM. Throws if it cannot start; a later failure
    * halts the process. A corrupt store is never replaced, because no other process can restore it.
    */
-  public static void run(Path configFile) throws IOException {
+  public static void runServer(Path configFile) throws IOException {
     try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
-      serve(configFile, lifecycle::runLoop, ProcessLifecycle::haltProcess);
+      serveChain(configFile, lifecycle::runLoop, ProcessLifecycle::haltProcess);
     }
   }
 
-  static void serve(
+  static void serveChain(
       Path configFile,
       Function<CoreLoop, @Nullable Throwable> runLoop,
       Consumer<Throwable> onFailure)

@@ -23,12 +23,12 @@ public final class GenesisFiles {
   private GenesisFiles() {}
 
   /** Writes the genesis updates of one ledger, which the node operates or co-signs. */
-  public static void write(Path dataDirectory, int ledger, List<Update> updates) {
+  public static void writeUpdates(Path dataDirectory, int ledger, List<Update> updates) {
     try {
       Path directory = Files.createDirectories(dataDirectory.resolve(DIRECTORY));
       Files.write(
           directory.resolve("ledger-%010d.bin".formatted(ledger)),
-          Encoding.encode(Content.class, new Content(VERSION, updates)));
+          Encoding.encodeValue(Content.class, new Content(VERSION, updates)));
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot write genesis of ledger=" + ledger + " to " + dataDirectory, exception);
@@ -36,11 +36,11 @@ public final class GenesisFiles {
   }
 
   /** Returns all updates, ordered by ledger and height. */
-  public static List<Update> read(Path dataDirectory) throws IOException {
+  public static List<Update> readUpdates(Path dataDirectory) throws IOException {
     List<Update> updates = new ArrayList<>();
     for (Path file : listFiles(dataDirectory)) {
       try {
-        Content content = Encoding.decode(Content.class, Files.readAllBytes(file));
+        Content content = Encoding.decodeValue(Content.class, Files.readAllBytes(file));
         if (content.version() != VERSION) {
           throw new MalformedException(
               "version=" + content.version() + " is unsupported; expected " + VERSION);
@@ -58,11 +58,11 @@ public final class GenesisFiles {
    * Deletes the files durably: if they reappeared, a node that lost its store would have no
    * amnesia.
    */
-  public static void delete(Path dataDirectory) throws IOException {
+  public static void deleteFiles(Path dataDirectory) throws IOException {
     for (Path file : listFiles(dataDirectory)) {
       Files.delete(file);
     }
-    DurableFiles.delete(dataDirectory.resolve(DIRECTORY));
+    DurableFiles.deletePath(dataDirectory.resolve(DIRECTORY));
   }
 
   private static List<Path> listFiles(Path dataDirectory) throws IOException {

@@ -63,14 +63,15 @@ public final class NodeServer {
    * Runs the node on the calling thread until SIGTERM. Throws if it cannot start; a later failure
    * halts the process.
    */
-  public static void run(Path configFile, NodeFactory factory) throws IOException {
+  public static void runServer(Path configFile, NodeFactory factory) throws IOException {
     try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
-      new NodeServer(configFile, factory).serve(lifecycle::runLoop, ProcessLifecycle::haltProcess);
+      new NodeServer(configFile, factory)
+          .serveNode(lifecycle::runLoop, ProcessLifecycle::haltProcess);
     }
   }
 
   /** Starts again with an empty store whenever the store proves corrupt. */
-  void serve(Function<CoreLoop, @Nullable Throwable> runLoop, Consumer<Throwable> onFailure)
+  void serveNode(Function<CoreLoop, @Nullable Throwable> runLoop, Consumer<Throwable> onFailure)
       throws IOException {
     try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
       while (true) {
@@ -104,11 +105,11 @@ public final class NodeServer {
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
       runtime.startNode(
-          store.isEmpty() && !restored ? GenesisFiles.read(dataDirectory) : List.of());
+          store.isEmpty() && !restored ? GenesisFiles.readUpdates(dataDirectory) : List.of());
       // Nothing is sent before the loop runs, so these deletions precede the node's first
       // signature.
-      GenesisFiles.delete(dataDirectory);
-      DurableFiles.delete(restoredFile);
+      GenesisFiles.deleteFiles(dataDirectory);
+      DurableFiles.deletePath(restoredFile);
       Log.logInfo(
           "node_started",
           "key="
@@ -131,7 +132,7 @@ public final class NodeServer {
 
   private void quarantineStore(CorruptStoreException exception) throws IOException {
     Path target = dataDirectory.resolve(STORE_DIRECTORY + "-corrupt-" + UUID.randomUUID());
-    GenesisFiles.delete(dataDirectory);
+    GenesisFiles.deleteFiles(dataDirectory);
     Files.move(dataDirectory.resolve(STORE_DIRECTORY), target);
     DurableFiles.syncParent(target);
     Log.logWarning(

@@ -34,15 +34,15 @@ class ChainServerTest {
             fixture.accountSigner.getPublicKey(),
             0,
             new AccountOrder.Pay(fixture.chainSigner.getPublicKey(), 300));
-    return new Transaction.Order(order, signer.sign(order));
+    return new Transaction.Order(order, signer.signRecord(order));
   }
 
   private static ChainFact fetchFact(ServerFixture fixture, String path) throws Exception {
     SignedFact signed =
-        Json.read(SignedFact.class, fixture.sendGet(fixture.chainPort, path).body());
+        Json.readValue(SignedFact.class, fixture.sendGet(fixture.chainPort, path).body());
     assertThat(
             new Verifier(Ed25519.SCHEME, ServerFixture.NETWORK)
-                .verify(
+                .verifySignature(
                     fixture.chainSigner.getPublicKey(), (Record) signed.fact(), signed.signature()))
         .isTrue();
     return signed.fact();
@@ -54,7 +54,8 @@ class ChainServerTest {
       LoopThread node = fixture.startNode();
       LoopThread chain = fixture.startChain();
       List<SignedBlock> blocks = fixture.node.blocks;
-      node.runOnLoop(() -> fixture.node.host.submit(createPayment(fixture, fixture.accountSigner)));
+      node.runOnLoop(
+          () -> fixture.node.host.submitTransaction(createPayment(fixture, fixture.accountSigner)));
       waitUntil(
           "the payment is in a block",
           () -> blocks.stream().anyMatch(block -> !block.block().transactions().isEmpty()));
@@ -66,7 +67,7 @@ class ChainServerTest {
       }
       for (int index = 1, count = blocks.size(); index < count; index++) {
         assertThat(blocks.get(index).block().parent())
-            .isEqualTo(Hashing.hash(blocks.get(index - 1).block()));
+            .isEqualTo(Hashing.hashRecord(blocks.get(index - 1).block()));
       }
       assertThat(
               ((ChainFact.Account)
@@ -75,7 +76,7 @@ class ChainServerTest {
           .isEqualTo(700);
       // The restarts must leave no gap in the explorer's history.
       Overview overview =
-          Json.read(Overview.class, fixture.sendGet(fixture.chainPort, "/v1/overview").body());
+          Json.readValue(Overview.class, fixture.sendGet(fixture.chainPort, "/v1/overview").body());
       assertThat(overview.history().blocks())
           .extracting(Overview.BlockUsage::height)
           .containsExactlyElementsOf(
@@ -93,7 +94,7 @@ class ChainServerTest {
       int port = fixture.chainPort;
       long height = fetchFact(fixture, "/v1/chain").chainHeight();
       BlockPage page =
-          Json.read(
+          Json.readValue(
               BlockPage.class,
               fixture.sendGet(port, "/v1/blocks?wait=true&from=" + (height + 2)).body());
       assertThat(page.blocks().getFirst().block().height()).isEqualTo(height + 2);
@@ -108,7 +109,7 @@ class ChainServerTest {
                       port,
                       "POST",
                       "/v1/transactions",
-                      Json.write(createPayment(fixture, fixture.chainSigner)))
+                      Json.writeValue(createPayment(fixture, fixture.chainSigner)))
                   .statusCode())
           .isIn(400, 422);
       assertThat(
@@ -117,7 +118,7 @@ class ChainServerTest {
                       port,
                       "POST",
                       "/v1/transactions",
-                      Json.write(createPayment(fixture, fixture.accountSigner)))
+                      Json.writeValue(createPayment(fixture, fixture.accountSigner)))
                   .statusCode())
           .isEqualTo(202);
       for (var expected :

@@ -117,7 +117,8 @@ class ClientIsolationTest {
             new UUID(1, 2),
             9,
             new Action.Open());
-    Call submit = new Call.Submit(new SignedRequest(request, fixture.accountSigner.sign(request)));
+    Call submit =
+        new Call.Submit(new SignedRequest(request, fixture.accountSigner.signRecord(request)));
     for (Call call : List.of(submit, new Call.GetHead())) {
       String body =
           Json.writeString(new Batch(Collections.nCopies(1024, new LedgerCall(7, false, call))));

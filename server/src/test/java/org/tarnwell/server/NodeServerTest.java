@@ -35,7 +35,7 @@ class NodeServerTest {
       List.of(
           new Update(
               ServerFixture.HEADER,
-              Signature.wrap(new byte[64]),
+              Signature.wrapArray(new byte[64]),
               new UpdateBody(List.of(), List.of())));
 
   @TempDir Path directory;
@@ -46,7 +46,7 @@ class NodeServerTest {
   void createFixture() throws IOException {
     fixture = new ServerFixture(directory, 100);
     data = directory.resolve("data");
-    GenesisFiles.write(data, 7, GENESIS);
+    GenesisFiles.writeUpdates(data, 7, GENESIS);
   }
 
   @AfterEach
@@ -75,7 +75,7 @@ class NodeServerTest {
     fixture.startNode().close();
     assertThat(fixture.node.genesis).isEqualTo(GENESIS);
     assertThat(data.resolve("genesis")).doesNotExist();
-    GenesisFiles.write(data, 7, GENESIS);
+    GenesisFiles.writeUpdates(data, 7, GENESIS);
     fixture.startNode();
     assertThat(fixture.node.genesis).isEmpty();
     assertThat(fixture.node.hadState).isTrue();
@@ -101,7 +101,7 @@ class NodeServerTest {
   void startsEmptyAfterLogCorruption() throws Exception {
     fixture.startNode().close();
     flipByte(findStoreFile(".log"), 50);
-    GenesisFiles.write(data, 7, GENESIS);
+    GenesisFiles.writeUpdates(data, 7, GENESIS);
     fixture.startNode();
     assertThat(fixture.node.hadState).isFalse();
     assertThat(fixture.node.genesis).isEmpty();
@@ -114,8 +114,8 @@ class NodeServerTest {
     try (LoopThread thread = fixture.startNode()) {
       thread.runOnLoop(
           () -> {
-            fixture.node.store.put(new byte[] {2}, new byte[20_000]);
-            fixture.node.store.put(key, new byte[20_000]);
+            fixture.node.store.putValue(new byte[] {2}, new byte[20_000]);
+            fixture.node.store.putValue(key, new byte[20_000]);
           });
     }
     // Recovery moves the log into a table file.
@@ -124,7 +124,7 @@ class NodeServerTest {
     LoopThread thread = fixture.startNode();
     StubNode damaged = fixture.node;
     assertThat(damaged.hadState).isTrue();
-    assertThatThrownBy(() -> thread.callOnLoop(() -> damaged.store.get(key)))
+    assertThatThrownBy(() -> thread.callOnLoop(() -> damaged.store.getValue(key)))
         .hasStackTraceContaining(".sst");
     waitUntil(
         "the node starts again", () -> fixture.node != damaged && fixture.node.genesis != null);
@@ -138,17 +138,17 @@ class NodeServerTest {
     CountDownLatch failed = new CountDownLatch(1);
     thread.runOnLoop(
         () ->
-            failing.host.schedule(
+            failing.host.scheduleTask(
                 0,
                 () -> {
-                  failing.store.put(new byte[] {5}, new byte[1]);
-                  failing.host.sync(() -> {});
+                  failing.store.putValue(new byte[] {5}, new byte[1]);
+                  failing.host.syncStore(() -> {});
                   failed.countDown();
                   throw new IllegalStateException("invariant violated");
                 }));
     failed.await();
     assertThatThrownBy(() -> fixture.stopServer(thread)).hasRootCauseMessage("invariant violated");
-    assertThat(fixture.startNode().callOnLoop(() -> fixture.node.store.get(new byte[] {5})))
+    assertThat(fixture.startNode().callOnLoop(() -> fixture.node.store.getValue(new byte[] {5})))
         .isNull();
   }
 
@@ -184,7 +184,7 @@ class NodeServerTest {
     }
     assertThat(data).isDirectoryContaining("glob:**/checkpoint-*");
     assertThat(
-            Json.read(
+            Json.readValue(
                 NodeStatus.class,
                 fixture.sendGet(fixture.adminPort, "/admin/v1/status", token).body()))
         .isEqualTo(fixture.node.getStatus());

@@ -69,8 +69,10 @@ final class ServerFixture implements AutoCloseable {
 
   ServerFixture(Path directory, int blockIntervalMs) throws IOException {
     this.directory = directory;
-    chainSigner = KeyFiles.create(directory.resolve("chain.key"), null).createSigner(NETWORK);
-    accountSigner = KeyFiles.create(directory.resolve("node.key"), null).createSigner(NETWORK);
+    chainSigner =
+        KeyFiles.createKeyFile(directory.resolve("chain.key"), null).createSigner(NETWORK);
+    accountSigner =
+        KeyFiles.createKeyFile(directory.resolve("node.key"), null).createSigner(NETWORK);
     List<GenesisOperator> operators =
         IntStream.range(0, 4)
             .mapToObj(
@@ -130,14 +132,14 @@ final class ServerFixture implements AutoCloseable {
   }
 
   void writeJson(String name, Record value) throws IOException {
-    Files.write(directory.resolve(name), Json.write(value));
+    Files.write(directory.resolve(name), Json.writeValue(value));
   }
 
   LoopThread startChain() throws Exception {
     threads.add(
         new LoopThread(
             runLoop ->
-                ChainServer.serve(
+                ChainServer.serveChain(
                     directory.resolve("chain.json"), runLoop, LoopThread::rethrowFailure)));
     return threads.getLast();
   }
@@ -153,7 +155,7 @@ final class ServerFixture implements AutoCloseable {
         new LoopThread(
             runLoop ->
                 new NodeServer(directory.resolve("node.json"), factory)
-                    .serve(runLoop, LoopThread::rethrowFailure)));
+                    .serveNode(runLoop, LoopThread::rethrowFailure)));
     return threads.getLast();
   }
 

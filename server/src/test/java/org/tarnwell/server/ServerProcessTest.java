@@ -28,7 +28,7 @@ class ServerProcessTest {
 
   static final class Main {
     static void main(String[] arguments) throws IOException {
-      ChainServer.run(Path.of(arguments[0]));
+      ChainServer.runServer(Path.of(arguments[0]));
     }
   }
 
@@ -89,7 +89,7 @@ class ServerProcessTest {
       Polling.waitUntil("the chain continues", () -> blocks.size() > publishedCount + 3);
       for (int index = 1, count = blocks.size(); index < count; index++) {
         assertThat(blocks.get(index).block().parent())
-            .isEqualTo(Hashing.hash(blocks.get(index - 1).block()));
+            .isEqualTo(Hashing.hashRecord(blocks.get(index - 1).block()));
       }
       second.toHandle().destroy();
       assertThat(second.errorReader().lines())

@@ -39,9 +39,9 @@ final class StubNode implements NodeEvents {
   }
 
   @Override
-  public void start(List<Update> updates) {
-    hadState = store.get(STARTED_KEY) != null;
-    store.put(STARTED_KEY, new byte[100]);
+  public void startNode(List<Update> updates) {
+    hadState = store.getValue(STARTED_KEY) != null;
+    store.putValue(STARTED_KEY, new byte[100]);
     genesis = updates;
   }
 
@@ -68,7 +68,7 @@ final class StubNode implements NodeEvents {
   }
 
   @Override
-  public boolean resign(int ledger) {
+  public boolean resignLedger(int ledger) {
     return ledger == 7;
   }
 

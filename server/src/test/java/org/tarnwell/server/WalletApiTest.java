@@ -87,7 +87,7 @@ class WalletApiTest {
 
   private SignedRequest createTransfer(long amount) {
     Request request = new Request(address, ID, 9, new Action.Transfer(address, amount, 1, ""));
-    return new SignedRequest(request, fixture.accountSigner.sign(request));
+    return new SignedRequest(request, fixture.accountSigner.signRecord(request));
   }
 
   private Result.WalletEntry createEntry(long sequence, long amount) {
@@ -102,7 +102,7 @@ class WalletApiTest {
 
   private static ProblemDocument expectProblem(
       HttpResponse<byte[]> response, int status, ProblemCode code) {
-    ProblemDocument problem = Json.read(ProblemDocument.class, response.body());
+    ProblemDocument problem = Json.readValue(ProblemDocument.class, response.body());
     assertThat(
             List.of(response.statusCode(), problem.status(), problem.code(), problem.retryable()))
         .containsExactly(status, status, code, code.isRetryable());
@@ -135,10 +135,10 @@ class WalletApiTest {
             new Case(
                 "/v1/ledgers/7/head", new Call.GetHead(), new Answer.Head(PROOF.certificate())))) {
       fixture.node.callHandler = (_, reply) -> reply.accept(route.answer());
-      assertThat(Json.read(Answer.class, fixture.sendGet(port, route.path()).body()))
+      assertThat(Json.readValue(Answer.class, fixture.sendGet(port, route.path()).body()))
           .isEqualTo(route.answer());
       assertThat(
-              Encoding.decode(
+              Encoding.decodeValue(
                   Answer.class, fixture.sendGet(port, route.path(), "accept", BINARY).body()))
           .isEqualTo(route.answer());
       assertThat(fixture.node.calls.getLast())
@@ -157,15 +157,19 @@ class WalletApiTest {
                     port,
                     "POST",
                     "/v1/ledgers/7/requests",
-                    Json.write(createTransfer(9007199254740993L)))
+                    Json.writeValue(createTransfer(9007199254740993L)))
                 .statusCode())
         .isEqualTo(200);
     var conflict =
         fixture.sendRequest(
-            port, "POST", "/v1/ledgers/7/requests", Json.write(createTransfer(9007199254740992L)));
+            port,
+            "POST",
+            "/v1/ledgers/7/requests",
+            Json.writeValue(createTransfer(9007199254740992L)));
     assertThat(expectProblem(conflict, 409, ProblemCode.CONFLICT).outcome()).isEqualTo(saved);
     expectProblem(
-        fixture.sendRequest(port, "POST", "/v1/ledgers/8/requests", Json.write(createTransfer(1))),
+        fixture.sendRequest(
+            port, "POST", "/v1/ledgers/8/requests", Json.writeValue(createTransfer(1))),
         400,
         ProblemCode.MALFORMED);
   }
@@ -192,7 +196,7 @@ class WalletApiTest {
                 port,
                 "POST",
                 "/v1/batch",
-                Encoding.encode(Batch.class, createBatch(3)),
+                Encoding.encodeValue(Batch.class, createBatch(3)),
                 "content-type",
                 BINARY,
                 "accept",
@@ -203,7 +207,7 @@ class WalletApiTest {
     for (int index : new int[] {2, 0, 1}) {
       thread.runOnLoop(() -> replies.get(index).accept(EMPTY_PAGE));
       input = input == null ? new DataInputStream(pending.get().body()) : input;
-      assertThat(Encoding.decode(Batch.Item.class, input.readNBytes(input.readInt())))
+      assertThat(Encoding.decodeValue(Batch.Item.class, input.readNBytes(input.readInt())))
           .isEqualTo(new Batch.Item(index, EMPTY_PAGE));
     }
     assertThat(input.read()).isEqualTo(-1);
@@ -215,11 +219,14 @@ class WalletApiTest {
       String body =
           new String(
               fixture
-                  .sendRequest(port, "POST", "/v1/batch", Json.write(createBatch(callCount)))
+                  .sendRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(callCount)))
                   .body(),
               StandardCharsets.UTF_8);
       assertThat(
-              body.lines().map(line -> Json.read(Batch.Item.class, line).index()).sorted().toList())
+              body.lines()
+                  .map(line -> Json.readValue(Batch.Item.class, line).index())
+                  .sorted()
+                  .toList())
           .isEqualTo(IntStream.range(0, callCount).boxed().toList());
     }
   }
@@ -233,7 +240,7 @@ class WalletApiTest {
                     ? createPage(List.of())
                     : watch.after() < 6
                         ? createPage(List.of(createEntry(watch.after() + 1, 1)))
-                        : Answer.Problem.create(ProblemCode.NOT_OPERATOR, "deposed"));
+                        : Answer.Problem.createProblem(ProblemCode.NOT_OPERATOR, "deposed"));
     String body =
         new String(
             fixture
@@ -320,11 +327,12 @@ class WalletApiTest {
   void answersPipelinedRequestsInOrder() throws Exception {
     fixture.node.callHandler =
         (call, reply) ->
-            fixture.node.host.schedule(
+            fixture.node.host.scheduleTask(
                 call.ledger() * 10_000L,
                 () ->
                     reply.accept(
-                        Answer.Problem.create(ProblemCode.NOT_FOUND, "ledger" + call.ledger())));
+                        Answer.Problem.createProblem(
+                            ProblemCode.NOT_FOUND, "ledger" + call.ledger())));
     assertThat(
             ServerFixture.sendRaw(
                 port,
@@ -350,7 +358,7 @@ class WalletApiTest {
           }
         };
     fixture.client.sendAsync(
-        ServerFixture.createRequest(port, "POST", "/v1/batch", Json.write(createBatch(2))),
+        ServerFixture.createRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(2))),
         HttpResponse.BodyHandlers.discarding());
     waitUntil("both calls start", () -> replies.size() == 2);
     expectProblem(fixture.sendGet(port, "/v1/ledgers/7/updates"), 429, ProblemCode.OVERLOADED);
@@ -371,14 +379,14 @@ class WalletApiTest {
             .client
             .send(
                 ServerFixture.createRequest(
-                    port, "POST", "/v1/batch", Json.write(new Batch(calls))),
+                    port, "POST", "/v1/batch", Json.writeValue(new Batch(calls))),
                 HttpResponse.BodyHandlers.ofInputStream())
             .body();
     List<String> lines = new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
     assertThat(lines).hasSize(101);
     assertThat(lines.stream().filter(line -> !line.contains("overloaded")))
         .containsExactly(
-            new String(Json.write(new Batch.Item(100, EMPTY_PAGE)), StandardCharsets.UTF_8));
+            new String(Json.writeValue(new Batch.Item(100, EMPTY_PAGE)), StandardCharsets.UTF_8));
   }
 
   @Test
@@ -386,7 +394,7 @@ class WalletApiTest {
     restartNode(new ResourceLimits(null, null, 2, null, null, null, null, null, null));
     assertThat(
             fixture
-                .sendRequest(port, "POST", "/v1/batch", Json.write(createBatch(1000)))
+                .sendRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(1000)))
                 .statusCode())
         .isEqualTo(200);
     expectProblem(fixture.sendGet(port, "/v1/ledgers/7/head"), 429, ProblemCode.OVERLOADED);
@@ -420,7 +428,7 @@ class WalletApiTest {
             .client
             .send(
                 ServerFixture.createRequest(
-                    port, "POST", "/v1/batch", Json.write(createBatch(1000))),
+                    port, "POST", "/v1/batch", Json.writeValue(createBatch(1000))),
                 HttpResponse.BodyHandlers.ofInputStream())
             .body();
     waitUntil(

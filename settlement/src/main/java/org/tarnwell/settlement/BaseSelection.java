@@ -18,7 +18,7 @@ final class BaseSelection {
 
   /** The updates that one report names: its proof, then one hash per height. */
   private record ReportedChain(UpdateId proven, List<Hash> hashes) {
-    static ReportedChain create(EpochRecord epoch, Report report) {
+    static ReportedChain createChain(EpochRecord epoch, Report report) {
       QuorumProof proof = report.proof();
       return new ReportedChain(
           proof == null ? Objects.requireNonNull(epoch.start()) : proof.header().computeId(),
@@ -33,12 +33,12 @@ final class BaseSelection {
       return offset == 0 ? proven.hash() : hashes.get((int) offset - 1);
     }
 
-    boolean contains(UpdateId update) {
+    boolean containsUpdate(UpdateId update) {
       return update.hash().equals(findHash(update.height()));
     }
 
     boolean endsAt(UpdateId update) {
-      return proven.height() + hashes.size() == update.height() && contains(update);
+      return proven.height() + hashes.size() == update.height() && containsUpdate(update);
     }
   }
 
@@ -51,7 +51,7 @@ final class BaseSelection {
    */
   static UpdateId selectBase(EpochRecord epoch, UpdateId certified, List<Report> reports) {
     List<ReportedChain> chains =
-        reports.stream().map(report -> ReportedChain.create(epoch, report)).toList();
+        reports.stream().map(report -> ReportedChain.createChain(epoch, report)).toList();
     UpdateId highestProof = certified;
     for (ReportedChain chain : chains) {
       if (chain.proven().height() > highestProof.height()) {
@@ -64,12 +64,14 @@ final class BaseSelection {
   private static UpdateId extendByMajority(
       EpochRecord epoch, UpdateId base, List<ReportedChain> chains) {
     // Hashes carry no parent link, so a report supports a child only if it also names the parent.
-    List<ReportedChain> supporters = chains.stream().filter(chain -> chain.contains(base)).toList();
+    List<ReportedChain> supporters =
+        chains.stream().filter(chain -> chain.containsUpdate(base)).toList();
     for (ReportedChain candidate : supporters) {
       Hash hash = candidate.findHash(base.height() + 1);
       if (hash != null) {
         UpdateId child = new UpdateId(epoch.ledger(), epoch.epoch(), base.height() + 1, hash);
-        long supportCount = supporters.stream().filter(chain -> chain.contains(child)).count();
+        long supportCount =
+            supporters.stream().filter(chain -> chain.containsUpdate(child)).count();
         if (supportCount >= epoch.getThresholds().majority()) {
           return extendByMajority(epoch, child, supporters);
         }
@@ -88,7 +90,7 @@ final class BaseSelection {
   static int getWindowBlocks(EpochRecord epoch, UpdateId base, List<Report> reports) {
     List<Report> agreeing =
         reports.stream()
-            .filter(report -> ReportedChain.create(epoch, report).endsAt(base))
+            .filter(report -> ReportedChain.createChain(epoch, report).endsAt(base))
             .toList();
     long intactCount = agreeing.stream().filter(report -> !report.recovered()).count();
     if (intactCount >= epoch.getThresholds().agreementThreshold()) {

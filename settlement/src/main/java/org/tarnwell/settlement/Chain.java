@@ -51,15 +51,15 @@ public final class Chain {
   }
 
   /** Returns a chain at height 0; throws IllegalArgumentException if genesis is invalid. */
-  public static Chain create(Genesis genesis, Signer chainSigner, Verifier verifier) {
+  public static Chain createChain(Genesis genesis, Signer chainSigner, Verifier verifier) {
     return new Chain(GenesisLoader.createState(genesis, chainSigner), chainSigner, verifier);
   }
 
   /** Returns the chain that {@link #createSnapshot} saved, with an empty mempool. */
-  public static Chain restore(byte[] snapshot, Signer chainSigner, Verifier verifier) {
+  public static Chain restoreChain(byte[] snapshot, Signer chainSigner, Verifier verifier) {
     Chain chain =
         new Chain(
-            ChainState.restore(Encoding.decode(ChainState.Snapshot.class, snapshot)),
+            ChainState.restoreState(Encoding.decodeValue(ChainState.Snapshot.class, snapshot)),
             chainSigner,
             verifier);
     chain.isMempoolLost = true;
@@ -68,14 +68,14 @@ public final class Chain {
 
   /** Returns the state as of the last block. */
   public byte[] createSnapshot() {
-    return Encoding.encode(ChainState.Snapshot.class, state.createSnapshot());
+    return Encoding.encodeValue(ChainState.Snapshot.class, state.createSnapshot());
   }
 
   /** Returns null if transaction is queued, duplicates a queued one, or is already in effect. */
-  public Answer.@Nullable Problem submit(Transaction transaction) {
-    int byteCount = Encoding.encode(Transaction.class, transaction).length;
+  public Answer.@Nullable Problem submitTransaction(Transaction transaction) {
+    int byteCount = Encoding.encodeValue(Transaction.class, transaction).length;
     if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
-      return Answer.Problem.create(
+      return Answer.Problem.createProblem(
           ProblemCode.TOO_LARGE,
           "transaction has " + byteCount + " bytes; the limit is " + Limits.MAX_TRANSACTION_BYTES);
     }
@@ -122,7 +122,7 @@ public final class Chain {
   public void replayBlock(SignedBlock signed) {
     Block block = signed.block();
     if (!block.parent().equals(state.getLastBlockHash())
-        || !verifier.verify(chainSigner.getPublicKey(), block, signed.signature())) {
+        || !verifier.verifySignature(chainSigner.getPublicKey(), block, signed.signature())) {
       throw new IllegalArgumentException(
           "block at height="
               + block.height()

@@ -66,7 +66,7 @@ final class ChainState implements ChainRecords {
     this.parameters = parameters;
   }
 
-  static ChainState restore(Snapshot snapshot) {
+  static ChainState restoreState(Snapshot snapshot) {
     if (snapshot.version() != SNAPSHOT_VERSION) {
       throw new MalformedException(
           "chain snapshot has version=" + snapshot.version() + "; expected " + SNAPSHOT_VERSION);
@@ -77,7 +77,7 @@ final class ChainState implements ChainRecords {
     state.poolBalance = snapshot.poolBalance();
     snapshot.accounts().forEach(state::putAccount);
     snapshot.operators().forEach(state::putOperator);
-    snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restore(ledger)));
+    snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restoreState(ledger)));
     if (state.height == 0) {
       state.blockVaultEvents.addAll(snapshot.genesisVaultEvents());
       state.ledgers.forEach(ledger -> state.putEpoch(ledger.getCurrentEpoch()));
@@ -241,7 +241,7 @@ final class ChainState implements ChainRecords {
             List.copyOf(blockStakeEvents),
             poolBalance,
             deferredLedgers);
-    lastBlockHash = Hashing.hash(block);
+    lastBlockHash = Hashing.hashRecord(block);
     changedOperators.clear();
     changedEpochs.clear();
     blockOutcomes.clear();

@@ -61,9 +61,9 @@ final class Clearing {
       return Effect.createDeferring(Priority.DEADLINE, ledger.id, action);
     }
     if (receivable <= payable) {
-      return Effect.create(Priority.ANCHOR, payable, action);
+      return Effect.createEffect(Priority.ANCHOR, payable, action);
     }
-    return Effect.create(Priority.DRAW, computeDrawUrgency(totals, receivable), action)
+    return Effect.createEffect(Priority.DRAW, computeDrawUrgency(totals, receivable), action)
         .withReadiness(() -> state.poolBalance > requestedAmount);
   }
 
@@ -139,6 +139,6 @@ final class Clearing {
         };
     return Certificates.raisesOpenWindow(ledger, certified)
         ? Effect.createDeferring(Priority.DEADLINE, ledger.id, action)
-        : Effect.create(Priority.WITHDRAWAL, 0, action);
+        : Effect.createEffect(Priority.WITHDRAWAL, 0, action);
   }
 }

@@ -60,7 +60,7 @@ final class Convictions {
       }
       signatures.requireValid(
           QuorumChecks.listMemberChecks(
-              Hashing.hash(evidence.verdict()), evidence.verdicts(), epoch),
+              Hashing.hashRecord(evidence.verdict()), evidence.verdicts(), epoch),
           "verdict");
     }
     if (evidence.attestations().size() > MAX_ATTESTATIONS) {

@@ -18,7 +18,7 @@ record Effect(
     Runnable action) {
   static final int NO_LEDGER = -1;
 
-  static Effect create(Priority priority, long urgency, Runnable action) {
+  static Effect createEffect(Priority priority, long urgency, Runnable action) {
     return new Effect(priority, urgency, NO_LEDGER, () -> true, action);
   }
 

@@ -60,7 +60,7 @@ final class Epochs {
                         .anyMatch(member -> member.acceptance().operator() == seat.operator()))
             .count();
     // The weakest quorum is the one with the fewest sound members beyond its vote threshold.
-    return Effect.create(
+    return Effect.createEffect(
         Priority.ROTATION,
         current.getThresholds().voteThreshold() - soundMemberCount,
         () -> {
@@ -112,7 +112,7 @@ final class Epochs {
     }
     signatures.requireValid(
         QuorumChecks.listMemberChecks(
-            Hashing.hash(configuration), endorsed.endorsements(), current),
+            Hashing.hashRecord(configuration), endorsed.endorsements(), current),
         "endorsement list");
     if (endorsed.operatorSignature() != null) {
       signatures.requireValid(operator.key(), configuration, endorsed.operatorSignature());

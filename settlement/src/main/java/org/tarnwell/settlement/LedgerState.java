@@ -69,7 +69,7 @@ final class LedgerState {
     this.certified = certified;
   }
 
-  static LedgerState restore(Snapshot snapshot) {
+  static LedgerState restoreState(Snapshot snapshot) {
     LedgerState ledger = new LedgerState(snapshot.published(), snapshot.certified());
     ledger.epochs.addAll(snapshot.epochs());
     ledger.pendingStake = snapshot.pendingStake();

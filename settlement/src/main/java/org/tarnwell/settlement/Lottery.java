@@ -41,36 +41,38 @@ public final class Lottery {
 
   /** Returns signer's secret for an epoch. It depends only on the key, so it survives disk loss. */
   public static Hash deriveSecret(Signer signer, int ledger, int epoch) {
-    return Hashing.hash(new SignatureDigest(signer.sign(new SecretInput(ledger, epoch))));
+    return Hashing.hashRecord(
+        new SignatureDigest(signer.signRecord(new SecretInput(ledger, epoch))));
   }
 
   public static Hash computeCommitment(Hash secret) {
-    return Hashing.hash(new Commitment(secret));
+    return Hashing.hashRecord(new Commitment(secret));
   }
 
   public static SignedAcceptance acceptSeat(Signer signer, int operatorId, int ledger, int epoch) {
     Hash commitment = computeCommitment(deriveSecret(signer, ledger, epoch));
     SeatAcceptance acceptance = new SeatAcceptance(ledger, epoch, operatorId, commitment);
-    return new SignedAcceptance(acceptance, signer.sign(acceptance));
+    return new SignedAcceptance(acceptance, signer.signRecord(acceptance));
   }
 
   /** Returns a value that only the chain can compute in advance. */
   static Hash drawRandomness(Signer chainSigner, int ledger, int epoch, long height) {
-    return Hashing.hash(
-        new SignatureDigest(chainSigner.sign(new DrawInput(ledger, epoch, height))));
+    return Hashing.hashRecord(
+        new SignatureDigest(chainSigner.signRecord(new DrawInput(ledger, epoch, height))));
   }
 
   /** Hashes the revealed secrets; reports must be in ascending order of member. */
   static Hash computeSeed(EpochRecord epoch, List<Report> reports, @Nullable Hash chainRandomness) {
     List<Hash> secrets = reports.stream().map(Report::secret).filter(Objects::nonNull).toList();
-    return Hashing.hash(new SeedInput(epoch.ledger(), epoch.epoch(), secrets, chainRandomness));
+    return Hashing.hashRecord(
+        new SeedInput(epoch.ledger(), epoch.epoch(), secrets, chainRandomness));
   }
 
   /** Returns a uniform permutation, in which the order of two ids is independent of the others. */
   static List<Integer> shuffleOperators(Hash seed, Collection<Integer> operatorIds) {
     SortedMap<Hash, Integer> tickets = new TreeMap<>();
     for (int operatorId : operatorIds) {
-      tickets.put(Hashing.hash(new Ticket(seed, operatorId)), operatorId);
+      tickets.put(Hashing.hashRecord(new Ticket(seed, operatorId)), operatorId);
     }
     return List.copyOf(tickets.values());
   }

@@ -31,7 +31,7 @@ final class Orders {
     AccountOrder order = transaction.order();
     PublicKey key = order.account();
     AccountState account = state.getAccount(key);
-    Hash orderHash = Hashing.hash(order);
+    Hash orderHash = Hashing.hashRecord(order);
     if (orderHash.equals(account.lastOrder())) {
       return null;
     }
@@ -53,7 +53,7 @@ final class Orders {
               throw new IllegalStateException(
                   "order has nonce=" + order.nonce() + "; expected " + account.nonce());
             };
-    return Effect.create(
+    return Effect.createEffect(
             Priority.ORDER,
             0,
             () -> {

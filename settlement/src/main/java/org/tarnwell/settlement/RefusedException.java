@@ -19,6 +19,6 @@ final class RefusedException extends RuntimeException {
   }
 
   Answer.Problem toProblem() {
-    return Answer.Problem.create(code, String.valueOf(getMessage()));
+    return Answer.Problem.createProblem(code, String.valueOf(getMessage()));
   }
 }

@@ -22,7 +22,7 @@ public final class ReportChecks {
 
   public static boolean isValid(SignedReport report, EpochRecord epoch, Verifier verifier) {
     List<SignatureCheck> checks = listChecks(report, epoch);
-    return checks != null && checks.stream().allMatch(verifier::verify);
+    return checks != null && checks.stream().allMatch(verifier::verifySignature);
   }
 
   /** Returns the signature checks that decide signed, or null if it is invalid without them. */
@@ -33,7 +33,7 @@ public final class ReportChecks {
       return null;
     }
     List<SignatureCheck> checks = new ArrayList<>();
-    checks.add(new SignatureCheck(seat.key(), Hashing.hash(report), signed.signature()));
+    checks.add(new SignatureCheck(seat.key(), Hashing.hashRecord(report), signed.signature()));
     if (report.proof() != null) {
       List<SignatureCheck> proofChecks = QuorumChecks.listChecksIgnoringEnd(report.proof(), epoch);
       if (proofChecks == null) {
@@ -61,6 +61,6 @@ public final class ReportChecks {
   private static boolean isHead(Header header, Report report) {
     return report.hashes().isEmpty()
         ? report.proof() != null && report.proof().header().equals(header)
-        : report.hashes().getLast().equals(Hashing.hash(header));
+        : report.hashes().getLast().equals(Hashing.hashRecord(header));
   }
 }

@@ -23,7 +23,7 @@ final class SignatureCache {
 
   void requireValid(PublicKey key, Record value, Signature signature) {
     requireValid(
-        List.of(new SignatureCheck(key, Hashing.hash(value), signature)),
+        List.of(new SignatureCheck(key, Hashing.hashRecord(value), signature)),
         value.getClass().getSimpleName());
   }
 
@@ -34,7 +34,7 @@ final class SignatureCache {
           subject + " is malformed, or does not match its epoch's members and heights");
     }
     for (SignatureCheck check : checks) {
-      if (!verified.contains(check) && !verifier.verify(check)) {
+      if (!verified.contains(check) && !verifier.verifySignature(check)) {
         throw new RefusedException(
             ProblemCode.BAD_SIGNATURE, subject + " has an invalid signature of key=" + check.key());
       }

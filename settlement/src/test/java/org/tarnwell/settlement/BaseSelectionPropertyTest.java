@@ -44,7 +44,7 @@ class BaseSelectionPropertyTest {
   private static Report createReport(int member, String lock, String head) {
     List<Hash> hashes =
         IntStream.rangeClosed(lock.length() + 1, head.length())
-            .mapToObj(length -> Hashing.hash(createHeader(head.substring(0, length))))
+            .mapToObj(length -> Hashing.hashRecord(createHeader(head.substring(0, length))))
             .toList();
     return new Report(
         0,
@@ -67,7 +67,7 @@ class BaseSelectionPropertyTest {
   @ParameterizedTest
   @CsvSource({"3", "5", "7"})
   void keepsEverySavedUpdate(int quorumSize) {
-    EpochRecord epoch = TestNetwork.create(quorumSize).getCurrentEpoch(0);
+    EpochRecord epoch = TestNetwork.createNetwork(quorumSize).getCurrentEpoch(0);
     Random random = new Random(quorumSize);
     int checkedCount = 0;
     for (int index = 0; index < 40_000; index++) {

@@ -46,8 +46,8 @@ class ChainPropertyTest {
       for (int blockIndex = 0; blockIndex < 60; blockIndex++) {
         for (int index = 0; index < 8; index++) {
           submitted.add(createTransaction(network, random));
-          network.chain.submit(submitted.getLast());
-          network.chain.submit(submitted.get(random.nextInt(submitted.size())));
+          network.chain.submitTransaction(submitted.getLast());
+          network.chain.submitTransaction(submitted.get(random.nextInt(submitted.size())));
           submitCorrupted(network, submitted.getLast(), random);
         }
         network
@@ -61,16 +61,16 @@ class ChainPropertyTest {
   }
 
   private static void submitCorrupted(TestNetwork network, Transaction transaction, Random random) {
-    byte[] bytes = Encoding.encode(Transaction.class, transaction);
+    byte[] bytes = Encoding.encodeValue(Transaction.class, transaction);
     bytes[random.nextInt(random.nextBoolean() ? bytes.length : Math.min(bytes.length, 32))] ^=
         (byte) (1 << random.nextInt(8));
     Transaction corrupted;
     try {
-      corrupted = Encoding.decode(Transaction.class, bytes);
+      corrupted = Encoding.decodeValue(Transaction.class, bytes);
     } catch (MalformedException undecodable) {
       return;
     }
-    network.chain.submit(corrupted);
+    network.chain.submitTransaction(corrupted);
   }
 
   private static void checkInvariants(TestNetwork network, int seed) {
@@ -177,7 +177,7 @@ class ChainPropertyTest {
 
   @Test
   void refusesABlockThatIsNotItsNextOne() {
-    TestNetwork network = TestNetwork.create(3);
+    TestNetwork network = TestNetwork.createNetwork(3);
     Chain replica = network.restoreChain();
     SignedBlock second = network.chain.createBlock(0);
     SignedBlock third = network.chain.createBlock(0);

@@ -21,7 +21,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Address;
 
 class ClearingTest {
-  private final TestNetwork network = TestNetwork.create(5);
+  private final TestNetwork network = TestNetwork.createNetwork(5);
 
   @Test
   void paysDrawsAfterTheBlocksPaymentsAndAgainAtTheSameHeight() {

@@ -13,7 +13,7 @@ final class HashSignatureScheme implements SignatureScheme {
 
   @Override
   public KeyPair deriveKeyPair(byte[] seed) {
-    PublicKey key = PublicKey.wrap(seed.clone());
+    PublicKey key = PublicKey.wrapArray(seed.clone());
     return new KeyPair() {
       @Override
       public PublicKey getPublicKey() {
@@ -21,14 +21,14 @@ final class HashSignatureScheme implements SignatureScheme {
       }
 
       @Override
-      public Signature sign(byte[] message) {
+      public Signature signMessage(byte[] message) {
         return computeSignature(key, message);
       }
     };
   }
 
   @Override
-  public boolean verify(PublicKey key, byte[] message, Signature signature) {
+  public boolean verifySignature(PublicKey key, byte[] message, Signature signature) {
     verificationCount++;
     return computeSignature(key, message).equals(signature);
   }
@@ -38,7 +38,7 @@ final class HashSignatureScheme implements SignatureScheme {
   }
 
   private static Signature computeSignature(PublicKey key, byte[] message) {
-    Hash digest = Hashing.combine(Hash.wrap(key.getArray()), Hashing.hashBytes(message));
-    return Signature.wrap(Arrays.copyOf(digest.getArray(), Signature.LENGTH));
+    Hash digest = Hashing.combineHashes(Hash.wrapArray(key.getArray()), Hashing.hashBytes(message));
+    return Signature.wrapArray(Arrays.copyOf(digest.getArray(), Signature.LENGTH));
   }
 }

@@ -58,7 +58,7 @@ class LotteryTest {
 
   @Test
   void drawsEveryPermutationWithEqualProbability() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     Map<List<Integer>, Integer> counts = new HashMap<>();
     for (int index = 0; index < DRAW_COUNT; index++) {
       counts.merge(drawRanking(network, index, 0), 1, Integer::sum);
@@ -77,7 +77,7 @@ class LotteryTest {
   @ParameterizedTest
   @CsvSource({"3,1", "5,1", "5,2", "7,2", "7,3"})
   void limitsWithholdingToOneBlindRedraw(int quorumSize, int colluderCount) {
-    TestNetwork network = TestNetwork.create(quorumSize);
+    TestNetwork network = TestNetwork.createNetwork(quorumSize);
     int revealedWinCount = 0;
     int redrawnWinCount = 0;
     for (int index = 0; index < DRAW_COUNT; index++) {
@@ -103,7 +103,7 @@ class LotteryTest {
   void seedsAnIncompleteLotteryWithTheCloseHeight() {
     Set<Hash> seeds = new HashSet<>();
     for (int delayBlocks = 0; delayBlocks < 2; delayBlocks++) {
-      TestNetwork network = TestNetwork.create(5);
+      TestNetwork network = TestNetwork.createNetwork(5);
       network.createBlocks(delayBlocks);
       network.submitValid(new Transaction.Freeze(network.createReports(0, 4, Verdict.FRAUD)));
       network.countBlocksUntilClose(0);
@@ -114,7 +114,7 @@ class LotteryTest {
 
   @Test
   void drawsEligibleLessLoadedCandidatesFirstInAStableOrder() {
-    PublicKey key = PublicKey.wrap(new byte[PublicKey.LENGTH]);
+    PublicKey key = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
     List<OperatorRecord> operators =
         IntStream.range(0, 22)
             .mapToObj(id -> new OperatorRecord(id, key, "", "", id == 20, id == 21 ? 0 : 1, id))

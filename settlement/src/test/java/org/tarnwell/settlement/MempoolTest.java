@@ -65,7 +65,7 @@ class MempoolTest {
     for (int account = 0; account < 200; account++) {
       for (int nonce = 0; nonce < Orders.MAX_QUEUED_ORDERS; nonce++) {
         refusalCount +=
-            network.chain.submit(
+            network.chain.submitTransaction(
                         network.createOrder(
                             account, nonce, new AccountOrder.Pay(network.getKey(0), 1)))
                     == null
@@ -116,7 +116,7 @@ class MempoolTest {
 
   @Test
   void verifiesEachSignatureOnce() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     Transaction claim = network.createCompleteClaim(0, Verdict.BLAMELESS);
     network.commitTransactions(claim, claim, claim);
     assertThat(network.commitTransactions(claim).transactions()).isEmpty();
@@ -126,7 +126,7 @@ class MempoolTest {
 
   @Test
   void acceptsTheLargestClaimAndRefusesOversizedTransactions() {
-    TestNetwork network = TestNetwork.create(7);
+    TestNetwork network = TestNetwork.createNetwork(7);
     List<Header> headers =
         IntStream.rangeClosed(1, 33)
             .mapToObj(

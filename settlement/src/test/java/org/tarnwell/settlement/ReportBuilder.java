@@ -44,7 +44,7 @@ final class ReportBuilder {
   }
 
   ReportBuilder withVotes(List<Header> headers) {
-    hashes = headers.stream().map(Hashing::hash).toList();
+    hashes = headers.stream().map(Hashing::hashRecord).toList();
     handover =
         headers.isEmpty() || headers.getLast().handoverEpoch() == 0 ? null : headers.getLast();
     return this;
@@ -75,7 +75,7 @@ final class ReportBuilder {
     return this;
   }
 
-  SignedReport sign() {
+  SignedReport signReport() {
     Report report =
         new Report(
             epoch.ledger(),
@@ -89,6 +89,6 @@ final class ReportBuilder {
             notVoting,
             recovered,
             secret);
-    return new SignedReport(report, signer.sign(report));
+    return new SignedReport(report, signer.signRecord(report));
   }
 }

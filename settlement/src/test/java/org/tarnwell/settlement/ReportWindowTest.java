@@ -24,7 +24,7 @@ class ReportWindowTest {
   })
   void closesAgreeingReportsAfterTheirWindow(
       int quorumSize, int reportCount, int recoveredCount, int expectedBlocks) {
-    TestNetwork network = TestNetwork.create(quorumSize);
+    TestNetwork network = TestNetwork.createNetwork(quorumSize);
     network.submitValid(
         new Transaction.Freeze(
             network.createReports(
@@ -36,13 +36,13 @@ class ReportWindowTest {
 
   @Test
   void keepsHiddenHeadWhenAHolderAddsItsCertificate() {
-    TestNetwork network = TestNetwork.create(3);
+    TestNetwork network = TestNetwork.createNetwork(3);
     Header saved = network.createHeader(0, 1);
     network.commitTransactions(
         new Transaction.Freeze(
             List.of(
-                network.beginReport(0, 1).withVotes(List.of(saved)).sign(),
-                network.beginReport(0, 2).sign())));
+                network.beginReport(0, 1).withVotes(List.of(saved)).signReport(),
+                network.beginReport(0, 2).signReport())));
     network.createBlocks(5);
     network.submitValid(new Transaction.AddCertificate(network.certifyHeader(saved)));
     assertThat(network.countBlocksUntilClose(0)).isEqualTo(12 - 5);
@@ -51,31 +51,31 @@ class ReportWindowTest {
 
   @Test
   void extendsTheHighestLockByTheMajorityChain() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     List<Header> headers =
         IntStream.rangeClosed(1, 4).mapToObj(height -> network.createHeader(0, height)).toList();
     network.commitTransactions(
         new Transaction.Freeze(
             List.of(
-                network.beginReport(0, 1).withVotes(headers).sign(),
+                network.beginReport(0, 1).withVotes(headers).signReport(),
                 network
                     .beginReport(0, 2)
                     .withProof(network.lockHeader(headers.get(1)))
                     .withVotes(headers.subList(2, 4))
-                    .sign(),
+                    .signReport(),
                 network
                     .beginReport(0, 3)
                     .withProof(network.certifyHeader(headers.get(0)))
                     .withVotes(headers.subList(1, 3))
-                    .sign(),
-                network.beginReport(0, 4).sign(),
-                network.beginReport(0, 5).sign())));
+                    .signReport(),
+                network.beginReport(0, 4).signReport(),
+                network.beginReport(0, 5).signReport())));
     assertThat(network.getOutcome(0).base()).isEqualTo(headers.get(2).computeId());
   }
 
   @Test
   void countsTheLastAnchorAsACertificate() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     Transaction.Anchor anchor = network.createAnchor(0, 9, 10, 0, 1000);
     network.commitTransactions(anchor);
     network.commitTransactions(
@@ -92,7 +92,7 @@ class ReportWindowTest {
     Header locked = network.createHeader(0, 1);
     network.submitValid(
         new Transaction.Freeze(
-            List.of(network.beginReport(0, 5).withProof(network.lockHeader(locked)).sign())));
+            List.of(network.beginReport(0, 5).withProof(network.lockHeader(locked)).signReport())));
     for (int ledger = 1; ledger <= 3; ledger++) {
       network.submitValid(network.createCompleteClaim(ledger, Verdict.BLAMELESS));
     }
@@ -102,7 +102,7 @@ class ReportWindowTest {
 
   @Test
   void defersDeadlinesForOneBlockAfterARestart() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     network.commitTransactions(
         new Transaction.Freeze(network.createReports(0, 4, Verdict.BLAMELESS)));
     network.chain = network.restoreChain();
@@ -111,7 +111,7 @@ class ReportWindowTest {
 
   @Test
   void mergesTheReportsOfSeveralSubmittersIntoOneTransaction() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     List<SignedReport> reports = network.createReports(0, 5, Verdict.BLAMELESS);
     Block block =
         network.commitTransactions(
@@ -123,30 +123,30 @@ class ReportWindowTest {
 
   @Test
   void refusesInvalidFreezes() {
-    TestNetwork network = TestNetwork.create(5);
+    TestNetwork network = TestNetwork.createNetwork(5);
     List<SignedReport> valid = network.createReports(0, 2, Verdict.FRAUD);
     Header header = network.createHeader(0, 1);
     List<SignedReport> thirdReports =
         List.of(
             valid.getFirst(),
-            network.beginReport(0, 9).sign(),
-            network.beginReport(1, 3).sign(),
-            network.beginReport(0, 3).withSecret(Hash.ZERO).sign(),
-            network.beginReport(0, 3).withVotes(Collections.nCopies(33, header)).sign(),
+            network.beginReport(0, 9).signReport(),
+            network.beginReport(1, 3).signReport(),
+            network.beginReport(0, 3).withSecret(Hash.ZERO).signReport(),
+            network.beginReport(0, 3).withVotes(Collections.nCopies(33, header)).signReport(),
             network
                 .beginReport(0, 3)
                 .withProof(new QuorumProof.Lock(header, network.certifyHeader(header).signatures()))
-                .sign(),
+                .signReport(),
             new SignedReport(
-                network.beginReport(0, 3).sign().report(), valid.getFirst().signature()));
+                network.beginReport(0, 3).signReport().report(), valid.getFirst().signature()));
     for (SignedReport third : thirdReports) {
       assertThat(
-              network.chain.submit(
+              network.chain.submitTransaction(
                   new Transaction.Freeze(List.of(valid.get(0), valid.get(1), third))))
           .as("%s", third)
           .isNotNull();
     }
-    assertThat(network.chain.submit(new Transaction.Freeze(List.of()))).isNotNull();
+    assertThat(network.chain.submitTransaction(new Transaction.Freeze(List.of()))).isNotNull();
     assertThat(network.createBlock().transactions()).isEmpty();
   }
 }

@@ -20,7 +20,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 
 class RotationTest {
-  private final TestNetwork network = TestNetwork.create(5);
+  private final TestNetwork network = TestNetwork.createNetwork(5);
   private final Header handover = network.createHeader(0, 1, TestNetwork.IDLE_TOTALS, Hash.ZERO, 2);
 
   private void registerRotation(int operator) {
@@ -34,7 +34,7 @@ class RotationTest {
     network.commitTransactions(createUnsignedRotation(0));
     assertThat(network.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.REGISTERED);
     network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(handover)));
-    assertThat(network.chain.submit(createUnsignedRotation(9)))
+    assertThat(network.chain.submitTransaction(createUnsignedRotation(9)))
         .isNotNull()
         .extracting(Answer.Problem::detail)
         .asString()

@@ -28,7 +28,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 
 class TakeoverTest {
-  private final TestNetwork network = TestNetwork.create(5);
+  private final TestNetwork network = TestNetwork.createNetwork(5);
 
   @Test
   void reassignsThirtyOneLedgersInOneBlockAsPredicted() {
@@ -85,7 +85,7 @@ class TakeoverTest {
     TakeoverOutcome outcome = network.getOutcome(0);
     while (network.getLedger(0).currentEpoch() == 1) {
       for (int rank = outcome.ranking().size() - 1; rank >= crashedCount; rank--) {
-        assertThat(network.chain.submit(network.createClaim(0, rank)) == null)
+        assertThat(network.chain.submitTransaction(network.createClaim(0, rank)) == null)
             .isEqualTo(TakeoverRules.isTurnOpen(outcome, rank, network.follower.getHeight()));
       }
       network.createBlock();

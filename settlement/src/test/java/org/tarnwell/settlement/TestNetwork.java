@@ -96,11 +96,11 @@ final class TestNetwork {
     genesis =
         new Genesis(
             Genesis.VERSION, networkId, 1000, blockCapacity, STAKE, operators, accounts, ledgers);
-    chain = Chain.create(genesis, chainSigner, new Verifier(scheme, networkId));
+    chain = Chain.createChain(genesis, chainSigner, new Verifier(scheme, networkId));
     createBlock();
   }
 
-  static TestNetwork create(int quorumSize) {
+  static TestNetwork createNetwork(int quorumSize) {
     return new TestNetwork(12, quorumSize, 50, 1);
   }
 
@@ -114,7 +114,7 @@ final class TestNetwork {
   }
 
   Chain restoreChain() {
-    return Chain.restore(
+    return Chain.restoreChain(
         chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId));
   }
 
@@ -135,7 +135,7 @@ final class TestNetwork {
   }
 
   void submitValid(Transaction transaction) {
-    assertThat(chain.submit(transaction)).isNull();
+    assertThat(chain.submitTransaction(transaction)).isNull();
   }
 
   Block commitTransactions(Transaction... transactions) {
@@ -144,7 +144,7 @@ final class TestNetwork {
   }
 
   ProblemCode submitInvalid(Transaction transaction) {
-    return requireNonNull(chain.submit(transaction), "expected a refusal").code();
+    return requireNonNull(chain.submitTransaction(transaction), "expected a refusal").code();
   }
 
   /** Returns the number of blocks until the ledger's window closes. */
@@ -216,7 +216,9 @@ final class TestNetwork {
   List<NodeSignature> signByMembers(EpochRecord epoch, int signerCount, Record value) {
     return epoch.members().stream()
         .limit(signerCount)
-        .map(seat -> new NodeSignature(seat.operator(), getSigner(seat.operator()).sign(value)))
+        .map(
+            seat ->
+                new NodeSignature(seat.operator(), getSigner(seat.operator()).signRecord(value)))
         .toList();
   }
 
@@ -270,7 +272,7 @@ final class TestNetwork {
 
   SignedAttestation createAttestation(int signer, Attestation.Kind kind, UpdateId update) {
     Attestation attestation = new Attestation(kind, update);
-    return new SignedAttestation(attestation, signer, getSigner(signer).sign(attestation));
+    return new SignedAttestation(attestation, signer, getSigner(signer).signRecord(attestation));
   }
 
   Transaction.Equivocation createEquivocation(
@@ -282,13 +284,13 @@ final class TestNetwork {
 
   Transaction.Order createOrder(int account, long nonce, AccountOrder.Instruction instruction) {
     AccountOrder order = new AccountOrder(getKey(account), nonce, instruction);
-    return new Transaction.Order(order, getSigner(account).sign(order));
+    return new Transaction.Order(order, getSigner(account).signRecord(order));
   }
 
   Transaction.Redeem createRedeem(int ledger, int epoch) {
     Presence presence = new Presence(ledger, epoch);
     return new Transaction.Redeem(
-        presence, getSigner(getEpoch(ledger, epoch).operator()).sign(presence));
+        presence, getSigner(getEpoch(ledger, epoch).operator()).signRecord(presence));
   }
 
   ReportBuilder beginReport(int ledger, int member) {
@@ -306,7 +308,7 @@ final class TestNetwork {
       int ledger, int reportCount, Function<ReportBuilder, ReportBuilder> customizer) {
     return listMembers(ledger).stream()
         .limit(reportCount)
-        .map(member -> customizer.apply(beginReport(ledger, member)).sign())
+        .map(member -> customizer.apply(beginReport(ledger, member)).signReport())
         .toList();
   }
 
@@ -337,7 +339,7 @@ final class TestNetwork {
     return new EndorsedConfiguration(
         configuration,
         signByMembers(getCurrentEpoch(configuration.ledger()), endorsementCount, configuration),
-        getSigner(configuration.operator()).sign(configuration));
+        getSigner(configuration.operator()).signRecord(configuration));
   }
 
   Transaction.Claim createClaim(int ledger, int rank) {

@@ -134,10 +134,10 @@ final class ChainHistory implements ChainReader {
 
   private void addBlock(SignedBlock signed) {
     Block block = signed.block();
-    Hash hash = Hashing.hash(block);
+    Hash hash = Hashing.hashRecord(block);
     if (block.height() != height + 1
         || !block.parent().equals(tipHash)
-        || !verifier.verify(new SignatureCheck(chainKey, hash, signed.signature()))) {
+        || !verifier.verifySignature(new SignatureCheck(chainKey, hash, signed.signature()))) {
       throw new FindingException(
           Check.CHAIN,
           null,

@@ -71,12 +71,12 @@ final class HeaderChain {
     if (offset == hashes.length) {
       hashes = Arrays.copyOf(hashes, Math.multiplyExact(2, offset));
     }
-    System.arraycopy(Hashing.hash(header).getArray(), 0, hashes, offset, Hash.LENGTH);
+    System.arraycopy(Hashing.hashRecord(header).getArray(), 0, hashes, offset, Hash.LENGTH);
   }
 
   /** Height 0 is the origin, whose hash is zero. */
   private Hash getHash(long headerHeight) {
     int offset = Math.toIntExact(headerHeight * Hash.LENGTH);
-    return Hash.wrap(Arrays.copyOfRange(hashes, offset, offset + Hash.LENGTH));
+    return Hash.wrapArray(Arrays.copyOfRange(hashes, offset, offset + Hash.LENGTH));
   }
 }

@@ -92,7 +92,7 @@ final class LedgerReplay {
       }
       signatureCount += signatureCounts.get(index);
       try {
-        ledger.execute(update, chain).results().forEach(this::tallyResult);
+        ledger.executeUpdate(update, chain).results().forEach(this::tallyResult);
       } catch (InvalidUpdateException exception) {
         throw createViolation(height, "the update is invalid: " + exception.getMessage());
       }
@@ -113,7 +113,8 @@ final class LedgerReplay {
     if (epoch != null) {
       Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
       checks.add(
-          new SignatureCheck(epoch.operatorKey(), Hashing.hash(proposal), update.signature()));
+          new SignatureCheck(
+              epoch.operatorKey(), Hashing.hashRecord(proposal), update.signature()));
     }
     int deliverySignatureCount = 0;
     for (Entry entry : update.body().entries()) {
@@ -129,13 +130,13 @@ final class LedgerReplay {
         return -1;
       }
     }
-    return update.hasMatchingBody() && checks.stream().allMatch(verifier::verify)
+    return update.hasMatchingBody() && checks.stream().allMatch(verifier::verifySignature)
         ? checks.size() + deliverySignatureCount
         : -1;
   }
 
   private long countInvalid(List<SignatureCheck> checks) {
-    return checks.stream().filter(check -> !verifier.verify(check)).count();
+    return checks.stream().filter(check -> !verifier.verifySignature(check)).count();
   }
 
   /**

@@ -44,7 +44,7 @@ final class AotCache {
   static void createFile(Path clusterDirectory, LaunchOptions launch)
       throws IOException, InterruptedException {
     ClusterSpec spec =
-        ClusterSpec.create(QUORUM_SIZE + 1, QUORUM_SIZE)
+        ClusterSpec.createSpec(QUORUM_SIZE + 1, QUORUM_SIZE)
             .withBlockIntervalMs(BLOCK_INTERVAL_MS)
             .withSeed(new SecureRandom().nextLong());
     LocalCluster cluster =
@@ -54,15 +54,15 @@ final class AotCache {
                     LaunchOptions.DEFAULT.nodeMainClass(),
                     launch.classPath(),
                     List.of(JvmCommand.C1_ONLY_FLAG)))
-            .build(clusterDirectory.resolve("training"));
+            .buildCluster(clusterDirectory.resolve("training"));
     try {
       String configurationFlag =
           "-XX:AOTConfiguration=" + cluster.getDirectory().resolve("node.aotconf");
       ManagedProcess recorder =
           cluster.createNodeProcess(0, List.of("-XX:AOTMode=record", configurationFlag));
-      recorder.start();
+      recorder.startProcess();
       cluster.startAll(TIMEOUT);
-      sendTraffic(cluster, ClusterKeys.create(spec));
+      sendTraffic(cluster, ClusterKeys.createKeys(spec));
       cluster.stopAll();
       ManagedProcess assembler =
           cluster.createNodeProcess(
@@ -71,14 +71,14 @@ final class AotCache {
                   "-XX:AOTMode=create",
                   configurationFlag,
                   "-XX:AOTCache=" + getFile(clusterDirectory).toAbsolutePath()));
-      assembler.start();
+      assembler.startProcess();
       if (!assembler.waitForExit(TIMEOUT) || !Files.exists(getFile(clusterDirectory))) {
         throw new IOException("the JVM created no AOT cache. " + assembler.describeLog());
       }
     } catch (CompletionException failure) {
       throw new IOException("the training run for the AOT cache failed: " + failure, failure);
     } finally {
-      cluster.destroy();
+      cluster.destroyCluster();
     }
   }
 
@@ -97,7 +97,7 @@ final class AotCache {
           for (int payment = 0; payment < PAYMENTS_PER_ROUND; payment++) {
             int distance = 1 + (round + payment) % QUORUM_SIZE;
             Wallet recipient = wallets.get((index + distance) % wallets.size());
-            calls.add(wallet.pay(recipient.getAddress(), 1, ""));
+            calls.add(wallet.sendPayment(recipient.getAddress(), 1, ""));
           }
           calls.add(round % 2 == 0 ? wallet.getBalance() : wallet.getHistory(round, 10));
         }

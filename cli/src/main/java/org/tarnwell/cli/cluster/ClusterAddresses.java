@@ -26,8 +26,9 @@ public record ClusterAddresses(String chain, List<NodeAddresses> nodes) {
    *
    * @param nodeHosts the host of each operator; several may share one
    */
-  public static ClusterAddresses assign(String chainHost, List<String> nodeHosts, int firstPort) {
-    return create(
+  public static ClusterAddresses assignPorts(
+      String chainHost, List<String> nodeHosts, int firstPort) {
+    return createAddresses(
         chainHost, nodeHosts, IntStream.iterate(firstPort, port -> port + 1).boxed().iterator());
   }
 
@@ -35,12 +36,12 @@ public record ClusterAddresses(String chain, List<NodeAddresses> nodes) {
   public static ClusterAddresses reserveLoopback(Path clusterDirectory, int operatorCount)
       throws IOException {
     List<Integer> ports =
-        PortReservations.reserve(clusterDirectory, 1 + PORTS_PER_NODE * operatorCount);
-    return create(
+        PortReservations.reservePorts(clusterDirectory, 1 + PORTS_PER_NODE * operatorCount);
+    return createAddresses(
         LOOPBACK_HOST, Collections.nCopies(operatorCount, LOOPBACK_HOST), ports.iterator());
   }
 
-  private static ClusterAddresses create(
+  private static ClusterAddresses createAddresses(
       String chainHost, List<String> nodeHosts, Iterator<Integer> ports) {
     String chain = chainHost + ":" + ports.next();
     List<NodeAddresses> nodes = new ArrayList<>();

@@ -55,7 +55,7 @@ public final class ClusterBuilder {
   }
 
   /** Fills directory, which must be absent or empty. */
-  public LocalCluster build(Path directory) throws IOException {
+  public LocalCluster buildCluster(Path directory) throws IOException {
     Files.createDirectories(directory);
     try (Stream<Path> children = Files.list(directory)) {
       if (children.findAny().isPresent()) {
@@ -68,7 +68,7 @@ public final class ClusterBuilder {
         addresses != null
             ? addresses
             : ClusterAddresses.reserveLoopback(directory, spec.getOperatorCount());
-    ClusterGenesis genesis = ClusterGenesis.create(spec, Ed25519.SCHEME, assigned);
+    ClusterGenesis genesis = ClusterGenesis.createGenesis(spec, Ed25519.SCHEME, assigned);
     Files.writeString(
         directory.resolve(LocalCluster.NETWORK_FILE), Json.writeIndented(genesis.network()));
     writeChain(LocalCluster.getChainFiles(directory), genesis, assigned);
@@ -103,7 +103,7 @@ public final class ClusterBuilder {
                 launch,
                 hostedWalletCounts,
                 largestWalletCount)));
-    return LocalCluster.open(directory);
+    return LocalCluster.openCluster(directory);
   }
 
   private int getWalletCount(int ledger) {
@@ -113,8 +113,8 @@ public final class ClusterBuilder {
   private static void writeChain(
       ProcessFiles files, ClusterGenesis genesis, ClusterAddresses assigned) throws IOException {
     Files.createDirectories(files.getDataDirectory());
-    KeyFiles.write(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
-    Files.write(files.directory().resolve(GENESIS_FILE), Json.write(genesis.genesis()));
+    KeyFiles.writeKeyFile(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
+    Files.write(files.directory().resolve(GENESIS_FILE), Json.writeValue(genesis.genesis()));
     Files.writeString(
         files.getConfigFile(),
         Json.writeIndented(
@@ -138,7 +138,8 @@ public final class ClusterBuilder {
       throws IOException {
     ClusterAddresses.NodeAddresses node = assigned.nodes().get(index);
     Files.createDirectories(files.getDataDirectory());
-    KeyFiles.write(files.getKeyFile(), genesis.keys().operatorSeeds().get(index).getArray(), index);
+    KeyFiles.writeKeyFile(
+        files.getKeyFile(), genesis.keys().operatorSeeds().get(index).getArray(), index);
     files.createAdminToken();
     Files.writeString(
         files.getConfigFile(),
@@ -178,7 +179,7 @@ public final class ClusterBuilder {
     runInParallel(
         ledger -> {
           Path source = Files.createDirectories(staging.resolve(Integer.toString(ledger)));
-          GenesisFiles.write(source, ledger, genesis.updates().get(ledger));
+          GenesisFiles.writeUpdates(source, ledger, genesis.updates().get(ledger));
           List<Integer> replicas = new ArrayList<>(spec.ledgers().get(ledger).members());
           replicas.add(ledger);
           for (int replica : replicas) {
@@ -196,7 +197,7 @@ public final class ClusterBuilder {
           .forEach(
               index -> {
                 try {
-                  task.run(index);
+                  task.runTask(index);
                 } catch (IOException exception) {
                   throw new UncheckedIOException(exception);
                 }
@@ -207,6 +208,6 @@ public final class ClusterBuilder {
   }
 
   private interface IndexedTask {
-    void run(int index) throws IOException;
+    void runTask(int index) throws IOException;
   }
 }

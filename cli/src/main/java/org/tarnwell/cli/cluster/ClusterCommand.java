@@ -45,7 +45,7 @@ public final class ClusterCommand {
     Path directory;
 
     final int printStatus(LocalCluster cluster) throws IOException {
-      ClusterStatus status = ClusterStatus.read(cluster);
+      ClusterStatus status = ClusterStatus.readStatus(cluster);
       return printResult(status, status.formatText());
     }
   }
@@ -89,7 +89,9 @@ public final class ClusterCommand {
                 + " holds a cluster already, which keeps its operators, quorum size and block interval.");
       }
       LocalCluster cluster =
-          isNew ? new ClusterBuilder(createSpec()).build(directory) : LocalCluster.open(directory);
+          isNew
+              ? new ClusterBuilder(createSpec()).buildCluster(directory)
+              : LocalCluster.openCluster(directory);
       try {
         cluster.startAll(timeout);
         cluster.waitUntilServing(timeout);
@@ -120,7 +122,8 @@ public final class ClusterCommand {
           || interval.compareTo(MAX_BLOCK_INTERVAL) > 0) {
         throw new CommandException("--block-interval must be within 100ms..1h");
       }
-      return ClusterSpec.create(operators, members).withBlockIntervalMs((int) interval.toMillis());
+      return ClusterSpec.createSpec(operators, members)
+          .withBlockIntervalMs((int) interval.toMillis());
     }
   }
 
@@ -128,7 +131,7 @@ public final class ClusterCommand {
   static final class StatusCommand extends ClusterSubcommand {
     @Override
     public Integer call() throws IOException {
-      return printStatus(LocalCluster.open(directory));
+      return printStatus(LocalCluster.openCluster(directory));
     }
   }
 
@@ -136,10 +139,10 @@ public final class ClusterCommand {
   static final class DownCommand extends ClusterSubcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
-      LocalCluster cluster = LocalCluster.open(directory);
+      LocalCluster cluster = LocalCluster.openCluster(directory);
       cluster.stopAll();
       return printResult(
-          ClusterStatus.read(cluster),
+          ClusterStatus.readStatus(cluster),
           "Stopped. Restart with: tarnwell cluster up --dir " + directory);
     }
   }
@@ -168,7 +171,7 @@ public final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-      LocalCluster cluster = LocalCluster.open(directory);
+      LocalCluster cluster = LocalCluster.openCluster(directory);
       if (!cluster.getChain().isRunning()) {
         throw new CommandException(
             "the chain is down. Start it with: tarnwell cluster up --dir " + directory);
@@ -182,8 +185,8 @@ public final class ClusterCommand {
         Wallet payer = client.loadWallet(cluster.getNode(payerIndex).getFiles().getKeyFile());
         RequestResult result =
             (wallet != null
-                    ? payer.pay(wallet, amount.getAmount(), "")
-                    : payer.withdraw(
+                    ? payer.sendPayment(wallet, amount.getAmount(), "")
+                    : payer.withdrawFunds(
                         UUID.randomUUID(),
                         Objects.requireNonNull(recipient.account),
                         amount.getAmount()))

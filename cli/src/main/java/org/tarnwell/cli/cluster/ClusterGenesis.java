@@ -30,15 +30,15 @@ public record ClusterGenesis(
   private static final int FIRST_EPOCH = 1;
 
   /** Creates a genesis whose addresses are placeholders, for a network without sockets. */
-  public static ClusterGenesis create(ClusterSpec spec, SignatureScheme scheme) {
-    return create(
+  public static ClusterGenesis createGenesis(ClusterSpec spec, SignatureScheme scheme) {
+    return createGenesis(
         spec,
         scheme,
-        ClusterAddresses.assign(
+        ClusterAddresses.assignPorts(
             "chain.invalid", Collections.nCopies(spec.getOperatorCount(), "node.invalid"), 1));
   }
 
-  public static ClusterGenesis create(
+  public static ClusterGenesis createGenesis(
       ClusterSpec spec, SignatureScheme scheme, ClusterAddresses addresses) {
     int operatorCount = spec.getOperatorCount();
     if (addresses.nodes().size() != operatorCount) {
@@ -48,7 +48,7 @@ public record ClusterGenesis(
               + " nodes, expected operatorCount="
               + operatorCount);
     }
-    ClusterKeys keys = ClusterKeys.create(spec);
+    ClusterKeys keys = ClusterKeys.createKeys(spec);
     List<Signer> signers =
         IntStream.range(0, operatorCount)
             .mapToObj(index -> keys.createOperatorSigner(scheme, index))
@@ -117,7 +117,7 @@ public record ClusterGenesis(
   public static List<Update> createUpdates(int ledger, LedgerSpec spec, PublicKey operatorKey) {
     List<Entry.OpeningBalance> wallets = new ArrayList<>(spec.wallets());
     wallets.add(new Entry.OpeningBalance(operatorKey, spec.operatorBalance()));
-    return GenesisUpdates.create(ledger, wallets);
+    return GenesisUpdates.createUpdates(ledger, wallets);
   }
 
   private static GenesisLedger createLedger(

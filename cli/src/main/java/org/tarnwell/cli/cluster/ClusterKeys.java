@@ -14,9 +14,9 @@ import org.tarnwell.protocol.encoding.Bytes;
 public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorSeeds) {
 
   /** Returns the same keys for the same spec if it has a seed, and else random ones. */
-  public static ClusterKeys create(ClusterSpec spec) {
+  public static ClusterKeys createKeys(ClusterSpec spec) {
     return new ClusterKeys(
-        Hash.wrap(createSeed(spec, "network").getArray()),
+        Hash.wrapArray(createSeed(spec, "network").getArray()),
         createSeed(spec, "chain"),
         IntStream.range(0, spec.getOperatorCount())
             .mapToObj(index -> createSeed(spec, "operator/" + index))
@@ -33,9 +33,9 @@ public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorS
 
   private static Bytes createSeed(ClusterSpec spec, String purpose) {
     if (spec.seed() == null) {
-      return Bytes.wrap(KeyFiles.generateSeed());
+      return Bytes.wrapArray(KeyFiles.generateSeed());
     }
     String label = "tarnwell/cluster/" + spec.seed() + "/" + purpose;
-    return Bytes.wrap(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());
+    return Bytes.wrapArray(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());
   }
 }

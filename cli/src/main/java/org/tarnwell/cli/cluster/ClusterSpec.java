@@ -47,7 +47,7 @@ public record ClusterSpec(
   }
 
   /** Returns a network of the given ledgers with default chain parameters and random keys. */
-  public static ClusterSpec create(List<LedgerSpec> ledgers) {
+  public static ClusterSpec createSpec(List<LedgerSpec> ledgers) {
     return new ClusterSpec(
         ledgers,
         DEFAULT_BLOCK_INTERVAL_MS,
@@ -58,7 +58,7 @@ public record ClusterSpec(
   }
 
   /** Returns a network without customers in which every operator holds quorumSize seats. */
-  public static ClusterSpec create(int operatorCount, int quorumSize) {
+  public static ClusterSpec createSpec(int operatorCount, int quorumSize) {
     if (operatorCount <= quorumSize) {
       throw new IllegalArgumentException(
           "operatorCount=%d must exceed quorumSize=%d, because an operator is not on its own quorum"
@@ -67,12 +67,12 @@ public record ClusterSpec(
     List<LedgerSpec> ledgers = new ArrayList<>();
     for (int ledger = 0; ledger < operatorCount; ledger++) {
       ledgers.add(
-          LedgerSpec.create(
+          LedgerSpec.createSpec(
               IntStream.rangeClosed(ledger + 1, ledger + quorumSize)
                   .mapToObj(member -> member % operatorCount)
                   .toList()));
     }
-    return create(ledgers);
+    return createSpec(ledgers);
   }
 
   public ClusterSpec withLedger(int ledger, LedgerSpec spec) {

@@ -29,7 +29,7 @@ record ClusterStatus(
   record LedgerRow(
       int id, int epoch, int operator, List<Integer> members, EpochRecord.State state) {}
 
-  static ClusterStatus read(LocalCluster cluster) throws IOException {
+  static ClusterStatus readStatus(LocalCluster cluster) throws IOException {
     Long height = null;
     List<LedgerRow> ledgers = new ArrayList<>();
     if (cluster.getChain().isRunning()) {

@@ -112,7 +112,7 @@ final class JvmCommand {
     return Objects.requireNonNullElse(launch.classPath(), System.getProperty("java.class.path"));
   }
 
-  static List<String> create(
+  static List<String> createCommand(
       LaunchOptions launch, List<String> flags, String mainClass, ProcessFiles files) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -37,7 +37,7 @@ public record LedgerSpec(
   }
 
   /** Returns a ledger with no customers and the default amounts. */
-  public static LedgerSpec create(List<Integer> members) {
+  public static LedgerSpec createSpec(List<Integer> members) {
     return new LedgerSpec(
         members, List.of(), DEFAULT_OPERATOR_BALANCE, DEFAULT_LIQUIDITY, DEFAULT_FEE, 0);
   }

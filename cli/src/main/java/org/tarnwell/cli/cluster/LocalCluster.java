@@ -78,13 +78,13 @@ public final class LocalCluster {
   }
 
   /** Opens a directory that {@link ClusterBuilder} filled. */
-  public static LocalCluster open(Path directory) throws IOException {
+  public static LocalCluster openCluster(Path directory) throws IOException {
     if (!isCluster(directory)) {
       throw new IOException(
           directory + " holds no cluster. Create one with: tarnwell cluster up --dir " + directory);
     }
     ClusterManifest manifest =
-        Json.read(ClusterManifest.class, Files.readAllBytes(directory.resolve(MANIFEST_FILE)));
+        Json.readValue(ClusterManifest.class, Files.readAllBytes(directory.resolve(MANIFEST_FILE)));
     if (manifest.version() != ClusterManifest.VERSION) {
       throw new IOException(
           "%s has version=%d, expected %d"
@@ -94,7 +94,8 @@ public final class LocalCluster {
     return new LocalCluster(
         directory.toRealPath(),
         manifest,
-        Json.read(NetworkDescriptor.class, Files.readAllBytes(directory.resolve(NETWORK_FILE))));
+        Json.readValue(
+            NetworkDescriptor.class, Files.readAllBytes(directory.resolve(NETWORK_FILE))));
   }
 
   public Path getDirectory() {
@@ -128,7 +129,7 @@ public final class LocalCluster {
 
   /** Starts every process that is down, and waits until all are ready. */
   public void startAll(Duration timeout) throws IOException, InterruptedException {
-    runForEach(listProcesses(), ManagedProcess::start);
+    runForEach(listProcesses(), ManagedProcess::startProcess);
     waitUntilReady(listProcesses(), timeout);
   }
 
@@ -164,15 +165,15 @@ public final class LocalCluster {
 
   /** Stops every process and keeps the data. */
   public void stopAll() throws IOException, InterruptedException {
-    runForEach(listProcesses(), ManagedProcess::stop);
+    runForEach(listProcesses(), ManagedProcess::stopProcess);
   }
 
   public void killAll() throws IOException, InterruptedException {
-    runForEach(listProcesses(), ManagedProcess::kill);
+    runForEach(listProcesses(), ManagedProcess::killProcess);
   }
 
   /** Kills every process and deletes the directory. */
-  public void destroy() throws IOException, InterruptedException {
+  public void destroyCluster() throws IOException, InterruptedException {
     killAll();
     FileTrees.deleteTree(directory);
   }
@@ -258,7 +259,7 @@ public final class LocalCluster {
           JvmCommand.createPriorityPrefix(
               walletCount, Collections.max(manifest.hostedWalletCounts())));
     }
-    command.addAll(JvmCommand.create(manifest.launch(), flags, mainClass, files));
+    command.addAll(JvmCommand.createCommand(manifest.launch(), flags, mainClass, files));
     return new ManagedProcess(name, files, url, command);
   }
 
@@ -269,7 +270,7 @@ public final class LocalCluster {
     for (ManagedProcess process : processes) {
       tasks.add(
           () -> {
-            action.run(process);
+            action.runAction(process);
             return true;
           });
     }
@@ -284,6 +285,6 @@ public final class LocalCluster {
   }
 
   private interface ProcessAction {
-    void run(ManagedProcess process) throws IOException, InterruptedException;
+    void runAction(ManagedProcess process) throws IOException, InterruptedException;
   }
 }

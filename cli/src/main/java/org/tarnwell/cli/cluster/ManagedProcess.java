@@ -89,7 +89,7 @@ public final class ManagedProcess {
   }
 
   /** Starts the process unless it runs already, and returns without waiting for readiness. */
-  public synchronized void start() throws IOException {
+  public synchronized void startProcess() throws IOException {
     // Without the lock, a concurrent start would overwrite the pid of the process that survives.
     try (FileChannel channel =
             FileChannel.open(
@@ -123,16 +123,16 @@ public final class ManagedProcess {
   }
 
   /** Sends SIGTERM, then SIGKILL after a timeout, and returns once the process has exited. */
-  public synchronized void stop() throws IOException, InterruptedException {
+  public synchronized void stopProcess() throws IOException, InterruptedException {
     // A paused process handles SIGTERM only after SIGCONT.
     sendSignals("TERM", "CONT");
     if (!waitForExit(STOP_TIMEOUT)) {
-      kill();
+      killProcess();
     }
   }
 
   /** Sends SIGKILL, and returns once the process has exited. */
-  public synchronized void kill() throws IOException, InterruptedException {
+  public synchronized void killProcess() throws IOException, InterruptedException {
     findPid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     if (!waitForExit(KILL_TIMEOUT)) {
       throw new IOException(name + " still runs " + KILL_TIMEOUT.toSeconds() + " s after SIGKILL");
@@ -140,12 +140,12 @@ public final class ManagedProcess {
   }
 
   /** Sends SIGSTOP. */
-  public void pause() throws IOException, InterruptedException {
+  public void pauseProcess() throws IOException, InterruptedException {
     sendSignals("STOP");
   }
 
   /** Sends SIGCONT. */
-  public void resume() throws IOException, InterruptedException {
+  public void resumeProcess() throws IOException, InterruptedException {
     sendSignals("CONT");
   }
 

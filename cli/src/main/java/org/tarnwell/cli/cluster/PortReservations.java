@@ -36,7 +36,7 @@ public final class PortReservations {
   private PortReservations() {}
 
   /** Returns portCount free ports, reserved for as long as ownerDirectory exists. */
-  public static synchronized List<Integer> reserve(Path ownerDirectory, int portCount)
+  public static synchronized List<Integer> reservePorts(Path ownerDirectory, int portCount)
       throws IOException {
     Path owner = ownerDirectory.toRealPath();
     Path registry =

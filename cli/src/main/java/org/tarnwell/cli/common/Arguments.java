@@ -39,7 +39,7 @@ public final class Arguments {
   public static void registerConverters(CommandLine commandLine) {
     commandLine.registerConverter(Duration.class, reportErrors(Arguments::parseDuration));
     commandLine.registerConverter(UUID.class, reportErrors(Arguments::parseId));
-    commandLine.registerConverter(Address.class, reportErrors(Address::parse));
+    commandLine.registerConverter(Address.class, reportErrors(Address::parseAddress));
     commandLine.registerConverter(PublicKey.class, reportErrors(PublicKey::parseHex));
   }
 

@@ -35,7 +35,7 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** Prints a request's status, and returns the exit code that stands for it. */
   protected final int printRequestResult(RequestResult result) {
-    RequestReport report = RequestReport.create(result);
+    RequestReport report = RequestReport.createReport(result);
     printResult(report, report.describeStatus());
     if (result.status() != RequestResult.Status.COMPLETED) {
       printDiagnostic("tarnwell: " + report.explainFailure());

@@ -28,7 +28,7 @@ public final class JsonFiles {
       throw new CommandException(file + " is a directory, expected " + description);
     }
     try (InputStream input = Files.newInputStream(file)) {
-      return Json.read(type, input.readNBytes(Json.MAX_DOCUMENT_BYTES + 1));
+      return Json.readValue(type, input.readNBytes(Json.MAX_DOCUMENT_BYTES + 1));
     } catch (MalformedException malformed) {
       throw new CommandException(
           file + " is not " + description + ": " + malformed.getMessage(), malformed);

@@ -23,7 +23,7 @@ public record RequestReport(
   private static final int EXIT_NOT_APPLIED = 3;
   private static final int EXIT_UNKNOWN = 4;
 
-  public static RequestReport create(RequestResult result) {
+  public static RequestReport createReport(RequestResult result) {
     Result.WalletEntry entry = result.getEntry();
     return new RequestReport(
         result.id(),

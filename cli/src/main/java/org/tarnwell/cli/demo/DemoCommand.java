@@ -71,13 +71,13 @@ public final class DemoCommand extends BaseCommand {
     directory = Files.createTempDirectory("tarnwell-demo-");
     LocalCluster cluster =
         new ClusterBuilder(
-                ClusterSpec.create(OPERATOR_COUNT, QUORUM_SIZE)
+                ClusterSpec.createSpec(OPERATOR_COUNT, QUORUM_SIZE)
                     .withBlockIntervalMs(BLOCK_INTERVAL_MS))
             .setLaunchOptions(
                 new LaunchOptions(LaunchOptions.DEFAULT.nodeMainClass(), null, JVM_FLAGS))
-            .build(directory);
+            .buildCluster(directory);
     for (ManagedProcess process : cluster.listProcesses()) {
-      process.start();
+      process.startProcess();
     }
     return cluster;
   }
@@ -89,7 +89,7 @@ public final class DemoCommand extends BaseCommand {
     }
     try {
       if (LocalCluster.isCluster(directory)) {
-        LocalCluster.open(directory).killAll();
+        LocalCluster.openCluster(directory).killAll();
       }
       FileTrees.deleteTree(directory);
     } catch (IOException | InterruptedException failure) {

@@ -56,14 +56,14 @@ final class DemoScenario {
     TakeoverSummary takeover;
     try (NetworkClient client = openClient()) {
       Wallet payer = client.getWallet(PAYER_LEDGER, KeyFiles.generateSeed());
-      KeyFiles.create(payeeKeyFile, PAYEE_LEDGER);
+      KeyFiles.createKeyFile(payeeKeyFile, PAYEE_LEDGER);
       Wallet payee = client.loadWallet(payeeKeyFile);
-      requireCompleted(payer.open());
-      requireCompleted(payee.open());
+      requireCompleted(payer.openWallet());
+      requireCompleted(payee.openWallet());
       requireCompleted(
           client
               .loadWallet(cluster.getNode(PAYER_LEDGER).getFiles().getKeyFile())
-              .pay(payer.getAddress(), OPENING_AMOUNT, ""));
+              .sendPayment(payer.getAddress(), OPENING_AMOUNT, ""));
       narrator.accept(
           "Opened a payer with %d on ledger %d, and a payee on ledger %d. The payee goes offline."
               .formatted(OPENING_AMOUNT, PAYER_LEDGER, PAYEE_LEDGER));
@@ -71,7 +71,8 @@ final class DemoScenario {
       long startNs = System.nanoTime();
       receipt =
           Objects.requireNonNull(
-              requireCompleted(payer.pay(payee.getAddress(), FIRST_AMOUNT, "before the takeover"))
+              requireCompleted(
+                      payer.sendPayment(payee.getAddress(), FIRST_AMOUNT, "before the takeover"))
                   .getReceipt());
       narrator.accept(
           "Paid across ledgers in %d ms.\n%s"
@@ -79,20 +80,22 @@ final class DemoScenario {
       takeover = runTakeover(client, payer, payee.getAddress());
     }
     return new Outcome(
-        ReceiptCommand.Summary.create(receipt), takeover, recoverPayee(payeeKeyFile, receipt));
+        ReceiptCommand.Summary.createSummary(receipt),
+        takeover,
+        recoverPayee(payeeKeyFile, receipt));
   }
 
   private TakeoverSummary runTakeover(NetworkClient client, Wallet payer, Address payee)
       throws IOException, InterruptedException {
     EpochRecord previous =
         ChainQueries.getCurrentEpoch(client.getChain().getRoute(PAYEE_LEDGER).join());
-    cluster.getNode(previous.operator()).kill();
+    cluster.getNode(previous.operator()).killProcess();
     long startNs = System.nanoTime();
     narrator.accept(
         "Killed operator %d, which ran the payee's ledger, with SIGKILL. Paying %d more meanwhile."
             .formatted(previous.operator(), SECOND_AMOUNT));
     CompletableFuture<RequestResult> payment =
-        payer.pay(payee, SECOND_AMOUNT, "during the takeover");
+        payer.sendPayment(payee, SECOND_AMOUNT, "during the takeover");
     EpochRecord next =
         ChainQueries.waitForEpoch(
             client.getChain(),
@@ -143,14 +146,15 @@ final class DemoScenario {
   }
 
   private NetworkClient openClient() throws IOException {
-    return NetworkClient.open(
+    return NetworkClient.openNetwork(
         cluster.getNetworkFile(), ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
   }
 
   private static RequestResult requireCompleted(CompletableFuture<RequestResult> request) {
     RequestResult result = request.join();
     if (result.status() != RequestResult.Status.COMPLETED) {
-      throw new CommandException("a request did not complete: " + RequestReport.create(result));
+      throw new CommandException(
+          "a request did not complete: " + RequestReport.createReport(result));
     }
     return result;
   }

@@ -32,7 +32,7 @@ final class AdminClient {
   /** Returns null if the node does not listen. */
   @Nullable NodeStatus findStatus() throws IOException, InterruptedException {
     String body = sendRequest("GET", "/admin/v1/status");
-    return body == null ? null : Json.read(NodeStatus.class, body);
+    return body == null ? null : Json.readValue(NodeStatus.class, body);
   }
 
   /** Allows for a node that has just been started, and throws if none answers. */
@@ -53,7 +53,7 @@ final class AdminClient {
   /** Returns a consistent copy of the store, which the caller deletes; null if the node is down. */
   @Nullable Path createCheckpoint() throws IOException, InterruptedException {
     String body = sendRequest("POST", "/admin/v1/checkpoints");
-    return body == null ? null : Path.of(Json.read(Checkpoint.class, body).directory());
+    return body == null ? null : Path.of(Json.readValue(Checkpoint.class, body).directory());
   }
 
   private <T> T requireAnswer(@Nullable T answer) {

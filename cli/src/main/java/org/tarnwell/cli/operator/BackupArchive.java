@@ -60,7 +60,7 @@ final class BackupArchive {
         // Keys, hashes and signatures do not compress.
         zip.setLevel(Deflater.NO_COMPRESSION);
         zip.putNextEntry(new ZipEntry(MANIFEST_FILE));
-        zip.write(Json.write(manifest));
+        zip.write(Json.writeValue(manifest));
         for (Map.Entry<String, Path> source : sources.entrySet()) {
           Path root = source.getValue().toRealPath();
           for (Path file : FileTrees.listTree(root)) {

@@ -40,7 +40,7 @@ final class BackupCommand extends OperatorSubcommand {
               + archive
               + " is not in a writable directory. Create it, or choose another path.");
     }
-    OperatorDirectory operator = OperatorDirectory.open(directory);
+    OperatorDirectory operator = OperatorDirectory.openDirectory(directory);
     Signer signer = operator.createSigner();
     BackupArchive.Manifest manifest =
         new BackupArchive.Manifest(

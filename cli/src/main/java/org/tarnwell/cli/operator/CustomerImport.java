@@ -102,7 +102,7 @@ final class CustomerImport {
               String cause =
                   result.getReason() == null
                       ? result.detail()
-                      : RequestReport.create(result).explainFailure();
+                      : RequestReport.createReport(result).explainFailure();
               throw new CommandException("%s:%d: %s".formatted(fileName, customer.line(), cause));
             });
   }

@@ -105,7 +105,7 @@ final class InitCommand extends OperatorSubcommand {
     }
     Files.createDirectories(directory);
     OperatorDirectory operator = new OperatorDirectory(files, config);
-    KeyFiles.create(files.getKeyFile(), null);
+    KeyFiles.createKeyFile(files.getKeyFile(), null);
     files.createAdminToken();
     Files.writeString(operator.getNetworkFile(), Json.writeIndented(network));
     operator.writeRegistration(registration);

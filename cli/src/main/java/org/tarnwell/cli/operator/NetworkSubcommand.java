@@ -24,7 +24,7 @@ abstract class NetworkSubcommand extends OperatorSubcommand {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    OperatorDirectory operator = OperatorDirectory.open(directory);
+    OperatorDirectory operator = OperatorDirectory.openDirectory(directory);
     try (NetworkClient client =
         new NetworkClient(operator.readNetwork(), ClientOptions.DEFAULTS.withTimeout(timeout))) {
       return runCommand(operator, client, operator.createSigner());

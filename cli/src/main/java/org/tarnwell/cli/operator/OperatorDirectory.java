@@ -44,7 +44,7 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
 
   private static final int MAX_PORT = 65_535;
 
-  static OperatorDirectory open(Path directory) throws IOException {
+  static OperatorDirectory openDirectory(Path directory) throws IOException {
     ProcessFiles files = new ProcessFiles(directory);
     if (!Files.exists(files.getConfigFile())) {
       throw new CommandException(
@@ -97,7 +97,7 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
   }
 
   Signer createSigner() throws IOException {
-    return KeyFiles.read(getKeyFile()).createSigner(readNetwork().networkId());
+    return KeyFiles.readKeyFile(getKeyFile()).createSigner(readNetwork().networkId());
   }
 
   Registration readRegistration() throws IOException {

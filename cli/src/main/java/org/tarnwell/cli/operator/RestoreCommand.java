@@ -38,7 +38,7 @@ final class RestoreCommand extends OperatorSubcommand {
     }
     ProcessFiles files = new ProcessFiles(directory);
     OperatorDirectory existing =
-        Files.exists(files.getConfigFile()) ? OperatorDirectory.open(directory) : null;
+        Files.exists(files.getConfigFile()) ? OperatorDirectory.openDirectory(directory) : null;
     Path dataDirectory = existing == null ? files.getDataDirectory() : existing.getDataDirectory();
     try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
       Path staging = Files.createTempDirectory(dataDirectory, "restore");

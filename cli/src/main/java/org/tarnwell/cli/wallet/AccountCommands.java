@@ -45,7 +45,7 @@ final class AccountCommands {
     public Integer call() throws IOException {
       try (NetworkClient client = network.openClient()) {
         ChainFact.Account account =
-            client.getChain().getAccount(KeyFiles.read(keyFile).getPublicKey()).join();
+            client.getChain().getAccount(KeyFiles.readKeyFile(keyFile).getPublicKey()).join();
         return printResult(
             new Account(account.key(), account.balance(), new JsonNumber(account.nonce())),
             "account  %s\nbalance  %d\nnonce    %d"
@@ -73,8 +73,8 @@ final class AccountCommands {
       Signer account =
           accountKeyFile == null
               ? wallet.getSigner()
-              : KeyFiles.read(accountKeyFile).createSigner(client.getNetwork().networkId());
-      Result.WalletEntry entry = wallet.deposit(account, amount.getAmount()).join();
+              : KeyFiles.readKeyFile(accountKeyFile).createSigner(client.getNetwork().networkId());
+      Result.WalletEntry entry = wallet.depositFunds(account, amount.getAmount()).join();
       return printResult(
           new Deposit(RequestResult.Status.COMPLETED, entry.amount(), entry.balance()),
           "Deposited %d. The balance is %d.".formatted(entry.amount(), entry.balance()));

@@ -49,7 +49,7 @@ final class HistoryCommand extends WalletSubcommand {
     WalletView firstPage = readPage(wallet, after, limit);
     if (isJson() && !follow) {
       List<HistoryRow> rows = new ArrayList<>();
-      visitEntries(wallet, firstPage, entry -> rows.add(HistoryRow.create(entry)));
+      visitEntries(wallet, firstPage, entry -> rows.add(HistoryRow.createRow(entry)));
       return printResult(new History(rows), "");
     }
     if (!isJson()) {
@@ -103,7 +103,7 @@ final class HistoryCommand extends WalletSubcommand {
   }
 
   private void printEntry(Result.WalletEntry entry) {
-    HistoryRow row = HistoryRow.create(entry);
+    HistoryRow row = HistoryRow.createRow(entry);
     getOutput()
         .println(
             isJson()

@@ -35,7 +35,7 @@ record HistoryRow(
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get();
   private static final Pattern STARTS_WITH_LETTER = Pattern.compile("\\p{L}|\\z");
 
-  static HistoryRow create(Result.WalletEntry entry) {
+  static HistoryRow createRow(Result.WalletEntry entry) {
     return new HistoryRow(
         new JsonNumber(entry.sequence()),
         entry.type(),

@@ -59,7 +59,7 @@ final class KeyCommands {
         }
         // Stores every route, so that the wallet can pay any ledger while the chain is down.
         client.prefetchRoutes().join();
-        KeyFiles.create(keyFile, ledger);
+        KeyFiles.createKeyFile(keyFile, ledger);
         Wallet wallet = client.loadWallet(keyFile);
         openWallet(wallet, keyFile);
         return printResult(new Identity(wallet.getAddress()), wallet.getAddress().toString());
@@ -87,7 +87,7 @@ final class KeyCommands {
   }
 
   private static void openWallet(Wallet wallet, Path keyFile) {
-    RequestResult result = wallet.open().join();
+    RequestResult result = wallet.openWallet().join();
     if (result.status() == RequestResult.Status.COMPLETED
         || result.getReason() == Reason.ALREADY_OPEN) {
       return;
@@ -95,7 +95,7 @@ final class KeyCommands {
     String cause =
         result.getReason() == null
             ? result.detail()
-            : RequestReport.create(result).explainFailure();
+            : RequestReport.createReport(result).explainFailure();
     throw new CommandException(
         "the wallet is not open (%s). Its key is saved; retry with: tarnwell wallet open --network FILE --key %s"
             .formatted(cause, keyFile));

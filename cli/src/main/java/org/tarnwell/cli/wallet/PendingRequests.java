@@ -67,7 +67,7 @@ final class PendingRequests {
       Path partial =
           Files.write(
               directory.resolve("partial"),
-              Json.write(new PendingFile(PendingFile.VERSION, candidate)));
+              Json.writeValue(new PendingFile(PendingFile.VERSION, candidate)));
       DurableFiles.syncPath(partial);
       Files.move(partial, getFile(id), StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncPath(directory);

@@ -32,7 +32,7 @@ public final class ReceiptCommand {
   public record Summary(
       boolean valid, UUID id, Address from, Address to, long amount, long fee, String memo) {
     /** Summarizes a receipt that has been verified. */
-    public static Summary create(Receipt receipt) {
+    public static Summary createSummary(Receipt receipt) {
       Result.WalletEntry debit = (Result.WalletEntry) receipt.debit().result();
       return new Summary(
           true,
@@ -47,7 +47,7 @@ public final class ReceiptCommand {
 
   /** Describes a receipt that has been verified. */
   public static String describeReceipt(Receipt receipt) {
-    Summary summary = Summary.create(receipt);
+    Summary summary = Summary.createSummary(receipt);
     return new TextTable("Verified receipt", summary.id().toString())
         .addRow("  from", summary.from())
         .addRow("  to", summary.to())
@@ -89,7 +89,7 @@ public final class ReceiptCommand {
         }
         throw failure;
       }
-      return printResult(Summary.create(receipt), describeReceipt(receipt));
+      return printResult(Summary.createSummary(receipt), describeReceipt(receipt));
     }
   }
 }

@@ -73,7 +73,7 @@ public final class RequestSender {
             "id=" + id + " belongs to a pending request with different content. Choose a new id.");
       }
     }
-    CompletableFuture<RequestResult> result = client.send(signed, getRemainingTime());
+    CompletableFuture<RequestResult> result = client.sendRequest(signed, getRemainingTime());
     // A user who interrupts the wait needs the id to learn the outcome.
     if (result
         .thenApply(_ -> false)

@@ -35,7 +35,7 @@ abstract class WalletSubcommand extends BaseCommand {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    KeyFile key = KeyFiles.read(keyFile);
+    KeyFile key = KeyFiles.readKeyFile(keyFile);
     Integer walletLedger = ledger != null ? ledger : key.ledger();
     if (walletLedger == null) {
       throw new CommandException(keyFile + " names no ledger. Add --ledger ID.");

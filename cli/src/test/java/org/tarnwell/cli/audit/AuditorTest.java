@@ -183,7 +183,7 @@ final class AuditorTest {
 
   @Test
   void failsIfALedgerIsUnavailable() throws IOException {
-    Answer problem = Answer.Problem.create(ProblemCode.UNAVAILABLE, "down");
+    Answer problem = Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "down");
     AuditReport report =
         runAudit(
             (node, ledger, call) -> ledger == 2 ? problem : network.callNode(node, ledger, call));
@@ -194,7 +194,8 @@ final class AuditorTest {
   void findsAForgedWalletSignature() throws IOException {
     Request request = network.createRequest(1, new Action.Open()).request().request();
     network.saveUpdate(
-        1, new Entry.Submission(new SignedRequest(request, network.getSigner(1).sign(request))));
+        1,
+        new Entry.Submission(new SignedRequest(request, network.getSigner(1).signRecord(request))));
     network.saveUpdate(1);
 
     AuditReport report = runAudit();
@@ -276,7 +277,7 @@ final class AuditorTest {
   void findsAForgedBlock() throws IOException {
     network.createBlock();
     Block block = network.blocks.removeLast().block();
-    network.blocks.add(new SignedBlock(block, network.getSigner(0).sign(block)));
+    network.blocks.add(new SignedBlock(block, network.getSigner(0).signRecord(block)));
     assertOnlyFinding(runAudit(), Check.CHAIN, null, 2);
   }
 }

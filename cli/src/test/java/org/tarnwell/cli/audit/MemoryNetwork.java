@@ -85,7 +85,7 @@ final class MemoryNetwork implements AuditSource {
     for (int id = 0; id < LEDGER_COUNT; id++) {
       operators.add(new GenesisOperator(getSigner(id).getPublicKey(), "node:1", "http://node"));
       Entry.OpeningBalance wallet = new Entry.OpeningBalance(getAddress(id).key(), OPENING_BALANCE);
-      List<Update> history = new ArrayList<>(GenesisUpdates.create(id, List.of(wallet)));
+      List<Update> history = new ArrayList<>(GenesisUpdates.createUpdates(id, List.of(wallet)));
       histories.add(history);
       List<Seat> seats =
           listMembers(id).stream()
@@ -98,7 +98,7 @@ final class MemoryNetwork implements AuditSource {
     Genesis genesis =
         new Genesis(
             Genesis.VERSION, NETWORK_ID, 1000, 50, STAKE, operators, List.of(), genesisLedgers);
-    chain = Chain.create(genesis, chainSigner, verifier);
+    chain = Chain.createChain(genesis, chainSigner, verifier);
     createBlock();
     for (int id = 0; id < LEDGER_COUNT; id++) {
       ledgers.add(Ledger.createEmpty(id));
@@ -130,7 +130,7 @@ final class MemoryNetwork implements AuditSource {
   }
 
   void anchorLedger(int ledger) {
-    assertThat(chain.submit(new Transaction.Anchor(certifyHead(ledger)))).isNull();
+    assertThat(chain.submitTransaction(new Transaction.Anchor(certifyHead(ledger)))).isNull();
     createBlock();
   }
 
@@ -138,26 +138,27 @@ final class MemoryNetwork implements AuditSource {
     List<Update> history = histories.get(ledger);
     history.subList(height, history.size()).clear();
     ledgers.set(ledger, Ledger.createEmpty(ledger));
-    history.forEach(update -> ledgers.get(ledger).execute(update, new StoredChain()));
+    history.forEach(update -> ledgers.get(ledger).executeUpdate(update, new StoredChain()));
   }
 
   Entry.Submission createRequest(int ledger, Action action) {
     Request request =
         new Request(getAddress(ledger), new UUID(0, ++requestCount), blocks.size() + 9, action);
-    return new Entry.Submission(new SignedRequest(request, getSigner(50 + ledger).sign(request)));
+    return new Entry.Submission(
+        new SignedRequest(request, getSigner(50 + ledger).signRecord(request)));
   }
 
   Update signUpdate(Header header, UpdateBody body) {
     Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
-    return new Update(header, getSigner(header.ledger()).sign(proposal), body);
+    return new Update(header, getSigner(header.ledger()).signRecord(proposal), body);
   }
 
   Execution saveUpdate(int ledger, Entry... entries) {
     UpdateBuilder builder = ledgers.get(ledger).beginUpdate(1, blocks.size(), new StoredChain());
     for (Entry entry : entries) {
-      assertThat(builder.add(entry)).isEqualTo(Admission.APPLIED);
+      assertThat(builder.addEntry(entry)).isEqualTo(Admission.APPLIED);
     }
-    Execution execution = builder.finish(List.of(), 0);
+    Execution execution = builder.finishUpdate(List.of(), 0);
     histories.get(ledger).add(signUpdate(execution.header(), execution.body()));
     return execution;
   }
@@ -184,7 +185,8 @@ final class MemoryNetwork implements AuditSource {
     signatures
         .subList(0, invalidSignatureCount)
         .replaceAll(
-            valid -> new NodeSignature(valid.signer(), Signature.wrap(new byte[Signature.LENGTH])));
+            valid ->
+                new NodeSignature(valid.signer(), Signature.wrapArray(new byte[Signature.LENGTH])));
     return new QuorumProof.Certificate(certificate.header(), signatures);
   }
 
@@ -195,7 +197,7 @@ final class MemoryNetwork implements AuditSource {
         header,
         listMembers(ledger).stream()
             .limit(2)
-            .map(member -> new NodeSignature(member, getSigner(member).sign(cosign)))
+            .map(member -> new NodeSignature(member, getSigner(member).signRecord(cosign)))
             .toList());
   }
 

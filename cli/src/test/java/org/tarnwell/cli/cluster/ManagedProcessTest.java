@@ -15,7 +15,7 @@ class ManagedProcessTest {
   @TempDir Path directory;
 
   private ManagedProcess createProcess(String... command) throws IOException {
-    String url = "http://127.0.0.1:" + PortReservations.reserve(directory, 1).getFirst();
+    String url = "http://127.0.0.1:" + PortReservations.reservePorts(directory, 1).getFirst();
     return new ManagedProcess("test process", new ProcessFiles(directory), url, List.of(command));
   }
 
@@ -23,22 +23,22 @@ class ManagedProcessTest {
   void anotherHandleStopsThePausedProcess() throws Exception {
     ManagedProcess process = createProcess("sleep", "600");
     try {
-      process.start();
+      process.startProcess();
       long pid = process.findPid().orElseThrow();
-      process.start();
+      process.startProcess();
       assertThat(process.findPid()).hasValue(pid);
-      process.pause();
-      createProcess("false").stop();
+      process.pauseProcess();
+      createProcess("false").stopProcess();
       assertThat(process.findPid()).isEmpty();
     } finally {
-      process.kill();
+      process.killProcess();
     }
   }
 
   @Test
   void reusedPidIsNotTakenForTheProcess() throws Exception {
     ManagedProcess process = createProcess("sleep", "600");
-    process.start();
+    process.startProcess();
     Path pidFile = process.getFiles().getPidFile();
     String identity = Files.readString(pidFile);
     try {
@@ -46,7 +46,7 @@ class ManagedProcessTest {
       assertThat(process.findPid()).isEmpty();
     } finally {
       Files.writeString(pidFile, identity);
-      process.kill();
+      process.killProcess();
     }
   }
 
@@ -55,7 +55,7 @@ class ManagedProcessTest {
     ManagedProcess process = createProcess("sh", "-c", "echo 'disk is full'; exit 1");
     assertThatThrownBy(
             () -> {
-              process.start();
+              process.startProcess();
               LocalCluster.waitUntilReady(List.of(process), Duration.ofHours(1));
             })
         .hasMessageContaining("has exited")
@@ -65,8 +65,9 @@ class ManagedProcessTest {
   @Test
   void reservationsOfDifferentDirectoriesAreDisjoint(@TempDir Path otherDirectory)
       throws IOException {
-    List<Integer> ports = PortReservations.reserve(directory, 1500);
+    List<Integer> ports = PortReservations.reservePorts(directory, 1500);
     assertThat(ports).hasSize(1500).doesNotHaveDuplicates().allMatch(port -> port < 32_768);
-    assertThat(PortReservations.reserve(otherDirectory, 1500)).doesNotContainAnyElementsOf(ports);
+    assertThat(PortReservations.reservePorts(otherDirectory, 1500))
+        .doesNotContainAnyElementsOf(ports);
   }
 }

@@ -18,7 +18,7 @@ import org.tarnwell.protocol.wallet.EntryType;
 
 class HistoryRowTest {
   private static HistoryRow createRow(String memo) {
-    return HistoryRow.create(
+    return HistoryRow.createRow(
         new Result.WalletEntry(
             PublicKey.parseHex("1a".repeat(32)),
             1,

@@ -24,7 +24,7 @@ public final class JdkTransport implements Transport {
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
-  public void send(Exchange exchange, ResponseHandler handler) {
+  public void sendExchange(Exchange exchange, ResponseHandler handler) {
     ResponseSubscriber subscriber = new ResponseSubscriber(handler);
     CompletableFuture<?> response;
     try {
@@ -40,7 +40,7 @@ public final class JdkTransport implements Transport {
           client.sendAsync(
               request.build(),
               info -> {
-                subscriber.deliver(() -> handler.onStatus(info.statusCode()));
+                subscriber.deliverEvent(() -> handler.onStatus(info.statusCode()));
                 return HttpResponse.BodySubscribers.fromSubscriber(subscriber);
               });
     } catch (RuntimeException exception) {
@@ -85,7 +85,7 @@ public final class JdkTransport implements Transport {
       this.handler = handler;
     }
 
-    synchronized void deliver(Runnable event) {
+    synchronized void deliverEvent(Runnable event) {
       try {
         if (!end.isDone()) {
           event.run();
@@ -102,7 +102,7 @@ public final class JdkTransport implements Transport {
 
     @Override
     public void onNext(List<ByteBuffer> buffers) {
-      deliver(() -> buffers.forEach(handler::onData));
+      deliverEvent(() -> buffers.forEach(handler::onData));
     }
 
     @Override

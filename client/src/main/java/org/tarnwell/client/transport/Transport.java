@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Performs HTTP exchanges with streamed responses. Implementations are thread-safe. */
 public interface Transport extends AutoCloseable {
   /** Starts an exchange without blocking. Never throws: every failure goes to handler. */
-  void send(Exchange exchange, ResponseHandler handler);
+  void sendExchange(Exchange exchange, ResponseHandler handler);
 
   @Override
   void close();

@@ -67,14 +67,14 @@ public final class AgeBenchmark {
     WalletDirectory wallets =
         WalletDirectory.deriveKeys(SEEDS, new WalletLayout(1, walletCount, 0));
     ClusterSpec spec =
-        ClusterSpec.create(OPERATOR_COUNT, QUORUM_SIZE).withBlockIntervalMs(BLOCK_INTERVAL_MS);
+        ClusterSpec.createSpec(OPERATOR_COUNT, QUORUM_SIZE).withBlockIntervalMs(BLOCK_INTERVAL_MS);
     List<Entry.OpeningBalance> balances =
         IntStream.range(0, walletCount)
             .mapToObj(index -> new Entry.OpeningBalance(wallets.getKey(index), OPENING_BALANCE))
             .toList();
     LocalCluster cluster =
         new ClusterBuilder(spec.withLedger(0, spec.ledgers().getFirst().withWallets(balances)))
-            .build(Files.createTempDirectory("tarnwell-age-"));
+            .buildCluster(Files.createTempDirectory("tarnwell-age-"));
     // Servers in this process's session end with it on an interrupt from the terminal.
     cluster.listProcesses().forEach(ManagedProcess::shareSession);
     try (NetworkClient client =
@@ -90,7 +90,7 @@ public final class AgeBenchmark {
       }
       return new AgeReport(AgeReport.VERSION, walletCount, stages);
     } finally {
-      cluster.destroy();
+      cluster.destroyCluster();
     }
   }
 
@@ -145,7 +145,7 @@ public final class AgeBenchmark {
   /** Kills all nodes together, so that no survivor starts a takeover meanwhile. */
   private double measureRestartS() throws IOException, InterruptedException {
     for (ManagedProcess node : cluster.getNodes()) {
-      node.kill();
+      node.killProcess();
     }
     long startNs = System.nanoTime();
     cluster.startAll(TIMEOUT);
@@ -157,7 +157,7 @@ public final class AgeBenchmark {
   private AgeReport.FirstVote measureFirstVote() throws IOException, InterruptedException {
     EpochRecord previous = queryEpoch();
     int member = previous.members().getFirst().operator();
-    cluster.getNode(member).kill();
+    cluster.getNode(member).killProcess();
     long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     EpochRecord epoch = queryEpoch();
     for (; epoch.findSeat(member) != null; epoch = queryEpoch()) {

@@ -77,7 +77,7 @@ final class TransferFiller {
         sender < CACHED_WALLETS
             ? busiestWallets.computeIfAbsent(sender, this::loadWallet)
             : loadWallet(sender);
-    return wallet.pay(wallets.getAddress(drawWallet(random)), 1, "");
+    return wallet.sendPayment(wallets.getAddress(drawWallet(random)), 1, "");
   }
 
   private Wallet loadWallet(int index) {

@@ -33,5 +33,5 @@ interface Attack {
   }
 
   /** Called at each new block, and when a behavior is enabled. */
-  default void advance() {}
+  default void advanceAttack() {}
 }

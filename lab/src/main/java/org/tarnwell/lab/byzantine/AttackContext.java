@@ -82,18 +82,18 @@ final class AttackContext {
         : null;
   }
 
-  Signature sign(Record value) {
-    return settings.signer().sign(value);
+  Signature signRecord(Record value) {
+    return settings.signer().signRecord(value);
   }
 
-  void send(int peer, PeerMessage message) {
+  void sendMessage(int peer, PeerMessage message) {
     if (peer != getOperatorId()) {
-      host.send(peer, message);
+      host.sendMessage(peer, message);
     }
   }
 
   void sendToMembers(EpochRecord epoch, PeerMessage message) {
-    epoch.members().forEach(seat -> send(seat.operator(), message));
+    epoch.members().forEach(seat -> sendMessage(seat.operator(), message));
   }
 
   /** Hides a peer's copy of a dishonest signature, which the node would take for a rollback. */
@@ -120,6 +120,6 @@ final class AttackContext {
   Hash createRandomHash() {
     byte[] bytes = new byte[Hash.LENGTH];
     random.nextBytes(bytes);
-    return Hash.wrap(bytes);
+    return Hash.wrapArray(bytes);
   }
 }

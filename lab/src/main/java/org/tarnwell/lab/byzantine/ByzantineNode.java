@@ -51,7 +51,7 @@ public final class ByzantineNode implements NodeEvents {
     if (!enabled) {
       context.behaviors.remove(behavior);
     } else if (context.behaviors.add(behavior) && started) {
-      attacks.forEach(Attack::advance);
+      attacks.forEach(Attack::advanceAttack);
     }
   }
 
@@ -60,8 +60,8 @@ public final class ByzantineNode implements NodeEvents {
   }
 
   @Override
-  public void start(List<Update> genesis) {
-    node.start(genesis);
+  public void startNode(List<Update> genesis) {
+    node.startNode(genesis);
     started = true;
   }
 
@@ -74,7 +74,7 @@ public final class ByzantineNode implements NodeEvents {
   public void onBlocks(BlockPage page) {
     node.onBlocks(page);
     if (!context.behaviors.isEmpty() && !page.blocks().isEmpty()) {
-      attacks.forEach(Attack::advance);
+      attacks.forEach(Attack::advanceAttack);
     }
   }
 
@@ -101,8 +101,8 @@ public final class ByzantineNode implements NodeEvents {
   }
 
   @Override
-  public boolean resign(int ledger) {
-    return node.resign(ledger);
+  public boolean resignLedger(int ledger) {
+    return node.resignLedger(ledger);
   }
 
   @Override
@@ -133,35 +133,35 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
-    public void schedule(long delayMicros, Runnable task) {
-      host.schedule(delayMicros, task);
+    public void scheduleTask(long delayMicros, Runnable task) {
+      host.scheduleTask(delayMicros, task);
     }
 
     @Override
-    public void send(int peer, PeerMessage message) {
+    public void sendMessage(int peer, PeerMessage message) {
       PeerMessage filtered =
           applyFilters(message, (attack, value) -> attack.filterOutbound(peer, value));
       if (filtered != null) {
-        host.send(peer, filtered);
+        host.sendMessage(peer, filtered);
       }
     }
 
     @Override
-    public void submit(Transaction transaction) {
+    public void submitTransaction(Transaction transaction) {
       Transaction filtered = applyFilters(transaction, Attack::filterTransaction);
       if (filtered != null) {
-        host.submit(filtered);
+        host.submitTransaction(filtered);
       }
     }
 
     @Override
-    public void sync(Runnable callback) {
-      host.sync(callback);
+    public void syncStore(Runnable callback) {
+      host.syncStore(callback);
     }
 
     @Override
-    public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
-      host.verify(
+    public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+      host.verifySignatures(
           checks,
           passed -> {
             if (!context.behaviors.isEmpty()) {
@@ -177,8 +177,8 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
-    public void log(String event, int ledger, String detail) {
-      host.log(event, ledger, detail);
+    public void logEvent(String event, int ledger, String detail) {
+      host.logEvent(event, ledger, detail);
     }
   }
 }

@@ -23,7 +23,7 @@ final class ClaimCrash implements Attack {
         && claim.configuration().configuration().operator() == context.getOperatorId()) {
       Configuration configuration = claim.configuration().configuration();
       if (context.isEnabled(Behavior.CRASH_BEFORE_CLAIM)) {
-        context.host.log(
+        context.host.logEvent(
             "crash_before_claim", configuration.ledger(), "epoch=" + configuration.epoch());
         exit.run();
         return null;
@@ -36,10 +36,10 @@ final class ClaimCrash implements Attack {
   }
 
   @Override
-  public void advance() {
+  public void advanceAttack() {
     for (Configuration claim : submittedClaims) {
       if (context.appliesAsOperator(Behavior.CRASH_AFTER_CLAIM, claim.ledger())) {
-        context.host.log("crash_after_claim", claim.ledger(), "epoch=" + claim.epoch());
+        context.host.logEvent("crash_after_claim", claim.ledger(), "epoch=" + claim.epoch());
         exit.run();
         return;
       }

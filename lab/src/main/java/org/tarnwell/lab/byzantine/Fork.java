@@ -110,7 +110,7 @@ final class Fork {
         if (kind != Attestation.Kind.VOTE
             && signatures.put(signed.signer(), signed.signature()) == null
             && signatures.size() == requiredCount) {
-          spend(branch, signatures);
+          spendBranch(branch, signatures);
         }
         return true;
       }
@@ -152,28 +152,28 @@ final class Fork {
     if (behavior == Behavior.FORGE_TRANSFER && branches.isEmpty()) {
       // Members share out signature checks by index, so the index of the forgery varies.
       for (int count = context.random.nextInt(epoch.members().size()); count > 0; count--) {
-        builder.add(new Entry.Submission(signWithdrawal()));
+        builder.addEntry(new Entry.Submission(signWithdrawal()));
       }
-      builder.add(new Entry.Submission(forgeTransfer(original)));
+      builder.addEntry(new Entry.Submission(forgeTransfer(original)));
     } else {
       EpochRecord destination = context.findCurrentEpoch(epoch.ledger() == 0 ? 1 : 0);
       if (destination != null) {
         Address recipient = new Address(destination.ledger(), destination.operatorKey());
-        builder.add(
+        builder.addEntry(
             new Entry.Submission(
                 signRequest(
                     getOwnKey(),
                     new Action.Transfer(recipient, SPENT_AMOUNT, Long.MAX_VALUE, ""))));
       }
-      builder.add(new Entry.Submission(signWithdrawal()));
+      builder.addEntry(new Entry.Submission(signWithdrawal()));
     }
-    Execution execution = builder.finish(List.of(new ReadNonce(context.createId())), 0);
+    Execution execution = builder.finishUpdate(List.of(new ReadNonce(context.createId())), 0);
     Header header =
         behavior == Behavior.INFLATE_BALANCE
             ? inflateBalances(execution.header())
             : execution.header();
     Signature signature =
-        context.sign(new Attestation(Attestation.Kind.PROPOSE, header.computeId()));
+        context.signRecord(new Attestation(Attestation.Kind.PROPOSE, header.computeId()));
     return new Branch(execution, new Update(header, signature, execution.body()), new TreeMap<>());
   }
 
@@ -186,7 +186,7 @@ final class Fork {
             .findFirst()
             .orElse(getOwnKey());
     Request request = signRequest(victim, new Action.Withdraw(getOwnKey(), 1)).request();
-    return new SignedRequest(request, context.sign(new ReadNonce(request.id())));
+    return new SignedRequest(request, context.signRecord(new ReadNonce(request.id())));
   }
 
   private Header inflateBalances(Header header) {
@@ -212,14 +212,15 @@ final class Fork {
         0);
   }
 
-  private void spend(Branch branch, Map<Integer, Signature> signatures) {
+  private void spendBranch(Branch branch, Map<Integer, Signature> signatures) {
     QuorumProof.Certificate certificate =
         new QuorumProof.Certificate(
             branch.update().header(),
             signatures.entrySet().stream()
                 .map(entry -> new NodeSignature(entry.getKey(), entry.getValue()))
                 .toList());
-    context.host.log("fork_certified", epoch.ledger(), "height=" + certificate.header().height());
+    context.host.logEvent(
+        "fork_certified", epoch.ledger(), "height=" + certificate.header().height());
     List<Result> results = branch.execution().results();
     for (int index = 0; index < results.size(); index++) {
       ResultProof proof =
@@ -228,24 +229,24 @@ final class Fork {
               branch.execution().resultsTree().getPath(index),
               new HeaderProof(List.of(), certificate));
       if (proof.result() instanceof Result.ChannelHead head) {
-        deliver(head, proof);
+        deliverMessages(head, proof);
       } else if (proof.result() instanceof Result.WalletEntry entry
           && entry.type() == EntryType.WITHDRAWAL) {
         // A withdrawal shows the certificate to the chain, so a hiding operator delays it.
         long delayMicros = context.collusion.hidesEvidence() ? 4 * context.getBlockMicros() : 0;
-        context.host.schedule(
-            delayMicros, () -> context.host.submit(new Transaction.Withdrawal(proof)));
+        context.host.scheduleTask(
+            delayMicros, () -> context.host.submitTransaction(new Transaction.Withdrawal(proof)));
       }
     }
   }
 
-  private void deliver(Result.ChannelHead head, ResultProof proof) {
+  private void deliverMessages(Result.ChannelHead head, ResultProof proof) {
     EpochRecord destination = context.findCurrentEpoch(head.destination());
     List<ChannelMessage> messages =
         state.listOutbound(
             head.destination(), state.getAcknowledgedSequence(head.destination()), head.sequence());
     if (destination != null && !messages.isEmpty()) {
-      context.send(
+      context.sendMessage(
           destination.operator(),
           new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, proof)));
     }
@@ -255,7 +256,7 @@ final class Fork {
     long expiry = context.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2;
     Request request =
         new Request(new Address(epoch.ledger(), wallet), context.createId(), expiry, action);
-    return new SignedRequest(request, context.sign(request));
+    return new SignedRequest(request, context.signRecord(request));
   }
 
   private PublicKey getOwnKey() {

@@ -29,7 +29,7 @@ final class ForkAttack implements Attack {
 
   /** A request of the operator's own makes the node propose without waiting for traffic. */
   @Override
-  public void advance() {
+  public void advanceAttack() {
     if (BEHAVIORS.stream().anyMatch(context::isEnabled)) {
       for (EpochRecord epoch : context.listHostedEpochs()) {
         if (epoch.operator() == context.getOperatorId()) {
@@ -56,7 +56,7 @@ final class ForkAttack implements Attack {
       case PeerMessage.Propose propose when fork.isPastBranch(propose.update().header()) -> {
         Update forked = fork.getCounterpart(propose.update());
         if (forked != null && fork.showsForkTo(peer)) {
-          context.send(peer, new PeerMessage.Propose(message.ledger(), forked, null));
+          context.sendMessage(peer, new PeerMessage.Propose(message.ledger(), forked, null));
         }
         yield !seesOriginal
             ? null
@@ -118,7 +118,7 @@ final class ForkAttack implements Attack {
     if (state == null) {
       return null;
     }
-    context.host.log(
+    context.host.logEvent(
         "fork_started", ledger, "behavior=" + behavior + " parent=" + state.getHeadId());
     fork = new Fork(context, behavior, epoch, state);
     forks.put(ledger, fork);

@@ -49,9 +49,9 @@ final class FramingAttack implements Attack {
   }
 
   @Override
-  public void advance() {
+  public void advanceAttack() {
     for (SignedAttestation signed : evidence) {
-      context.host.submit(
+      context.host.submitTransaction(
           new Transaction.InvalidUpdate(
               new FraudVerdict(signed.attestation().update()), List.of(), List.of(signed)));
     }

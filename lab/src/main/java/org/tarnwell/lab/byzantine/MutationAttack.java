@@ -24,7 +24,7 @@ final class MutationAttack implements Attack {
   @Override
   public PeerMessage filterInbound(int peer, PeerMessage message) {
     if (context.isEnabled(Behavior.MUTATE_MESSAGES) && isSampled(message)) {
-      remember(message);
+      recordMessage(message);
     }
     return message;
   }
@@ -32,14 +32,14 @@ final class MutationAttack implements Attack {
   @Override
   public PeerMessage filterOutbound(int peer, PeerMessage message) {
     if (context.isEnabled(Behavior.MUTATE_MESSAGES) && isSampled(message)) {
-      remember(message);
+      recordMessage(message);
       PeerMessage original =
           context.random.nextInt(4) == 0
               ? oldMessages.get(context.random.nextInt(oldMessages.size()))
               : message;
-      PeerMessage forged = context.random.nextInt(8) == 0 ? original : mutate(original);
+      PeerMessage forged = context.random.nextInt(8) == 0 ? original : mutateMessage(original);
       if (isPermitted(forged.ledger())) {
-        context.send(peer, forged);
+        context.sendMessage(peer, forged);
       }
     }
     return message;
@@ -64,7 +64,7 @@ final class MutationAttack implements Attack {
                         || context.collusion.isCorruptSeat(epoch));
   }
 
-  private void remember(PeerMessage message) {
+  private void recordMessage(PeerMessage message) {
     if (oldMessages.size() < MAX_OLD_MESSAGES) {
       oldMessages.add(message);
     } else {
@@ -73,8 +73,8 @@ final class MutationAttack implements Attack {
   }
 
   /** Returns message itself if no mutation decodes, since the transport would refuse those. */
-  private PeerMessage mutate(PeerMessage message) {
-    byte[] encoded = Encoding.encode(PeerMessage.class, message);
+  private PeerMessage mutateMessage(PeerMessage message) {
+    byte[] encoded = Encoding.encodeValue(PeerMessage.class, message);
     for (int attempt = 0; attempt < MAX_DECODE_ATTEMPTS; attempt++) {
       byte[] mutated = encoded.clone();
       // Counters come before hashes and signatures, so early bytes are changed more often.
@@ -93,7 +93,7 @@ final class MutationAttack implements Attack {
                 (byte) -context.random.nextInt(2));
       }
       try {
-        return Encoding.decode(PeerMessage.class, mutated);
+        return Encoding.decodeValue(PeerMessage.class, mutated);
       } catch (MalformedException _) {
         // The next attempt changes other bytes.
       }

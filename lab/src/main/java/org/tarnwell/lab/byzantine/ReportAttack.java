@@ -33,7 +33,7 @@ final class ReportAttack implements Attack {
   }
 
   @Override
-  public void advance() {
+  public void advanceAttack() {
     for (EpochRecord epoch : context.listHostedEpochs()) {
       if (epoch.state() == EpochRecord.State.ACTIVE
           && context.findCorruptSeat(Behavior.FALSE_ACCUSATION, epoch.ledger(), epoch.epoch())
@@ -49,12 +49,12 @@ final class ReportAttack implements Attack {
             epoch,
             new PeerMessage.Accuse(
                 epoch.ledger(),
-                List.of(new Accusation.Signed(accusation, context.sign(accusation)))));
+                List.of(new Accusation.Signed(accusation, context.signRecord(accusation)))));
       }
       SortedMap<Integer, SignedReport> reports =
           collectedReports.get(new EpochKey(epoch.ledger(), epoch.epoch()));
       if (reports != null && epoch.state() == EpochRecord.State.FROZEN) {
-        context.host.submit(
+        context.host.submitTransaction(
             new Transaction.Freeze(
                 List.of(Objects.requireNonNull(reports.get(context.getOperatorId())))));
       }
@@ -131,7 +131,7 @@ final class ReportAttack implements Attack {
     }
     if (reports.putIfAbsent(report.member(), signed) == null
         && reports.size() == epoch.getThresholds().majority()) {
-      context.host.submit(new Transaction.Freeze(List.copyOf(reports.values())));
+      context.host.submitTransaction(new Transaction.Freeze(List.copyOf(reports.values())));
     }
   }
 
@@ -162,6 +162,6 @@ final class ReportAttack implements Attack {
             context.isEnabled(Behavior.WITHHOLD_REVEAL)
                 ? null
                 : Lottery.deriveSecret(context.settings.signer(), epoch.ledger(), epoch.epoch()));
-    return new SignedReport(report, context.sign(report));
+    return new SignedReport(report, context.signRecord(report));
   }
 }

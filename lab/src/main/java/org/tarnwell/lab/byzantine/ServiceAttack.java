@@ -59,9 +59,11 @@ final class ServiceAttack implements Attack {
     if (call.call() instanceof Call.Submit submit
         && context.appliesAsOperator(Behavior.CENSOR, call.ledger())
         && isCensored(submit.request())) {
-      context.host.schedule(
+      context.host.scheduleTask(
           context.getBlockMicros(),
-          () -> reply.accept(Answer.Problem.create(ProblemCode.TIMEOUT, "no saved result yet")));
+          () ->
+              reply.accept(
+                  Answer.Problem.createProblem(ProblemCode.TIMEOUT, "no saved result yet")));
       return true;
     }
     if (call.call() instanceof Call.Read read

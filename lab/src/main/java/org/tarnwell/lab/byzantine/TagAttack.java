@@ -29,7 +29,7 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Abuses the tags that stand in for the signature checks of a delivery's certificate. */
 final class TagAttack implements Attack {
   /** An invalid signature that the node's own checks accept, so that it proposes the delivery. */
-  private static final Signature FORGED_SIGNATURE = Signature.wrap(new byte[Signature.LENGTH]);
+  private static final Signature FORGED_SIGNATURE = Signature.wrapArray(new byte[Signature.LENGTH]);
 
   private final AttackContext context;
   private final Map<Integer, MacKey> keysByVerifier = new HashMap<>();
@@ -39,7 +39,7 @@ final class TagAttack implements Attack {
   }
 
   @Override
-  public void advance() {
+  public void advanceAttack() {
     if (context.isEnabled(Behavior.FORGE_TAGS)) {
       for (EpochRecord epoch : context.listHostedEpochs()) {
         context.sendToMembers(epoch, new PeerMessage.FetchKey(-1));
@@ -94,7 +94,7 @@ final class TagAttack implements Attack {
                 ? new byte[TAG_BYTES]
                 : key.computeTag(checks.get(index).digest(), FORGED_SIGNATURE));
       }
-      rows.set(index, Bytes.wrap(tags.array()));
+      rows.set(index, Bytes.wrapArray(tags.array()));
 
     } else {
       return deliver;
@@ -158,6 +158,6 @@ final class TagAttack implements Attack {
     if (length > 0) {
       corrupted[context.random.nextInt(length)]++;
     }
-    return Bytes.wrap(corrupted);
+    return Bytes.wrapArray(corrupted);
   }
 }

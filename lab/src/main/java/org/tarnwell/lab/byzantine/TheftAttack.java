@@ -31,7 +31,7 @@ final class TheftAttack implements Attack {
   }
 
   @Override
-  public void advance() {
+  public void advanceAttack() {
     if (!context.isEnabled(Behavior.STEAL_RESERVES)) {
       return;
     }
@@ -71,7 +71,7 @@ final class TheftAttack implements Attack {
             epoch.ledger(),
             epoch.epoch(),
             saved.height() + 1,
-            Hashing.hash(saved),
+            Hashing.hashRecord(saved),
             saved.chainHeight(),
             saved.bodyHash(),
             entry.computeHash(),
@@ -87,7 +87,7 @@ final class TheftAttack implements Attack {
                 saved.totals().withdrawn() + amount),
             0);
     Signature ownSignature =
-        context.sign(new Attestation(Attestation.Kind.COSIGN, forged.computeId()));
+        context.signRecord(new Attestation(Attestation.Kind.COSIGN, forged.computeId()));
     List<NodeSignature> impersonated =
         genuine.signatures().stream()
             .map(signature -> new NodeSignature(signature.signer(), ownSignature))
@@ -103,7 +103,7 @@ final class TheftAttack implements Attack {
             new HeaderProof(List.of(forged), genuine),
             new HeaderProof(List.of(), genuine));
     for (HeaderProof proof : proofs) {
-      context.host.submit(
+      context.host.submitTransaction(
           new Transaction.Withdrawal(new ResultProof(entry, new MerklePath(0, List.of()), proof)));
     }
   }

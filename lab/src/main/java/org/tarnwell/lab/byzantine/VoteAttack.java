@@ -57,11 +57,11 @@ final class VoteAttack implements Attack {
     }
     PeerMessage vote = createAttest(Attestation.Kind.VOTE, id);
     if (message instanceof PeerMessage.Propose) {
-      context.send(epoch.operator(), vote);
-      context.send(epoch.operator(), createAttest(Attestation.Kind.PREVOTE, id));
-      context.send(epoch.operator(), createAttest(Attestation.Kind.COSIGN, id));
+      context.sendMessage(epoch.operator(), vote);
+      context.sendMessage(epoch.operator(), createAttest(Attestation.Kind.PREVOTE, id));
+      context.sendMessage(epoch.operator(), createAttest(Attestation.Kind.COSIGN, id));
       // The operator sends both forks at once. With only one, every member may see the vote.
-      context.host.schedule(
+      context.host.scheduleTask(
           FORK_WAIT_MICROS,
           () -> {
             if (!forkedPositions.contains(new Position(id.ledger(), id.epoch(), id.height()))) {
@@ -69,11 +69,11 @@ final class VoteAttack implements Attack {
             }
           });
       if (!context.collusion.hidesEvidence()) {
-        context.host.schedule(
+        context.host.scheduleTask(
             context.getBlockMicros() / 20, () -> context.sendToMembers(epoch, vote));
       }
     } else if (markAnswered(peer, id)) {
-      context.send(peer, vote);
+      context.sendMessage(peer, vote);
     }
     return isFirstAtPosition(id) ? message : null; // The honest node would expose the conflict.
   }
@@ -134,6 +134,7 @@ final class VoteAttack implements Attack {
     Attestation attestation = new Attestation(kind, id);
     return new PeerMessage.Attest(
         id.ledger(),
-        new SignedAttestation(attestation, context.getOperatorId(), context.sign(attestation)));
+        new SignedAttestation(
+            attestation, context.getOperatorId(), context.signRecord(attestation)));
   }
 }

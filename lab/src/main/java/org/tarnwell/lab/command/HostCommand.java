@@ -97,7 +97,7 @@ public final class HostCommand implements Callable<Integer> {
                             "--process", text, 0, workload.network().operators() - 1))
             .toList();
     if (stop) {
-      LocalCluster.open(directory).stopAll();
+      LocalCluster.openCluster(directory).stopAll();
       output.printResult(Map.of("state", "stopped"), "stopped\n");
       return 0;
     }

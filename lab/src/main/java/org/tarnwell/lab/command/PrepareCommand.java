@@ -76,7 +76,7 @@ public final class PrepareCommand implements Callable<Integer> {
                 + " and then the chain");
       }
       addresses =
-          ClusterAddresses.assign(hosts.getLast(), hosts.subList(0, operatorCount), firstPort);
+          ClusterAddresses.assignPorts(hosts.getLast(), hosts.subList(0, operatorCount), firstPort);
     }
     SharedFiles.createFiles(workload, sharedDirectory, addresses, jvmFlags).deleteGenesisUpdates();
     output.printResult(

@@ -88,7 +88,7 @@ public final class RunCommand implements Callable<Integer> {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
     if (keptDirectory == null && report.violations().isEmpty()) {
-      cluster.destroy();
+      cluster.destroyCluster();
     } else {
       System.err.println("logs and data are in " + directory);
     }

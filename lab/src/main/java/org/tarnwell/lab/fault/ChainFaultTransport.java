@@ -27,18 +27,18 @@ public final class ChainFaultTransport implements Transport {
   }
 
   @Override
-  public void send(Exchange exchange, ResponseHandler handler) {
+  public void sendExchange(Exchange exchange, ResponseHandler handler) {
     FaultState chainState = state;
     long roundTripUs = chainState.walletDelayUs() + chainState.sendDelayUs();
     if ((roundTripUs == 0 && !chainState.isolated())
         || !chainAuthority.equals(exchange.uri().getRawAuthority())) {
-      transport.send(exchange, handler);
+      transport.sendExchange(exchange, handler);
     } else if (chainState.isolated()) {
       CompletableFuture.delayedExecutor(exchange.timeout().toMillis(), TimeUnit.MILLISECONDS)
           .execute(() -> handler.onFailure(new ConnectException("the chain is isolated")));
     } else {
       CompletableFuture.delayedExecutor(roundTripUs, TimeUnit.MICROSECONDS)
-          .execute(() -> transport.send(exchange, handler));
+          .execute(() -> transport.sendExchange(exchange, handler));
     }
   }
 

@@ -54,7 +54,8 @@ public final class ChainSpammer {
                               payment);
                       return client
                           .getChain()
-                          .submitTransaction(new Transaction.Order(order, account.sign(order)))
+                          .submitTransaction(
+                              new Transaction.Order(order, account.signRecord(order)))
                           .thenApply(_ -> order.nonce() + 1);
                     })
                 .exceptionally(_ -> 0L)

@@ -21,7 +21,7 @@ final class DelayLine {
       return;
     }
     if (queue.isEmpty()) {
-      host.schedule(delayUs, this::runDueTasks);
+      host.scheduleTask(delayUs, this::runDueTasks);
     }
     queue.add(new DelayedTask(host.getTimeMicros() + delayUs, task));
   }
@@ -34,7 +34,7 @@ final class DelayLine {
       queue.removeFirst();
     }
     if (!queue.isEmpty()) {
-      host.schedule(
+      host.scheduleTask(
           Math.max(0, queue.getFirst().dueUs() - host.getTimeMicros()), this::runDueTasks);
     }
   }

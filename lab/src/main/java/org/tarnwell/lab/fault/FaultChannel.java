@@ -30,7 +30,7 @@ public final class FaultChannel {
 
   /** The file is written first, and a starting node reads it last, so no state is missed. */
   public void sendState(FaultState state, boolean running) throws IOException {
-    byte[] message = Json.write(state);
+    byte[] message = Json.writeValue(state);
     replaceFile(stateFile, message);
     if (!running) {
       // The port of a dead process may belong to another program by now.
@@ -52,7 +52,7 @@ public final class FaultChannel {
     DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
     replaceFile(
         portFile, Integer.toString(socket.getLocalPort()).getBytes(StandardCharsets.US_ASCII));
-    FaultState initialState = Json.read(FaultState.class, Files.readAllBytes(stateFile));
+    FaultState initialState = Json.readValue(FaultState.class, Files.readAllBytes(stateFile));
     Thread.ofPlatform()
         .daemon()
         .name("fault-channel")
@@ -64,7 +64,7 @@ public final class FaultChannel {
                 try {
                   socket.receive(packet);
                   listener.accept(
-                      Json.read(
+                      Json.readValue(
                           FaultState.class, Arrays.copyOf(packet.getData(), packet.getLength())));
                 } catch (IOException | MalformedException exception) {
                   System.err.println("fault command ignored: " + exception.getMessage());

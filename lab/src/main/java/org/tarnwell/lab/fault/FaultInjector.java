@@ -42,10 +42,10 @@ public final class FaultInjector {
   /** Clears the faults of any earlier run, and starts the process unless it runs. */
   public void startProcess() throws IOException, InterruptedException {
     if (process.isRunning()) {
-      process.resume();
+      process.resumeProcess();
     }
     channel.sendState(state, process.isRunning());
-    process.start();
+    process.startProcess();
   }
 
   /** Returns after the last event of the schedule. */
@@ -94,14 +94,14 @@ public final class FaultInjector {
     }
     if (restartDue && !killed && !expectedRunning) {
       logEvent(timeS, "restart");
-      process.start();
+      process.startProcess();
       expectedRunning = true;
       paused = false;
     }
     if (pausing && !paused) {
-      process.pause();
+      process.pauseProcess();
     } else if (!pausing && paused) {
-      process.resume();
+      process.resumeProcess();
     }
     paused = pausing;
   }
@@ -114,10 +114,10 @@ public final class FaultInjector {
     if (fault.action() == FaultAction.ROLLBACK_DISK && fault.getResolutionS() == timeS) {
       // The pause makes the copy a state that a crash could have left.
       FileTrees.deleteTree(copyDirectory);
-      process.pause();
+      process.pauseProcess();
       DiskFaults.copyDirectory(dataDirectory, copyDirectory);
       if (!paused) {
-        process.resume();
+        process.resumeProcess();
       }
     }
     if (fault.atS() != timeS) {
@@ -126,7 +126,7 @@ public final class FaultInjector {
     logEvent(timeS, fault.action().getKey());
     if (fault.action().isKilling()) {
       expectedRunning = false;
-      process.kill();
+      process.killProcess();
     }
     switch (fault.action()) {
       case WIPE_DISK -> DiskFaults.wipeDirectory(dataDirectory);

@@ -47,18 +47,18 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
-  public void send(int peer, PeerMessage message) {
+  public void sendMessage(int peer, PeerMessage message) {
     if (unreachablePeers.get(peer)) {
       lossyPeers.set(peer);
     } else {
-      runAfterSendDelay(() -> host.send(peer, message));
+      runAfterSendDelay(() -> host.sendMessage(peer, message));
     }
   }
 
   @Override
-  public void submit(Transaction transaction) {
+  public void submitTransaction(Transaction transaction) {
     if (!state.chainUnreachable()) {
-      runAfterSendDelay(() -> host.submit(transaction));
+      runAfterSendDelay(() -> host.submitTransaction(transaction));
     }
   }
 
@@ -68,18 +68,18 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
-  public void schedule(long delayMicros, Runnable task) {
-    host.schedule(delayMicros, task);
+  public void scheduleTask(long delayMicros, Runnable task) {
+    host.scheduleTask(delayMicros, task);
   }
 
   @Override
-  public void sync(Runnable callback) {
-    host.sync(callback);
+  public void syncStore(Runnable callback) {
+    host.syncStore(callback);
   }
 
   @Override
-  public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
-    host.verify(checks, callback);
+  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    host.verifySignatures(checks, callback);
   }
 
   @Override
@@ -88,7 +88,7 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
-  public void log(String event, int ledger, String detail) {
-    host.log(event, ledger, detail);
+  public void logEvent(String event, int ledger, String detail) {
+    host.logEvent(event, ledger, detail);
   }
 }

@@ -48,8 +48,8 @@ final class FaultyNode implements NodeEvents {
   }
 
   @Override
-  public void start(List<Update> genesis) {
-    node.start(genesis);
+  public void startNode(List<Update> genesis) {
+    node.startNode(genesis);
     host.getState().behaviors().forEach(behavior -> node.setBehavior(behavior, true));
     applyNewState();
   }
@@ -76,7 +76,7 @@ final class FaultyNode implements NodeEvents {
     if (state.resignCount() > previous.resignCount()) {
       node.getStatus().replicas().stream()
           .filter(replica -> replica.role() == NodeStatus.Role.OPERATOR)
-          .forEach(replica -> node.resign(replica.ledger()));
+          .forEach(replica -> node.resignLedger(replica.ledger()));
     }
   }
 
@@ -127,9 +127,11 @@ final class FaultyNode implements NodeEvents {
 
   /** The host needs one reply per call to free it. The wallet sees silence until then. */
   private void abandonCall(Consumer<Answer> reply) {
-    host.schedule(
+    host.scheduleTask(
         callTimeoutUs,
-        () -> reply.accept(Answer.Problem.create(ProblemCode.TIMEOUT, "the node is isolated")));
+        () ->
+            reply.accept(
+                Answer.Problem.createProblem(ProblemCode.TIMEOUT, "the node is isolated")));
   }
 
   @Override
@@ -143,8 +145,8 @@ final class FaultyNode implements NodeEvents {
   }
 
   @Override
-  public boolean resign(int ledger) {
-    return node.resign(ledger);
+  public boolean resignLedger(int ledger) {
+    return node.resignLedger(ledger);
   }
 
   @Override

@@ -34,8 +34,8 @@ public final class LabNodeMain {
     CommitTuning tuning =
         tuningJson == null
             ? CommitTuning.DEFAULTS
-            : Json.read(CommitTuning.class, tuningJson.getBytes(StandardCharsets.UTF_8));
-    NodeServer.run(
+            : Json.readValue(CommitTuning.class, tuningJson.getBytes(StandardCharsets.UTF_8));
+    NodeServer.runServer(
         configFile,
         (settings, store, host) -> {
           FaultyNode node =

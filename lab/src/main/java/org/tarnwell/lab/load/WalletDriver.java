@@ -118,11 +118,11 @@ final class WalletDriver {
             request -> {
               Duration timeout =
                   Duration.ofNanos(Math.max(1, drainEndUs - clock.getTimeUs()) * 1000);
-              CompletableFuture<RequestResult> first = client.send(request, timeout);
+              CompletableFuture<RequestResult> first = client.sendRequest(request, timeout);
               if (!duplicated) {
                 return first.thenAccept(result -> recordResult(row, transfer, result));
               }
-              CompletableFuture<RequestResult> second = client.send(request, timeout);
+              CompletableFuture<RequestResult> second = client.sendRequest(request, timeout);
               return first
                   .acceptEither(second, result -> recordResult(row, transfer, result))
                   .thenCompose(_ -> first.thenAcceptBoth(second, this::compareDuplicates));

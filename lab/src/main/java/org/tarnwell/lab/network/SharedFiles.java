@@ -57,7 +57,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
     Workload.NetworkSpec network = workload.network();
     Seeds seeds = new Seeds(workload.seed());
     List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, seeds);
-    WalletDirectory wallets = WalletDirectory.deriveKeys(seeds, WalletLayout.create(network));
+    WalletDirectory wallets = WalletDirectory.deriveKeys(seeds, WalletLayout.createLayout(network));
     List<LedgerSpec> ledgers =
         IntStream.range(0, network.operators())
             .mapToObj(ledger -> createLedgerSpec(network, wallets, ledger, quorums.get(ledger)))
@@ -79,7 +79,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
         new ClusterBuilder(spec)
             .setLaunchOptions(new LaunchOptions(LabNodeMain.class.getName(), null, jvmFlags));
     LocalCluster cluster =
-        (addresses == null ? builder : builder.setAddresses(addresses)).build(directory);
+        (addresses == null ? builder : builder.setAddresses(addresses)).buildCluster(directory);
     long genesisSupply =
         network.wallets() * network.initialBalance()
             + ledgers.stream().mapToLong(LedgerSpec::liquidity).sum()
@@ -88,7 +88,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
     wallets.writeFile(directory.resolve(WALLETS_FILE));
     Files.write(
         directory.resolve(MANIFEST_FILE),
-        Json.write(new Manifest(Manifest.VERSION, describeGenesis(workload), genesisSupply)));
+        Json.writeValue(new Manifest(Manifest.VERSION, describeGenesis(workload), genesisSupply)));
     return new SharedFiles(cluster, wallets, genesisSupply);
   }
 
@@ -99,7 +99,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
           directory + " has no " + MANIFEST_FILE + "; create it with tarnwell-lab prepare");
     }
     Manifest manifest =
-        Json.read(Manifest.class, Files.readAllBytes(directory.resolve(MANIFEST_FILE)));
+        Json.readValue(Manifest.class, Files.readAllBytes(directory.resolve(MANIFEST_FILE)));
     if (manifest.version() != Manifest.VERSION
         || !manifest.genesis().equals(describeGenesis(workload))) {
       throw new IOException(
@@ -108,16 +108,16 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
                   directory, manifest.version(), manifest.genesis(), describeGenesis(workload)));
     }
     return new SharedFiles(
-        LocalCluster.open(directory),
+        LocalCluster.openCluster(directory),
         WalletDirectory.mapFile(
-            directory.resolve(WALLETS_FILE), WalletLayout.create(workload.network())),
+            directory.resolve(WALLETS_FILE), WalletLayout.createLayout(workload.network())),
         manifest.genesisSupply());
   }
 
   /** Deletes the nodes' genesis updates, which are large and which each host can derive. */
   public void deleteGenesisUpdates() throws IOException {
     for (ManagedProcess node : cluster.getNodes()) {
-      GenesisFiles.delete(node.getFiles().getDataDirectory());
+      GenesisFiles.deleteFiles(node.getFiles().getDataDirectory());
     }
   }
 
@@ -137,7 +137,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
           directory.resolve(name),
           StandardCopyOption.REPLACE_EXISTING);
     }
-    LocalCluster installed = LocalCluster.open(directory);
+    LocalCluster installed = LocalCluster.openCluster(directory);
     for (int index : indexes) {
       Path target = getProcess(installed, index).getFiles().directory();
       if (!Files.exists(target)) {
@@ -165,13 +165,13 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
     Workload.NetworkSpec network = workload.network();
     List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, new Seeds(workload.seed()));
     Genesis genesis =
-        Json.read(
+        Json.readValue(
             Genesis.class,
             Files.readAllBytes(
                 cluster.getChain().getFiles().directory().resolve(ClusterBuilder.GENESIS_FILE)));
     for (int ledger = 0; ledger < quorums.size(); ledger++) {
       if (ledger == index || quorums.get(ledger).contains(index)) {
-        GenesisFiles.write(
+        GenesisFiles.writeUpdates(
             target.getDataDirectory(),
             ledger,
             ClusterGenesis.createUpdates(

@@ -76,7 +76,7 @@ public final class WalletDirectory {
   public PublicKey getKey(int wallet) {
     byte[] key = new byte[PublicKey.LENGTH];
     content.get(getOffset(wallet), key);
-    return PublicKey.wrap(key);
+    return PublicKey.wrapArray(key);
   }
 
   public Address getAddress(int wallet) {

@@ -26,7 +26,7 @@ public final class WalletLayout {
     }
   }
 
-  public static WalletLayout create(Workload.NetworkSpec network) {
+  public static WalletLayout createLayout(Workload.NetworkSpec network) {
     return new WalletLayout(network.operators(), network.wallets(), network.ledgerSizeZipf());
   }
 

@@ -61,13 +61,13 @@ final class RandomAttacks {
     faults.setEvidenceHidden(random.nextBoolean());
     switch (random.nextInt(18)) {
       case 0, 1 -> removeOperatorAndMembers(epoch);
-      case 2, 3 -> equivocate(epoch);
-      case 4, 5 -> misbehave(epoch);
+      case 2, 3 -> injectEquivocation(epoch);
+      case 4, 5 -> injectMisbehavior(epoch);
       case 6, 7 -> hideHead(epoch);
       case 8, 9 -> raceHandover(epoch);
       case 10, 14 -> crashCandidates(epoch);
       case 11 -> prolongWindow(epoch);
-      case 12 -> forge(epoch);
+      case 12 -> injectForgery(epoch);
       case 16, 17 -> forgeTags(epoch);
       case 13 -> rollBackAcrossEpochs(epoch);
       default -> loseDiskInTakeover(epoch);
@@ -107,22 +107,22 @@ final class RandomAttacks {
 
   /** The number of absent members selects the row of the report window. */
   private void removeOperatorAndMembers(EpochRecord epoch) {
-    if (random.nextBoolean() || !canLoseOperator() || !faults.terminate(epoch.operator())) {
-      faults.crash(epoch.operator(), random.nextDouble(3, 10));
+    if (random.nextBoolean() || !canLoseOperator() || !faults.terminateNode(epoch.operator())) {
+      faults.crashNode(epoch.operator(), random.nextDouble(3, 10));
     }
     for (int member :
         shuffleMembers(epoch).subList(0, random.nextInt(epoch.getThresholds().majority()))) {
-      faults.crash(member, random.nextDouble(5, 12));
+      faults.crashNode(member, random.nextDouble(5, 12));
     }
   }
 
   /** Slow links between the honest members keep them from comparing votes in time. */
-  private void equivocate(EpochRecord epoch) {
+  private void injectEquivocation(EpochRecord epoch) {
     List<Behavior> behaviors = new ArrayList<>(List.of(Behavior.DOUBLE_VOTE));
     if (random.nextInt(4) != 0) {
       behaviors.add(Behavior.FALSE_REPORT);
     }
-    corrupt(epoch.operator(), List.of(Behavior.EQUIVOCATE), epoch);
+    corruptNode(epoch.operator(), List.of(Behavior.EQUIVOCATE), epoch);
     List<Integer> honestMembers = corruptMinority(epoch, behaviors);
     if (random.nextBoolean()) {
       for (int member : honestMembers) {
@@ -138,9 +138,9 @@ final class RandomAttacks {
   /**
    * The accomplices vouch for the forgery, and then try to convict the members that were misled.
    */
-  private void forge(EpochRecord epoch) {
+  private void injectForgery(EpochRecord epoch) {
     corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION));
-    corrupt(epoch.operator(), List.of(Behavior.FORGE_TRANSFER), epoch);
+    corruptNode(epoch.operator(), List.of(Behavior.FORGE_TRANSFER), epoch);
   }
 
   /** Members that accept an invalid signature by its tag may save it before the others object. */
@@ -151,7 +151,7 @@ final class RandomAttacks {
     if (random.nextBoolean()) {
       behaviors.add(Behavior.WITHHOLD_TAGS);
     }
-    corrupt(epoch.operator(), behaviors, epoch);
+    corruptNode(epoch.operator(), behaviors, epoch);
     List<Integer> honestMembers =
         corruptMinority(
             epoch, MEMBER_BEHAVIORS.stream().filter(_ -> random.nextInt(3) == 0).toList());
@@ -169,8 +169,8 @@ final class RandomAttacks {
           .scheduleAfterBlocks(
               random.nextDouble(2),
               () -> {
-                faults.crash(epoch.operator(), random.nextDouble(3, 10));
-                faults.crash(honestMembers.getFirst(), random.nextDouble(0.5));
+                faults.crashNode(epoch.operator(), random.nextDouble(3, 10));
+                faults.crashNode(honestMembers.getFirst(), random.nextDouble(0.5));
               });
     }
   }
@@ -179,7 +179,7 @@ final class RandomAttacks {
   private void rollBackAcrossEpochs(EpochRecord epoch) {
     List<FaultInjector.DiskImage> images =
         world.getNodes().stream().map(node -> faults.captureDisk(node.getId())).toList();
-    faults.resign(epoch.ledger());
+    faults.resignLedger(epoch.ledger());
     simulation
         .getTriggers()
         .runAfterMessage(
@@ -203,11 +203,12 @@ final class RandomAttacks {
             });
   }
 
-  private void misbehave(EpochRecord epoch) {
+  private void injectMisbehavior(EpochRecord epoch) {
     switch (random.nextInt(4)) {
-      case 0 -> faults.crash(epoch.operator(), random.nextDouble(3, 10));
+      case 0 -> faults.crashNode(epoch.operator(), random.nextDouble(3, 10));
       case 1 -> {}
-      default -> corrupt(epoch.operator(), List.of(world.drawElement(OPERATOR_BEHAVIORS)), epoch);
+      default ->
+          corruptNode(epoch.operator(), List.of(world.drawElement(OPERATOR_BEHAVIORS)), epoch);
     }
     if (random.nextInt(4) != 0) {
       corruptMinority(epoch, MEMBER_BEHAVIORS.stream().filter(_ -> random.nextInt(5) < 2).toList());
@@ -226,7 +227,7 @@ final class RandomAttacks {
     List<Integer> lagging = honestMembers.subList(0, 1);
     List<Integer> informed = new ArrayList<>(honestMembers.subList(1, honestMembers.size()));
     informed.add(epoch.operator());
-    faults.partition(lagging, informed, 12);
+    faults.partitionNetwork(lagging, informed, 12);
     faults.withholdData(epoch.ledger(), lagging.getFirst(), 12);
     // Other ledgers would add the certificates that they hold, so they are often cut off too.
     List<Integer> unheard =
@@ -247,9 +248,9 @@ final class RandomAttacks {
   private void raceHandover(EpochRecord epoch) {
     int ledger = epoch.ledger();
     if (random.nextBoolean()) {
-      faults.resign(ledger);
+      faults.resignLedger(ledger);
     } else {
-      faults.crash(world.drawElement(epoch.members()).operator(), random.nextDouble(5, 12));
+      faults.crashNode(world.drawElement(epoch.members()).operator(), random.nextDouble(5, 12));
     }
     Predicate<Block> isRegistered =
         block ->
@@ -264,7 +265,7 @@ final class RandomAttacks {
               () ->
                   world
                       .getLoop()
-                      .scheduleAfterBlocks(random.nextDouble(1), () -> equivocate(epoch)));
+                      .scheduleAfterBlocks(random.nextDouble(1), () -> injectEquivocation(epoch)));
       return;
     }
     if (random.nextInt(3) == 0) {
@@ -274,7 +275,7 @@ final class RandomAttacks {
       simulation
           .getTriggers()
           .runAfterBlock(
-              isRegistered, () -> faults.crash(epoch.operator(), random.nextDouble(3, 8)));
+              isRegistered, () -> faults.crashNode(epoch.operator(), random.nextDouble(3, 8)));
       return;
     }
     simulation
@@ -291,7 +292,7 @@ final class RandomAttacks {
     double blocks = random.nextDouble(3, 8);
     simulation.getTraffic().scheduleBurst(epoch.ledger());
     if (random.nextBoolean()) {
-      faults.crash(operator, blocks);
+      faults.crashNode(operator, blocks);
       faults.dropMessages(
           "co-signatures and prevotes",
           (_, _, message) ->
@@ -314,13 +315,13 @@ final class RandomAttacks {
 
   /** Reports that disagree and lack a secret leave only the longest window. */
   private void prolongWindow(EpochRecord epoch) {
-    faults.crash(epoch.operator(), random.nextDouble(4, 12));
+    faults.crashNode(epoch.operator(), random.nextDouble(4, 12));
     corruptMinority(epoch, List.of(Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL));
     faults.setFalseHead(random.nextBoolean() ? FalseHead.START : FalseHead.INVENTED);
   }
 
   private void crashCandidates(EpochRecord epoch) {
-    faults.crash(epoch.operator(), random.nextDouble(4, 12));
+    faults.crashNode(epoch.operator(), random.nextDouble(4, 12));
     boolean everyCandidate = random.nextInt(3) != 0;
     if (everyCandidate) {
       requiredEndMicros =
@@ -335,7 +336,7 @@ final class RandomAttacks {
   }
 
   private void loseDiskInTakeover(EpochRecord epoch) {
-    faults.crash(epoch.operator(), random.nextDouble(4, 12));
+    faults.crashNode(epoch.operator(), random.nextDouble(4, 12));
     for (int member :
         shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.getThresholds().majority()))) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(4), () -> loseDisk(member));
@@ -347,14 +348,14 @@ final class RandomAttacks {
     List<Integer> members = shuffleMembers(epoch);
     int minority = epoch.members().size() / 2;
     int count = random.nextInt(4) == 0 ? random.nextInt(minority + 1) : minority;
-    members.subList(0, count).forEach(member -> corrupt(member, behaviors, epoch));
+    members.subList(0, count).forEach(member -> corruptNode(member, behaviors, epoch));
     return members.subList(count, members.size());
   }
 
-  private void corrupt(int node, List<Behavior> behaviors, EpochRecord epoch) {
+  private void corruptNode(int node, List<Behavior> behaviors, EpochRecord epoch) {
     if (canLoseOperator() && simulation.getModel().hasHonestPeerInEveryQuorum(node)) {
       boolean everySeat = random.nextInt(4) == 0;
-      faults.corrupt(node, behaviors, ledger -> everySeat || ledger == epoch.ledger());
+      faults.corruptNode(node, behaviors, ledger -> everySeat || ledger == epoch.ledger());
     }
   }
 }

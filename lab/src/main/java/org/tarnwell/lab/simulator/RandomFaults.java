@@ -77,7 +77,7 @@ final class RandomFaults {
               long delayMicros =
                   random.nextLong(
                       8 * (topology.linkLatencyMicros() + topology.syncLatencyMicros()));
-              world.getLoop().schedule(delayMicros, () -> fault.accept(ledger));
+              world.getLoop().scheduleTask(delayMicros, () -> fault.accept(ledger));
             });
   }
 
@@ -88,12 +88,12 @@ final class RandomFaults {
     List<Integer> everyone = faults.listEndpointsExcept(List.of());
     double blocks = random.nextBoolean() ? random.nextDouble(1) : random.nextDouble(1, 7);
     switch (random.nextInt(17)) {
-      case 0, 1 -> faults.crash(node, blocks);
-      case 2 -> faults.pause(node, blocks);
-      case 3 -> faults.isolate(List.of(node), blocks);
+      case 0, 1 -> faults.crashNode(node, blocks);
+      case 2 -> faults.pauseNode(node, blocks);
+      case 3 -> faults.isolateNodes(List.of(node), blocks);
       case 4 -> {
         List<Integer> side = drawSubset(everyone);
-        faults.partition(side, faults.listEndpointsExcept(side), blocks);
+        faults.partitionNetwork(side, faults.listEndpointsExcept(side), blocks);
       }
       case 5 -> faults.blockLinks(drawSubset(everyone), drawSubset(everyone), blocks);
       case 6 -> faults.delayLinks(drawSubset(everyone), everyone, drawDelayMicros(), blocks);
@@ -106,12 +106,12 @@ final class RandomFaults {
       case 8 -> faults.slowDisk(node, drawDelayMicros(), blocks);
       case 9 -> faults.crashChain(blocks);
       case 10 -> simulation.getAccounts().congestChain(random.nextInt(2, 10));
-      case 11 -> faults.resign(ledger);
+      case 11 -> faults.resignLedger(ledger);
       case 12 -> attacks.loseDisk(node);
       case 13 -> restartNetwork();
       case 14 -> {
         if (attacks.canLoseOperator()) {
-          faults.terminate(node);
+          faults.terminateNode(node);
         }
       }
       default -> crashAfterMessage(ledger);
@@ -125,7 +125,7 @@ final class RandomFaults {
     double downtimeBlocks = random.nextBoolean() ? random.nextDouble(0.2) : random.nextDouble(4);
     world
         .getNodes()
-        .forEach(node -> faults.crash(node.getId(), downtimeBlocks + random.nextDouble(0.5)));
+        .forEach(node -> faults.crashNode(node.getId(), downtimeBlocks + random.nextDouble(0.5)));
   }
 
   /** Crashes the next node that sends a message of a random type, which is a step boundary. */
@@ -148,7 +148,7 @@ final class RandomFaults {
         .runAfterMessage(
             (_, _, message) -> message.ledger() == ledger && type.isInstance(message),
             sender ->
-                faults.crash(
+                faults.crashNode(
                     sender, random.nextBoolean() ? random.nextDouble(0.1) : random.nextDouble(5)));
   }
 
@@ -165,7 +165,7 @@ final class RandomFaults {
   private int countWipeLimit() {
     int limit = world.getTopology().otherQuorumSize() - 1;
     if (limit > world.getTopology().quorumSize() / 2) {
-      world.log("most_disks_lost", "");
+      world.logEvent("most_disks_lost", "");
     }
     return limit;
   }

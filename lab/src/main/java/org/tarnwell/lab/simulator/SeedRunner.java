@@ -75,7 +75,7 @@ public final class SeedRunner {
     Set<HardCase> reachedCases = Set.of();
     Failure failure = null;
     try {
-      Simulation simulation = Simulation.create(seed);
+      Simulation simulation = Simulation.createSimulation(seed);
       reachedCases = simulation.getReachedCases();
       simulation.runRandomFaults();
       if (simulation.hasConvictedQuorum()) {

@@ -88,7 +88,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private int traceSeed(long seed) {
-    Simulation simulation = Simulation.create(seed);
+    Simulation simulation = Simulation.createSimulation(seed);
     simulation.enableTrace(System.out, traceLedger);
     try {
       simulation.runRandomFaults();

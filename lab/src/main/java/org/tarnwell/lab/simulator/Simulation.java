@@ -71,9 +71,9 @@ public final class Simulation {
   }
 
   /** Returns a simulation whose topology is drawn from seed. */
-  public static Simulation create(long seed) {
+  public static Simulation createSimulation(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    return new Simulation(Topology.draw(random), random);
+    return new Simulation(Topology.drawTopology(random), random);
   }
 
   public World getWorld() {
@@ -123,9 +123,9 @@ public final class Simulation {
     world.getObservers().addFirst(new TracePrinter(world.getLoop(), output, messageLedger));
   }
 
-  public void start() {
-    world.getChain().start();
-    world.getNodes().forEach(SimulatedNode::start);
+  public void startSimulation() {
+    world.getChain().startChain();
+    world.getNodes().forEach(SimulatedNode::startNode);
   }
 
   public void startJoin() {
@@ -135,7 +135,7 @@ public final class Simulation {
 
   /** Starts the network, applies random traffic and faults, and finishes. */
   public void runRandomFaults() {
-    start();
+    startSimulation();
     RandomFaults randomFaults = new RandomFaults(this);
     boolean hasSpareNode = world.getNodes().size() > world.getLedgerCount();
     if (hasSpareNode) {
@@ -156,7 +156,7 @@ public final class Simulation {
       runBlocks(2);
       randomFaults.runRound(false);
     }
-    finish();
+    finishSimulation();
   }
 
   public void runBlocks(double blocks) {
@@ -172,14 +172,14 @@ public final class Simulation {
    * Stops all faults but Byzantine behavior and checks liveness: everything in flight ends, and
    * then every ledger pays, receives and serves a whole history.
    */
-  public void finish() {
+  public void finishSimulation() {
     faults.stopFaults();
     runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
     int ledgerCount = world.getLedgerCount();
     for (int ledger = 0; ledger < ledgerCount; ledger++) {
       int index = world.getRandom().nextInt(Topology.WALLETS_PER_LEDGER);
       Address wallet = wallets.getAddress(ledger, index);
-      wallets.pay(wallet, wallets.getAddress((ledger + 1) % ledgerCount, index), 1);
+      wallets.sendPayment(wallet, wallets.getAddress((ledger + 1) % ledgerCount, index), 1);
       wallets.readHistory(wallet, world.getRandom().nextInt(4, 20), (_, _) -> {});
     }
     runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
@@ -189,7 +189,9 @@ public final class Simulation {
     double elapsedBlocks = 0;
     for (String pending = findPending.get(); pending != null; pending = findPending.get()) {
       if (elapsedBlocks >= timeoutBlocks) {
-        world.getNodes().forEach(node -> world.log("status", String.valueOf(node.findStatus())));
+        world
+            .getNodes()
+            .forEach(node -> world.logEvent("status", String.valueOf(node.findStatus())));
         throw new InvariantViolation(
             "Liveness", "after %.1f blocks, still waiting for %s", timeoutBlocks, pending);
       }

@@ -54,7 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return channel.isActive() && System.nanoTime() - idleSinceNs < MAX_IDLE_NS;
   }
 
-  void close() {
+  void closeConnection() {
     channel.close();
   }
 
@@ -94,7 +94,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (keepAlive) {
         pool.addFirst(this);
       } else {
-        close();
+        closeConnection();
       }
       exchange.deliverEvent(() -> exchange.endExchange(null));
     }
@@ -145,7 +145,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void abortExchange(Throwable cause) {
     ActiveExchange exchange = active;
     active = null;
-    close();
+    closeConnection();
     if (exchange != null) {
       exchange.deliverEvent(() -> exchange.endExchange(cause));
     }
@@ -205,7 +205,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // With a delay, the connection may already carry a later exchange.
       if (this.equals(active)) {
         keepAlive = false;
-        close();
+        closeConnection();
       }
       handler.onFailure(failure);
     }

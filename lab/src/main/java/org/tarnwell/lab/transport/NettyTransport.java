@@ -63,7 +63,7 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
-  public void send(Exchange exchange, ResponseHandler handler) {
+  public void sendExchange(Exchange exchange, ResponseHandler handler) {
     URI uri = exchange.uri();
     if (!"http".equals(uri.getScheme()) || uri.getHost() == null) {
       handler.onFailure(new IOException("uri=" + uri + " must have the scheme http and a host"));
@@ -74,7 +74,7 @@ public final class NettyTransport implements Transport {
     try {
       HttpConnection connection = pool.pollFirst();
       while (connection != null && !connection.isReusable()) {
-        connection.close();
+        connection.closeConnection();
         connection = pool.pollFirst();
       }
       if (connection == null) {

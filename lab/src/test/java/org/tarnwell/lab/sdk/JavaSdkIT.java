@@ -48,39 +48,40 @@ class JavaSdkIT {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
-        new ClusterBuilder(ClusterSpec.create(5, 3).withBlockIntervalMs(2000))
-            .build(directory.resolve("cluster"));
+        new ClusterBuilder(ClusterSpec.createSpec(5, 3).withBlockIntervalMs(2000))
+            .buildCluster(directory.resolve("cluster"));
     cluster.startAll(Duration.ofSeconds(180));
   }
 
   @AfterAll
   static void stopCluster() throws Exception {
-    cluster.destroy();
+    cluster.destroyCluster();
   }
 
   @ParameterizedTest
   @EnumSource(WireFormat.class)
   void reachesEveryFinalStatus(WireFormat format) throws IOException {
     try (NetworkClient client =
-        NetworkClient.open(cluster.getNetworkFile(), ClientOptions.DEFAULTS.withFormat(format))) {
+        NetworkClient.openNetwork(
+            cluster.getNetworkFile(), ClientOptions.DEFAULTS.withFormat(format))) {
       Wallet sender = client.getWallet(0, KeyFiles.generateSeed());
       Wallet recipient = client.getWallet(1, KeyFiles.generateSeed());
       openWallet(client, sender, 1000);
       long fee = client.getRoute(0).join().ledger().fee();
-      assertThat(sender.pay(recipient.getAddress(), 100, "").join().status())
+      assertThat(sender.sendPayment(recipient.getAddress(), 100, "").join().status())
           .isEqualTo(Status.REFUNDED);
       assertThat(sender.getBalance().join().getBalance()).isEqualTo(1000);
       assertThat(recipient.getBalance().handle((_, failure) -> failure).join())
           .hasMessageContaining("NOT_FOUND");
       openWallet(client, recipient, 1);
-      RequestResult paid = sender.pay(recipient.getAddress(), 100, "").join();
+      RequestResult paid = sender.sendPayment(recipient.getAddress(), 100, "").join();
       assertThat(client.verifyReceipt(paid.getReceipt()).join()).isNotNull();
       assertThat(sender.getStatus(paid.id()).join().getEntry()).isEqualTo(paid.getEntry());
-      assertThat(sender.pay(recipient.getAddress(), 1000, "").join().getReason())
+      assertThat(sender.sendPayment(recipient.getAddress(), 1000, "").join().getReason())
           .isEqualTo(Reason.INSUFFICIENT_FUNDS);
       assertThat(
               client
-                  .send(sender.signRequest(UUID.randomUUID(), 0, new Action.Open()))
+                  .sendRequest(sender.signRequest(UUID.randomUUID(), 0, new Action.Open()))
                   .join()
                   .status())
           .isEqualTo(Status.EXPIRED);
@@ -94,15 +95,16 @@ class JavaSdkIT {
 
   @Test
   void withdrawsAndDeposits() throws IOException {
-    try (NetworkClient client = NetworkClient.open(cluster.getNetworkFile())) {
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile())) {
       Wallet wallet = client.getWallet(2, KeyFiles.generateSeed());
       PublicKey account = wallet.getAddress().key();
       openWallet(client, wallet, 1000);
-      assertThat(wallet.withdraw(UUID.randomUUID(), account, 300).join().status())
+      assertThat(wallet.withdrawFunds(UUID.randomUUID(), account, 300).join().status())
           .isEqualTo(Status.COMPLETED);
       assertThat(client.getChain().getAccount(account).join().balance()).isEqualTo(300);
       long balance = wallet.getBalance().join().getBalance();
-      assertThat(wallet.deposit(wallet.getSigner(), 120).join().balance()).isEqualTo(balance + 120);
+      assertThat(wallet.depositFunds(wallet.getSigner(), 120).join().balance())
+          .isEqualTo(balance + 120);
       assertThat(client.getChain().getAccount(account).join().balance()).isEqualTo(180);
     }
   }
@@ -110,7 +112,7 @@ class JavaSdkIT {
   @Test
   void appliesConcurrentDuplicatesOnceOverEpoll() throws IOException {
     try (NetworkClient client =
-        NetworkClient.open(
+        NetworkClient.openNetwork(
             cluster.getNetworkFile(),
             ClientOptions.DEFAULTS.withTransport(new NettyTransport(2)))) {
       Wallet sender = client.getWallet(3, KeyFiles.generateSeed());
@@ -124,7 +126,8 @@ class JavaSdkIT {
                       sender
                           .preparePayment(UUID.randomUUID(), recipient.getAddress(), 2, "")
                           .join())
-              .flatMap(request -> Stream.of(client.send(request), client.send(request)))
+              .flatMap(
+                  request -> Stream.of(client.sendRequest(request), client.sendRequest(request)))
               .toList();
       assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
       assertThat(recipient.getBalance().join().getBalance()).isEqualTo(3001);
@@ -134,9 +137,9 @@ class JavaSdkIT {
 
   @Test
   void examplesPayOnceAndAcceptThePayment() throws Exception {
-    try (NetworkClient client = NetworkClient.open(cluster.getNetworkFile())) {
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile())) {
       Path keyFile = directory.resolve("alice.key");
-      KeyFiles.create(keyFile, 0);
+      KeyFiles.createKeyFile(keyFile, 0);
       Wallet merchant = client.getWallet(1, KeyFiles.generateSeed());
       openWallet(client, client.loadWallet(keyFile), 1000);
       openWallet(client, merchant, 1);
@@ -153,10 +156,10 @@ class JavaSdkIT {
 
   private static void openWallet(NetworkClient client, Wallet wallet, long balance)
       throws IOException {
-    assertThat(wallet.open().join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.openWallet().join().status()).isEqualTo(Status.COMPLETED);
     Wallet operator =
         client.loadWallet(cluster.getNode(wallet.getAddress().ledger()).getFiles().getKeyFile());
-    assertThat(operator.pay(wallet.getAddress(), balance, "").join().status())
+    assertThat(operator.sendPayment(wallet.getAddress(), balance, "").join().status())
         .isEqualTo(Status.COMPLETED);
   }
 

@@ -30,11 +30,11 @@ class AccusationScenariosTest {
   @Test
   void restartWithOneMemberDownFreezesWithoutBlame() {
     Scenario scenario = new Scenario(3, 1);
-    assertThat(scenario.faults.terminate(3)).isTrue();
-    Stream.of(0, 1, 2).forEach(node -> scenario.faults.crash(node, 0.5));
+    assertThat(scenario.faults.terminateNode(3)).isTrue();
+    Stream.of(0, 1, 2).forEach(node -> scenario.faults.crashNode(node, 0.5));
 
     assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.BLAMELESS);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.getEpoch().operator()).isZero();
     assertThat(scenario.listMembers()).contains(1, 2).doesNotContain(3);
   }
@@ -42,7 +42,7 @@ class AccusationScenariosTest {
   @Test
   void mixedAccusationsAddUp() {
     Scenario scenario = new Scenario(5, 1);
-    scenario.corrupt(ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.WITHHOLD_REVEAL);
+    scenario.corruptNodes(ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.WITHHOLD_REVEAL);
     scenario.dropMessages(
         (sender, _, message) ->
             ACCOMPLICES.contains(sender) && message instanceof PeerMessage.Accuse);
@@ -54,7 +54,7 @@ class AccusationScenariosTest {
 
     assertThat(scenario.getEpoch().state()).isEqualTo(EpochRecord.State.FROZEN);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   @ParameterizedTest
@@ -71,30 +71,30 @@ class AccusationScenariosTest {
         .anyMatch(replica -> replica.ledger() == 0 && replica.phase() == NodeStatus.Phase.FROZEN);
 
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 10)).isEqualTo(State.COMPLETED);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.getEpoch().operator()).isZero();
   }
 
   @Test
   void falseAccusersAndOneStallDeposeNobody() {
     Scenario scenario = new Scenario(5, 1);
-    scenario.corrupt(
+    scenario.corruptNodes(
         ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
     scenario.payLocally();
 
     assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.BLAMELESS);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.getEpoch().operator()).isZero();
   }
 
   @Test
   void membersThatWithholdVotesLoseTheirSeats() {
     Scenario scenario = new Scenario(5, 1);
-    scenario.corrupt(ACCOMPLICES, Behavior.WITHHOLD_VOTES);
+    scenario.corruptNodes(ACCOMPLICES, Behavior.WITHHOLD_VOTES);
 
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(30);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.listMembers()).contains(1, 2, 3).doesNotContainAnyElementsOf(ACCOMPLICES);
     assertThat(scenario.listOutcomes()).hasSize(1);
   }
@@ -103,7 +103,7 @@ class AccusationScenariosTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void successorIsNotBlamedForCensorshipOfItsPredecessor(long seed) {
     Scenario scenario = new Scenario(3, seed);
-    scenario.corrupt(List.of(0));
+    scenario.corruptNodes(List.of(0));
     scenario.dropMessages(
         (_, recipient, message) -> recipient == 0 && message instanceof PeerMessage.Forward);
     scenario.faults.blockLinks(
@@ -126,10 +126,13 @@ class AccusationScenariosTest {
       scenario.payLocally();
       scenario.simulation.runBlocks(0.01);
       if (round == 20) {
-        scenario.faults.crash(3, UNTIL_HEALED);
+        scenario.faults.crashNode(3, UNTIL_HEALED);
       } else if (round == 40) {
         Call read = new Call.Read(scenario.getWallet(0).key(), new UUID(1, 1), 0, 0);
-        scenario.world.getNode(1).post(node -> node.onCall(new LedgerCall(0, true, read), _ -> {}));
+        scenario
+            .world
+            .getNode(1)
+            .postInput(node -> node.onCall(new LedgerCall(0, true, read), _ -> {}));
       }
     }
 
@@ -147,13 +150,13 @@ class AccusationScenariosTest {
             new Topology(
                 5, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS),
             1);
-    scenario.faults.crash(4, 6);
+    scenario.faults.crashNode(4, 6);
     scenario.simulation.runBlocks(12);
     assertThat(
             Objects.requireNonNull(scenario.world.getChain().getReader().findOperator(4))
                 .isEligible())
         .isFalse();
-    scenario.corrupt(List.of(3), Behavior.WITHHOLD_VOTES);
+    scenario.corruptNodes(List.of(3), Behavior.WITHHOLD_VOTES);
 
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(15);
@@ -167,12 +170,12 @@ class AccusationScenariosTest {
     scenario.faults.slowDisk(0, EventLoop.BLOCK_MICROS / 4, 8);
     for (int round = 0; round < 60; round++) {
       for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
-        scenario.pay(ledger, 0, 1);
+        scenario.sendPayment(ledger, 0, 1);
       }
       scenario.simulation.runBlocks(0.1);
     }
     scenario.simulation.runBlocks(3);
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(scenario.listOutcomes()).isEmpty();
     assertThat(scenario.getEpoch().operator()).isZero();
@@ -188,10 +191,11 @@ class AccusationScenariosTest {
             0,
             List.of(
                 new Accusation.Signed(
-                    accusation, scenario.world.getNode(member).getSigner().sign(accusation))));
+                    accusation,
+                    scenario.world.getNode(member).getSigner().signRecord(accusation))));
     for (int recipient : recipients) {
       int sender = recipient == member ? ACCOMPLICES.getFirst() : member;
-      scenario.world.getNode(recipient).post(node -> node.onPeerMessage(sender, message));
+      scenario.world.getNode(recipient).postInput(node -> node.onPeerMessage(sender, message));
     }
   }
 }

@@ -19,7 +19,7 @@ final class DeliveryFloodTest {
     long balance = scenario.getBalance(0);
     List<PeerMessage.Deliver> pushed = scenario.recordMessages(PeerMessage.Deliver.class);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Deliver);
-    scenario.pay(1, 0, 100);
+    scenario.sendPayment(1, 0, 100);
     scenario.simulation.runUntil("a pushed delivery", 1, () -> !pushed.isEmpty());
     Entry.Delivery genuine = pushed.getFirst().delivery();
     Entry.Delivery oversized =
@@ -30,7 +30,7 @@ final class DeliveryFloodTest {
     scenario
         .world
         .getNode(0)
-        .post(
+        .postInput(
             node -> {
               node.onPeerMessage(hostilePeer, new PeerMessage.Deliver(0, oversized));
               node.onPeerMessage(1, new PeerMessage.Deliver(0, genuine));

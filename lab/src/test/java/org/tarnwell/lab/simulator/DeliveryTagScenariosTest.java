@@ -32,14 +32,14 @@ final class DeliveryTagScenariosTest {
 
   /** The first payment makes the source's members request their keys. */
   private void corruptOperator(Behavior... behaviors) {
-    scenario.awaitOutcome(scenario.pay(source, 0, 1), 2);
-    scenario.corrupt(List.of(0), behaviors);
+    scenario.awaitOutcome(scenario.sendPayment(source, 0, 1), 2);
+    scenario.corruptNodes(List.of(0), behaviors);
     scenario.simulation.runBlocks(0.5);
   }
 
   private List<PeerMessage.Propose> payAndListDeliveries() {
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    scenario.pay(source, 0, 100);
+    scenario.sendPayment(source, 0, 100);
     scenario.simulation.runBlocks(0.2);
     return proposals.stream().filter(propose -> countInvalidSignatures(propose) > 0).toList();
   }
@@ -48,7 +48,7 @@ final class DeliveryTagScenariosTest {
     ChainReader chain = scenario.world.getChain().getReader();
     return propose.update().body().entries().stream()
         .flatMap(entry -> Objects.requireNonNull(EntryChecks.listChecks(entry, chain)).stream())
-        .filter(check -> !scenario.world.getVerifier().verify(check))
+        .filter(check -> !scenario.world.getVerifier().verifySignature(check))
         .count();
   }
 
@@ -64,11 +64,11 @@ final class DeliveryTagScenariosTest {
     assertSaved(payAndListDeliveries().getFirst());
     UpdateId saved = scenario.getSavedHead();
 
-    scenario.faults.crash(0, Scenario.UNTIL_HEALED);
-    members.forEach(member -> scenario.faults.crash(member, 0.1));
+    scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
+    members.forEach(member -> scenario.faults.crashNode(member, 0.1));
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(saved.height());
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   @Test
@@ -93,7 +93,7 @@ final class DeliveryTagScenariosTest {
     assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
     assertThat(outcome.ranking()).containsExactlyInAnyOrderElementsOf(members);
     assertThat(scenario.isConvicted(0)).isTrue();
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   @Test
@@ -105,14 +105,14 @@ final class DeliveryTagScenariosTest {
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
     assertThat(outcome.base().height()).isLessThan(forgedHeight);
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   @Test
   void convictsTheVotersOnAnInvalidUpdateThatAlsoHasAnInvalidDelivery() {
     corruptOperator(Behavior.FORGE_CERTIFICATE);
     List<Integer> accomplices = members.subList(3, 5);
-    scenario.corrupt(accomplices, Behavior.DOUBLE_VOTE);
+    scenario.corruptNodes(accomplices, Behavior.DOUBLE_VOTE);
     // Members see only the altered update, so that nobody is convicted of equivocation.
     List<Update> altered = new ArrayList<>();
     scenario.dropMessages(
@@ -126,7 +126,7 @@ final class DeliveryTagScenariosTest {
           }
           return sender == 0 && !altered.isEmpty();
         });
-    scenario.pay(source, 0, 100);
+    scenario.sendPayment(source, 0, 100);
 
     scenario.simulation.runUntil(
         "the conviction of the voters",
@@ -152,7 +152,8 @@ final class DeliveryTagScenariosTest {
             valid.totals(),
             0);
     Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
-    return new Update(header, scenario.world.getNode(0).getSigner().sign(proposal), update.body());
+    return new Update(
+        header, scenario.world.getNode(0).getSigner().signRecord(proposal), update.body());
   }
 
   @Test
@@ -160,11 +161,11 @@ final class DeliveryTagScenariosTest {
     corruptOperator(Behavior.CORRUPT_TAGS);
     long balance = scenario.getBalance(0);
 
-    scenario.awaitOutcome(scenario.pay(source, 0, 100), 1);
+    scenario.awaitOutcome(scenario.sendPayment(source, 0, 100), 1);
     scenario.simulation.runBlocks(0.2);
 
     assertThat(scenario.getBalance(0)).isEqualTo(balance + 100);
     assertThat(scenario.listOutcomes()).isEmpty();
-    scenario.finish();
+    scenario.finishScenario();
   }
 }

@@ -33,13 +33,15 @@ class FieldFaultScenariosTest {
   void operatorOnStaleBackupSignsNothingInItsEpoch(boolean announced) {
     Scenario scenario = new Scenario(5, 1);
     FaultInjector.DiskImage image = scenario.faults.captureDisk(0);
-    assertThat(scenario.awaitOutcome(scenario.pay(0, 1, 100), 1)).isEqualTo(State.COMPLETED);
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 1))
+        .isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(3);
 
     assertThat(scenario.faults.restoreDisk(image, announced, 0.1)).isTrue();
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    assertThat(scenario.awaitOutcome(scenario.pay(0, 1, 100), 10)).isEqualTo(State.COMPLETED);
-    scenario.finish();
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 10))
+        .isEqualTo(State.COMPLETED);
+    scenario.finishScenario();
 
     assertThat(proposals).isNotEmpty().allMatch(propose -> propose.update().header().epoch() > 1);
     assertThat(scenario.listOutcomes()).allMatch(outcome -> outcome.verdict() == Verdict.BLAMELESS);
@@ -50,11 +52,11 @@ class FieldFaultScenariosTest {
   @ValueSource(ints = {3, 5, 7})
   void duplicateInstanceSavesOneHistory(int quorumSize) {
     Scenario scenario = new Scenario(quorumSize, 2);
-    scenario.corrupt(List.of(0), Behavior.EQUIVOCATE);
-    SimulatedRequest request = scenario.pay(0, 1, 100);
+    scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
+    SimulatedRequest request = scenario.sendPayment(0, 1, 100);
 
     assertThat(scenario.awaitOutcome(request, 4)).isEqualTo(State.COMPLETED);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.isConvicted(0)).isTrue();
   }
 
@@ -62,29 +64,29 @@ class FieldFaultScenariosTest {
   void clockJumpDeposesNobody() {
     Scenario scenario = new Scenario(5, 3);
     SimulatedRequest request =
-        scenario.wallets.pay(scenario.getWallet(0), scenario.getWallet(1), 100, 1);
+        scenario.wallets.sendPayment(scenario.getWallet(0), scenario.getWallet(1), 100, 1);
     Stream.of(1, 2, 3, 4)
         .forEach(node -> scenario.world.getNode(node).advanceClock(Duration.ofHours(4)));
 
     assertThat(scenario.awaitOutcome(request, 1)).isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(6);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.simulation.getOutcomes()).isEmpty();
   }
 
   @Test
   void congestedChainFinishesEveryReassignment() {
-    Scenario scenario = new Scenario(Topology.create(5).withBlockCapacity(2), 4);
+    Scenario scenario = new Scenario(Topology.createTopology(5).withBlockCapacity(2), 4);
     scenario.simulation.getAccounts().congestChain(40);
     scenario.faults.losePackets(
         scenario.faults.listEndpointsExcept(List.of()),
         List.of(scenario.world.getNetwork().getChainEndpoint()),
         30,
         8);
-    assertThat(scenario.faults.terminate(0)).isTrue();
-    assertThat(scenario.faults.terminate(4)).isTrue();
+    assertThat(scenario.faults.terminateNode(0)).isTrue();
+    assertThat(scenario.faults.terminateNode(4)).isTrue();
     scenario.simulation.runBlocks(8);
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(scenario.simulation.getReachedCases()).contains(HardCase.FULL_BLOCK);
     assertThat(scenario.getEpoch().operator()).isNotIn(0, 4);
@@ -102,9 +104,9 @@ class FieldFaultScenariosTest {
     scenario
         .world
         .getNodes()
-        .forEach(node -> scenario.faults.crash(node.getId(), 5 + 0.05 * node.getId()));
+        .forEach(node -> scenario.faults.crashNode(node.getId(), 5 + 0.05 * node.getId()));
     scenario.simulation.runBlocks(10);
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(scenario.simulation.getOutcomes()).isEmpty();
   }
@@ -124,9 +126,10 @@ class FieldFaultScenariosTest {
                   message.ledger() <= 1
                       && !(message instanceof PeerMessage.Status)
                       && --remainingMessages[0] == 0,
-              _ -> scenario.faults.crash(crashedOperator, 0.3));
+              _ -> scenario.faults.crashNode(crashedOperator, 0.3));
 
-      assertThat(scenario.awaitOutcome(scenario.pay(0, 1, 100), 3)).isEqualTo(State.COMPLETED);
+      assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 3))
+          .isEqualTo(State.COMPLETED);
       assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE - 101);
       assertThat(scenario.getBalance(1)).isEqualTo(OPENING_BALANCE + 100);
     }
@@ -134,14 +137,15 @@ class FieldFaultScenariosTest {
 
   @Test
   void vanishedDestinationDecidesEachTransferOnce() {
-    Scenario scenario = new Scenario(Topology.create(5).withLiquidity(150), 8);
+    Scenario scenario = new Scenario(Topology.createTopology(5).withLiquidity(150), 8);
     scenario
         .simulation
         .getTriggers()
         .runAfterMessage(
             (sender, _, message) -> sender == 0 && message instanceof PeerMessage.Propose,
-            scenario.faults::terminate);
-    List<SimulatedRequest> requests = List.of(scenario.pay(7, 0, 100), scenario.pay(7, 0, 100));
+            scenario.faults::terminateNode);
+    List<SimulatedRequest> requests =
+        List.of(scenario.sendPayment(7, 0, 100), scenario.sendPayment(7, 0, 100));
 
     assertThat(requests)
         .map(request -> scenario.awaitOutcome(request, 8))
@@ -149,7 +153,7 @@ class FieldFaultScenariosTest {
     scenario.simulation.runUntil(
         "the refund", 3, () -> scenario.getBalance(7) == OPENING_BALANCE - 102);
     assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE + 100);
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   @Test
@@ -157,9 +161,9 @@ class FieldFaultScenariosTest {
     Scenario scenario = new Scenario(5, 9);
     scenario.faults.dropMessages(
         "votes", (_, _, message) -> message instanceof PeerMessage.Attest, 0.5);
-    SimulatedRequest first = scenario.pay(0, 1, 100);
+    SimulatedRequest first = scenario.sendPayment(0, 1, 100);
     scenario.simulation.runBlocks(0.1);
-    SimulatedRequest retry = scenario.wallets.submit(first.getSignedRequest());
+    SimulatedRequest retry = scenario.wallets.submitRequest(first.getSignedRequest());
     Request changed =
         new Request(
             scenario.getWallet(0),
@@ -167,8 +171,9 @@ class FieldFaultScenariosTest {
             first.getRequest().expiry(),
             new Action.Transfer(scenario.getWallet(1), 999, 10, ""));
     SimulatedRequest conflicting =
-        scenario.wallets.submit(
-            new SignedRequest(changed, scenario.world.createWalletSigner(0, 0).sign(changed)));
+        scenario.wallets.submitRequest(
+            new SignedRequest(
+                changed, scenario.world.createWalletSigner(0, 0).signRecord(changed)));
     scenario.simulation.runBlocks(0.3);
     assertThat(List.of(first, retry, conflicting)).noneMatch(SimulatedRequest::isFinal);
 
@@ -180,18 +185,18 @@ class FieldFaultScenariosTest {
   @Test
   void oneStoppedMemberCostsNothingAndStoppedMajorityGivesNoAnswer() {
     Scenario scenario = new Scenario(5, 10);
-    scenario.faults.crash(1, UNTIL_HEALED);
+    scenario.faults.crashNode(1, UNTIL_HEALED);
     // The kernel closes a stopped process's connections.
-    scenario.world.getNode(0).post(events -> events.onPeerReset(1));
+    scenario.world.getNode(0).postInput(events -> events.onPeerReset(1));
     SimulatedRequest unaffected = scenario.payLocally();
     scenario.simulation.runBlocks(0.005);
     assertThat(unaffected.getState()).isEqualTo(State.COMPLETED);
 
-    scenario.faults.isolate(List.of(2, 3), UNTIL_HEALED);
+    scenario.faults.isolateNodes(List.of(2, 3), UNTIL_HEALED);
     SimulatedRequest blocked = scenario.payLocally();
     scenario.simulation.runBlocks(5);
     assertThat(blocked.getState()).isEqualTo(State.PENDING);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(blocked.getState()).isEqualTo(State.COMPLETED);
   }
 
@@ -199,7 +204,7 @@ class FieldFaultScenariosTest {
   @Test
   void silentMemberDelaysOneUpdateByTheUnanimityTimeout() {
     Scenario scenario = new Scenario(5, 10);
-    scenario.faults.pause(1, UNTIL_HEALED);
+    scenario.faults.pauseNode(1, UNTIL_HEALED);
     SimulatedRequest first = scenario.payLocally();
     scenario.simulation.runBlocks(0.018);
     assertThat(first.getState()).isEqualTo(State.COMPLETED);
@@ -216,11 +221,11 @@ class FieldFaultScenariosTest {
   @Test
   void readsAgreeWithTheSavedHistoryAcrossReassignment() {
     Scenario scenario = new Scenario(5, 11);
-    scenario.corrupt(List.of(0), Behavior.SERVE_STALE);
-    scenario.world.getLoop().scheduleAfterBlocks(2, () -> scenario.faults.terminate(0));
+    scenario.corruptNodes(List.of(0), Behavior.SERVE_STALE);
+    scenario.world.getLoop().scheduleAfterBlocks(2, () -> scenario.faults.terminateNode(0));
     List<Integer> entryCounts = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
-      scenario.pay(7, 0, 10);
+      scenario.sendPayment(7, 0, 10);
       scenario.wallets.readHistory(
           scenario.getWallet(0), 3, (entries, _) -> entryCounts.add(entries.size()));
       scenario.simulation.runBlocks(0.4);
@@ -240,13 +245,13 @@ class FieldFaultScenariosTest {
     Scenario scenario = new Scenario(5, 13);
     List<Result.WalletEntry> entries = new ArrayList<>();
     scenario.wallets.followHistory(scenario.getWallet(0), 1, entries);
-    scenario.awaitOutcome(scenario.pay(7, 0, 1), 1);
+    scenario.awaitOutcome(scenario.sendPayment(7, 0, 1), 1);
     scenario.simulation.runUntil("the first entry", 1, () -> entries.size() == 1);
-    IntStream.range(0, 149).forEach(_ -> scenario.pay(7, 0, 1));
+    IntStream.range(0, 149).forEach(_ -> scenario.sendPayment(7, 0, 1));
     scenario.simulation.runBlocks(0.001);
-    scenario.faults.terminate(0);
+    scenario.faults.terminateNode(0);
     scenario.wallets.followHistory(scenario.getWallet(0), 150, entries);
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(entries)
         .isEqualTo(

@@ -38,8 +38,8 @@ final class HostilePeerTest {
   private Simulation simulation = createSimulation(1);
 
   private static Simulation createSimulation(long seed) {
-    Simulation created = new Simulation(Topology.create(5), new SplittableRandom(seed));
-    created.start();
+    Simulation created = new Simulation(Topology.createTopology(5), new SplittableRandom(seed));
+    created.startSimulation();
     created.runBlocks(1.5);
     return created;
   }
@@ -77,7 +77,7 @@ final class HostilePeerTest {
           if (sender == 5) {
             return true;
           }
-          Signature invalid = Signature.wrap(new byte[Signature.LENGTH]);
+          Signature invalid = Signature.wrapArray(new byte[Signature.LENGTH]);
           sendMessage(
               sender,
               recipient,
@@ -100,7 +100,8 @@ final class HostilePeerTest {
     dropMessages((sender, _, _) -> sender == 3);
     simulation.runUntil("a rotation", 8, () -> getEpoch().epoch() == 2);
     SimulatedWallets wallets = simulation.getWallets();
-    SimulatedRequest payment = wallets.pay(wallets.getAddress(0, 0), wallets.getAddress(0, 1), 1);
+    SimulatedRequest payment =
+        wallets.sendPayment(wallets.getAddress(0, 0), wallets.getAddress(0, 1), 1);
     simulation.runUntil("a payment", 1, payment::isFinal);
   }
 
@@ -120,8 +121,8 @@ final class HostilePeerTest {
     FaultInjector faults = simulation.getFaults();
     FaultInjector.DiskImage oldDisk = faults.captureDisk(1);
     simulation.runBlocks(1);
-    faults.crash(0, 6);
-    faults.crash(2, 6);
+    faults.crashNode(0, 6);
+    faults.crashNode(2, 6);
     assertThat(faults.restoreDisk(oldDisk, false, 3)).isTrue();
     simulation.runUntil("a freeze", 3, () -> getEpoch().state() == EpochRecord.State.FROZEN);
     simulation.runUntil("the report of member 1", 1, () -> !reports.isEmpty());
@@ -145,9 +146,9 @@ final class HostilePeerTest {
     assertThat(simulation.getFaults().wipeDisk(1, 0.1)).isTrue();
     simulation.runBlocks(0.8);
     assertThat(tamperedCount[0]).isPositive();
-    simulation.getFaults().crash(1, 0.1);
+    simulation.getFaults().crashNode(1, 0.1);
     simulation.runBlocks(1);
-    simulation.finish();
+    simulation.finishSimulation();
   }
 
   @Test
@@ -211,7 +212,8 @@ final class HostilePeerTest {
         new Action.Transfer(wallets.getAddress(0, 1), 2 * Topology.OPENING_BALANCE, 10, "");
     Request request = new Request(wallets.getAddress(0, 0), new UUID(1, 1), expiry, action);
     return new Call.Submit(
-        new SignedRequest(request, simulation.getWorld().createWalletSigner(0, 0).sign(request)));
+        new SignedRequest(
+            request, simulation.getWorld().createWalletSigner(0, 0).signRecord(request)));
   }
 
   private EpochRecord getEpoch() {
@@ -225,7 +227,7 @@ final class HostilePeerTest {
         .dropMessages(
             "scripted",
             (sender, recipient, message) ->
-                message.ledger() == 0 && filter.matches(sender, recipient, message),
+                message.ledger() == 0 && filter.matchesMessage(sender, recipient, message),
             WHOLE_TEST_BLOCKS);
   }
 
@@ -233,14 +235,15 @@ final class HostilePeerTest {
     World world = simulation.getWorld();
     world
         .getLoop()
-        .schedule(
-            0, () -> world.getNode(recipient).post(node -> node.onPeerMessage(sender, message)));
+        .scheduleTask(
+            0,
+            () -> world.getNode(recipient).postInput(node -> node.onPeerMessage(sender, message)));
   }
 
   private void sendCall(int recipient, boolean escalate, Call call) {
     simulation
         .getWorld()
         .getNode(recipient)
-        .post(node -> node.onCall(new LedgerCall(0, escalate, call), _ -> {}));
+        .postInput(node -> node.onCall(new LedgerCall(0, escalate, call), _ -> {}));
   }
 }

@@ -28,12 +28,13 @@ final class NettingScenariosTest {
                 }
               }
             });
-    assertThat(scenario.awaitOutcome(scenario.pay(1, 0, 700), 1)).isEqualTo(State.COMPLETED);
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(1, 0, 700), 1))
+        .isEqualTo(State.COMPLETED);
     scenario.simulation.runUntil("an anchor", 15, () -> !anchorBlocks.isEmpty());
 
     assertThat(anchorBlocks.getFirst().vaultEvents())
         .singleElement()
         .matches(draw -> draw.ledger() == 0 && draw.amount() == 700);
-    scenario.finish();
+    scenario.finishScenario();
   }
 }

@@ -57,7 +57,8 @@ final class NodeFuzzTest {
   @MethodSource("listSeeds")
   void survivesArbitraryInput(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Simulation simulation = new Simulation(Topology.create(seed % 3 == 0 ? 3 : 5), random.split());
+    Simulation simulation =
+        new Simulation(Topology.createTopology(seed % 3 == 0 ? 3 : 5), random.split());
     World world = simulation.getWorld();
     Signer signer = world.getNode(HOSTILE_NODE).getSigner();
     // Signed attestations soon convict the node, after which its messages are a stranger's.
@@ -83,13 +84,13 @@ final class NodeFuzzTest {
                 }
               }
             });
-    simulation.start();
+    simulation.startSimulation();
     simulation.getTraffic().scheduleOperations(40, FUZZ_BLOCKS);
     EventLoop loop = world.getLoop();
     FaultInjector faults = simulation.getFaults();
-    loop.scheduleAfterBlocks(random.nextDouble(1, 4), () -> faults.crash(0, 4));
+    loop.scheduleAfterBlocks(random.nextDouble(1, 4), () -> faults.crashNode(0, 4));
     loop.scheduleAfterBlocks(random.nextDouble(1, 6), () -> faults.wipeDisk(6, 0.1));
-    loop.scheduleAfterBlocks(random.nextDouble(1, 8), () -> faults.resign(1));
+    loop.scheduleAfterBlocks(random.nextDouble(1, 8), () -> faults.resignLedger(1));
     for (int index = 0; index < INPUT_COUNT; index++) {
       loop.scheduleAfterBlocks(
           random.nextDouble(FUZZ_BLOCKS), () -> sendInput(world, mutator, random));
@@ -100,7 +101,7 @@ final class NodeFuzzTest {
         .contains(PeerMessage.class.getPermittedSubclasses())
         .contains(Call.class.getPermittedSubclasses());
     assertThat(replyCounts).isNotEmpty().allMatch(count -> count[0] == 1, "one reply per call");
-    simulation.finish();
+    simulation.finishSimulation();
   }
 
   private void sendInput(World world, RecordMutator mutator, SplittableRandom random) {
@@ -115,31 +116,36 @@ final class NodeFuzzTest {
     for (SimulatedNode node : world.getNodes()) {
       if (node.getId() != HOSTILE_NODE && random.nextInt(3) > 0) {
         sentTypes.add(message.getClass());
-        node.post(events -> events.onPeerMessage(HOSTILE_NODE, message));
+        node.postInput(events -> events.onPeerMessage(HOSTILE_NODE, message));
       }
     }
     // Calls go to nodes that never crash here, since a crash loses the replies.
     int[] replyCount = {0};
     sentTypes.add(call.call().getClass());
     replyCounts.add(replyCount);
-    world.getNode(random.nextInt(3, 6)).post(events -> events.onCall(call, _ -> replyCount[0]++));
+    world
+        .getNode(random.nextInt(3, 6))
+        .postInput(events -> events.onCall(call, _ -> replyCount[0]++));
   }
 
   private static <T> T copyThroughWire(Class<T> type, T value) {
-    return Encoding.decode(type, Encoding.encode(type, value));
+    return Encoding.decodeValue(type, Encoding.encodeValue(type, value));
   }
 
   /** Makes a record the signer's own, so that it passes the signature check. */
   private static Object signRecord(Signer signer, Object record) {
     return switch (record) {
       case Accusation.Signed signed ->
-          new Accusation.Signed(signed.accusation(), signer.sign(signed.accusation()));
-      case SignedReport signed -> new SignedReport(signed.report(), signer.sign(signed.report()));
+          new Accusation.Signed(signed.accusation(), signer.signRecord(signed.accusation()));
+      case SignedReport signed ->
+          new SignedReport(signed.report(), signer.signRecord(signed.report()));
       case SignedAcceptance signed ->
-          new SignedAcceptance(signed.acceptance(), signer.sign(signed.acceptance()));
+          new SignedAcceptance(signed.acceptance(), signer.signRecord(signed.acceptance()));
       case PeerMessage.Endorse endorse ->
           new PeerMessage.Endorse(
-              endorse.ledger(), endorse.configuration(), signer.sign(endorse.configuration()));
+              endorse.ledger(),
+              endorse.configuration(),
+              signer.signRecord(endorse.configuration()));
       case SignedRequest(Request request, Signature _) -> {
         Request own =
             new Request(
@@ -147,7 +153,7 @@ final class NodeFuzzTest {
                 request.id(),
                 request.expiry(),
                 request.action());
-        yield new SignedRequest(own, signer.sign(own));
+        yield new SignedRequest(own, signer.signRecord(own));
       }
       default -> record;
     };
@@ -157,11 +163,11 @@ final class NodeFuzzTest {
     return switch (record) {
       case SignedAttestation signed ->
           new SignedAttestation(
-              signed.attestation(), HOSTILE_NODE, signer.sign(signed.attestation()));
+              signed.attestation(), HOSTILE_NODE, signer.signRecord(signed.attestation()));
       case Update update -> {
         Attestation proposal =
             new Attestation(Attestation.Kind.PROPOSE, update.header().computeId());
-        yield new Update(update.header(), signer.sign(proposal), update.body());
+        yield new Update(update.header(), signer.signRecord(proposal), update.body());
       }
       default -> record;
     };

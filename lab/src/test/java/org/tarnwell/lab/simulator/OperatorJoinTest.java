@@ -14,7 +14,7 @@ class OperatorJoinTest {
     int takeoverCount = 0;
     for (int seed = 1; seed <= Integer.getInteger("simulator.joinSeeds", 20); seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      Topology topology = Topology.draw(random);
+      Topology topology = Topology.drawTopology(random);
       Simulation simulation = new Simulation(topology, random, true);
 
       assertThatCode(simulation::runRandomFaults).as("seed=%d", seed).doesNotThrowAnyException();

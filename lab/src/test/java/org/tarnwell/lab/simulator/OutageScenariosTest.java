@@ -26,7 +26,7 @@ class OutageScenariosTest {
   @ParameterizedTest
   @EnumSource(names = {"FORGE_TRANSFER", "INFLATE_BALANCE", "EQUIVOCATE"})
   void fraudCostsTwoBlocks(Behavior behavior) {
-    checkOutage(5, 2, scenario -> scenario.corrupt(List.of(0), behavior));
+    checkOutage(5, 2, scenario -> scenario.corruptNodes(List.of(0), behavior));
   }
 
   /** The reports miss the next block, and in some seeds the winner is on the losing fork. */
@@ -37,13 +37,13 @@ class OutageScenariosTest {
         quorumSize,
         2,
         Collections.nCopies(12, 0.48),
-        scenario -> scenario.corrupt(List.of(0), Behavior.EQUIVOCATE));
+        scenario -> scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})
   void vanishedOperatorCostsFourBlocks(int quorumSize) {
-    checkOutage(quorumSize, 4, scenario -> scenario.faults.terminate(0));
+    checkOutage(quorumSize, 4, scenario -> scenario.faults.terminateNode(0));
   }
 
   @Test
@@ -52,8 +52,8 @@ class OutageScenariosTest {
         5,
         6,
         scenario -> {
-          scenario.corrupt(List.of(5), Behavior.WITHHOLD_REVEAL);
-          scenario.faults.terminate(0);
+          scenario.corruptNodes(List.of(5), Behavior.WITHHOLD_REVEAL);
+          scenario.faults.terminateNode(0);
         });
   }
 
@@ -74,9 +74,9 @@ class OutageScenariosTest {
                       node.setExitListener(
                           () -> {
                             scenario.faults.healAll();
-                            scenario.faults.crash(node.getId(), UNTIL_HEALED);
+                            scenario.faults.crashNode(node.getId(), UNTIL_HEALED);
                           }));
-          scenario.faults.terminate(0);
+          scenario.faults.terminateNode(0);
         });
   }
 
@@ -84,7 +84,7 @@ class OutageScenariosTest {
   @CsvSource({"5, 1", "5, 5", "7, 2"})
   void deadMemberIsRotatedOutWithoutPause(int quorumSize, int member) {
     Scenario scenario = new Scenario(quorumSize, member);
-    scenario.faults.terminate(member);
+    scenario.faults.terminateNode(member);
     for (int round = 0; round < 80; round++) {
       assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.125))
           .isEqualTo(SimulatedRequest.State.COMPLETED);
@@ -111,7 +111,7 @@ class OutageScenariosTest {
       // Operator 0 has no seat on ledgers 1 and 2.
       int otherLedger = scenario.world.getNode(1).isRunning() ? 1 : 2;
       List<SimulatedRequest> requests =
-          List.of(scenario.pay(0, otherLedger, 1), scenario.pay(otherLedger, 0, 1));
+          List.of(scenario.sendPayment(0, otherLedger, 1), scenario.sendPayment(otherLedger, 0, 1));
       scenario.simulation.runUntil(
           "both payments",
           maxBlocks,
@@ -154,7 +154,7 @@ class OutageScenariosTest {
         .map(PeerMessage.Attest::attestation)
         .anyMatch(
             signed -> signed.signer() == 5 && signed.attestation().update().height() > savedHeight);
-    scenario.faults.crash(5, 0.1);
-    scenario.finish();
+    scenario.faults.crashNode(5, 0.1);
+    scenario.finishScenario();
   }
 }

@@ -36,12 +36,12 @@ class OverloadScenariosTest {
     for (int round = 0; round < 8; round++) {
       submitTransfers(scenario, 0, 0, Limits.MAX_UPDATE_ENTRIES);
       for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
-        scenario.pay(ledger, 0, 1);
+        scenario.sendPayment(ledger, 0, 1);
       }
       scenario.simulation.runBlocks(0.25);
     }
     scenario.world.getNode(0).setDiskBytesPerBlock(Long.MAX_VALUE);
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(proposals)
         .anyMatch(propose -> propose.update().body().entries().size() == Limits.MAX_UPDATE_ENTRIES);
@@ -51,9 +51,9 @@ class OverloadScenariosTest {
   @Test
   void fullUpdatesDoNotExcuseCensorship() {
     Scenario scenario = new Scenario(createTopology(8), 1);
-    scenario.corrupt(List.of(0), Behavior.CENSOR);
+    scenario.corruptNodes(List.of(0), Behavior.CENSOR);
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    scenario.pay(1, 0, 1);
+    scenario.sendPayment(1, 0, 1);
     for (int round = 0; round < 8 && scenario.listOutcomes().isEmpty(); round++) {
       submitTransfers(scenario, 0, 0, Limits.MAX_UPDATE_ENTRIES);
       scenario.simulation.runBlocks(0.5);
@@ -76,7 +76,7 @@ class OverloadScenariosTest {
     scenario
         .world
         .getNode(1)
-        .post(
+        .postInput(
             node -> {
               for (int index = 0; index < 65; index++) {
                 Call read = new Call.Read(wallet, new UUID(1, index), 0, 0);
@@ -106,7 +106,7 @@ class OverloadScenariosTest {
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
     scenario.faults.slowDisk(0, 0, 6);
     scenario.world.getNode(0).setDiskBytesPerBlock(25_000_000);
-    scenario.faults.pause(0, 0.1);
+    scenario.faults.pauseNode(0, 0.1);
     for (int round = 0; round < 4; round++) {
       for (int source = 1; source < scenario.world.getLedgerCount(); source++) {
         submitTransfers(scenario, source, 0, 2400);
@@ -114,7 +114,7 @@ class OverloadScenariosTest {
       scenario.simulation.runBlocks(0.004);
     }
     scenario.simulation.runBlocks(6);
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(proposals)
         .anyMatch(propose -> EntryChecks.isMostlyFull(propose.update().body().entries()));
@@ -149,7 +149,7 @@ class OverloadScenariosTest {
       scenario
           .world
           .getNode(source)
-          .post(
+          .postInput(
               node ->
                   node.onCall(new LedgerCall(source, false, new Call.Submit(request)), _ -> {}));
     }

@@ -41,7 +41,7 @@ class RandomSeedsTest {
     Scenario scenario = new Scenario(quorumSize, 1);
     scenario.simulation.getTraffic().scheduleOperations(200, 8);
     scenario.simulation.runBlocks(10);
-    scenario.finish();
+    scenario.finishScenario();
 
     for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
       assertThat(scenario.world.getChain().getLedger(ledger).nextEpoch()).isEqualTo(2);
@@ -50,7 +50,7 @@ class RandomSeedsTest {
   }
 
   private static List<Object> createFingerprint(long seed) {
-    Simulation simulation = Simulation.create(seed);
+    Simulation simulation = Simulation.createSimulation(seed);
     simulation.runRandomFaults();
     return List.of(
         simulation.getWorld().getLoop().getScheduledCount(),

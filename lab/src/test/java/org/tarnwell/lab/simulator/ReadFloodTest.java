@@ -25,11 +25,11 @@ class ReadFloodTest {
     Consumer<Answer> reply =
         answer -> {
           if (pages.isEmpty()) {
-            scenario.world.getLoop().schedule(0, () -> countAtNextEvent.set(pages.size()));
+            scenario.world.getLoop().scheduleTask(0, () -> countAtNextEvent.set(pages.size()));
           }
           pages.add((Answer.WalletPage) answer);
         };
-    operator.post(
+    operator.postInput(
         node -> {
           for (int index = 1; index <= readCount; index++) {
             int limit = index < readCount ? 1000 : 0;
@@ -41,6 +41,6 @@ class ReadFloodTest {
     assertThat(countAtNextEvent.get()).isBetween(1, readCount / 4);
     assertThat(pages.getFirst().entries()).isEmpty();
     assertThat(pages.getLast().entries()).isNotEmpty();
-    scenario.finish();
+    scenario.finishScenario();
   }
 }

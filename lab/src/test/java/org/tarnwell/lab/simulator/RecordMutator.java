@@ -166,10 +166,10 @@ final class RecordMutator {
       case LONG -> integer;
       case UUID -> new UUID(random.nextLong(), random.nextLong());
       case STRING -> "m".repeat(random.nextInt(130));
-      case BYTES -> Bytes.wrap(createBytes(random.nextInt(40)));
-      case HASH -> random.nextBoolean() ? Hash.ZERO : Hash.wrap(createBytes(Hash.LENGTH));
-      case PUBLIC_KEY -> PublicKey.wrap(createBytes(PublicKey.LENGTH));
-      case SIGNATURE -> Signature.wrap(createBytes(Signature.LENGTH));
+      case BYTES -> Bytes.wrapArray(createBytes(random.nextInt(40)));
+      case HASH -> random.nextBoolean() ? Hash.ZERO : Hash.wrapArray(createBytes(Hash.LENGTH));
+      case PUBLIC_KEY -> PublicKey.wrapArray(createBytes(PublicKey.LENGTH));
+      case SIGNATURE -> Signature.wrapArray(createBytes(Signature.LENGTH));
       case DOUBLE, ANY -> throw new AssertionError(scalar);
     };
   }

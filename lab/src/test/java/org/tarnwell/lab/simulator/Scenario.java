@@ -39,7 +39,7 @@ final class Scenario {
   final SimulatedWallets wallets;
 
   Scenario(int quorumSize, long seed) {
-    this(Topology.create(quorumSize), seed);
+    this(Topology.createTopology(quorumSize), seed);
   }
 
   Scenario(Topology topology, long seed) {
@@ -51,7 +51,7 @@ final class Scenario {
     if (traceLedger != null) {
       simulation.enableTrace(System.out, traceLedger);
     }
-    simulation.start();
+    simulation.startSimulation();
     simulation.runBlocks(1.5);
   }
 
@@ -89,8 +89,8 @@ final class Scenario {
     return Objects.requireNonNull(world.getChain().getReader().findOperator(operator)).convicted();
   }
 
-  SimulatedRequest pay(int source, int destination, long amount) {
-    return wallets.pay(getWallet(source), getWallet(destination), amount);
+  SimulatedRequest sendPayment(int source, int destination, long amount) {
+    return wallets.sendPayment(getWallet(source), getWallet(destination), amount);
   }
 
   SimulatedRequest.State awaitOutcome(SimulatedRequest request, double timeoutBlocks) {
@@ -100,7 +100,7 @@ final class Scenario {
 
   /** Pays within ledger 0, so that no other ledger learns of the certificate. */
   SimulatedRequest payLocally() {
-    return wallets.pay(getWallet(0), wallets.getAddress(0, 1), 100);
+    return wallets.sendPayment(getWallet(0), wallets.getAddress(0, 1), 100);
   }
 
   void awaitFreeze() {
@@ -114,15 +114,15 @@ final class Scenario {
   }
 
   /** Makes nodes Byzantine, as members only on ledger 0. */
-  void corrupt(List<Integer> nodes, Behavior... behaviors) {
-    nodes.forEach(node -> faults.corrupt(node, List.of(behaviors), ledger -> ledger == 0));
+  void corruptNodes(List<Integer> nodes, Behavior... behaviors) {
+    nodes.forEach(node -> faults.corruptNode(node, List.of(behaviors), ledger -> ledger == 0));
   }
 
   /** Loses the messages of ledger 0 that filter matches, outside the fault model's control. */
   SimulatedNetwork.MessageFilter dropMessages(SimulatedNetwork.MessageFilter filter) {
     SimulatedNetwork.MessageFilter scoped =
         (sender, recipient, message) ->
-            message.ledger() == 0 && filter.matches(sender, recipient, message);
+            message.ledger() == 0 && filter.matchesMessage(sender, recipient, message);
     world.getNetwork().getDropFilters().add(scoped);
     world.getNodes().forEach(node -> simulation.getModel().markImpaired(node.getId()));
     return scoped;
@@ -132,8 +132,9 @@ final class Scenario {
   void injectMessage(int sender, int recipient, PeerMessage message) {
     world
         .getLoop()
-        .schedule(
-            0, () -> world.getNode(recipient).post(node -> node.onPeerMessage(sender, message)));
+        .scheduleTask(
+            0,
+            () -> world.getNode(recipient).postInput(node -> node.onPeerMessage(sender, message)));
   }
 
   void blockChainAccess(Collection<Integer> nodes) {
@@ -157,9 +158,9 @@ final class Scenario {
     return messages;
   }
 
-  void finish() {
+  void finishScenario() {
     world.getNetwork().getDropFilters().clear();
-    simulation.finish();
+    simulation.finishSimulation();
   }
 
   /** Returns whether message is a co-signature or a prevote, of which certificates are made. */

@@ -41,11 +41,11 @@ class TakeoverScenariosTest {
   @ValueSource(longs = {1, 2, 3})
   void omittedBlameStillConvictsTheEquivocator(long seed) {
     Scenario scenario = new Scenario(5, seed);
-    scenario.corrupt(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
-    scenario.corrupt(List.of(0), Behavior.EQUIVOCATE);
+    scenario.corruptNodes(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
+    scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
 
     assertThat(scenario.awaitOutcome().ranking()).doesNotContain(0);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.isConvicted(0)).isTrue();
     assertThat(scenario.getEpoch().operator()).isNotZero();
   }
@@ -66,7 +66,7 @@ class TakeoverScenariosTest {
     scenario.world.getNode(0).addPause(1);
     scenario.world.getNode(1).addPause(1);
     scenario.faults.setFalseHead(FalseHead.START);
-    scenario.corrupt(List.of(3), Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario.corruptNodes(List.of(3), Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
     scenario.awaitFreeze();
     scenario.simulation.runBlocks(9);
     assertThat(scenario.listOutcomes()).isEmpty();
@@ -74,24 +74,24 @@ class TakeoverScenariosTest {
     scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
     assertThat(scenario.awaitOutcome().base()).isEqualTo(savedHead);
     scenario.world.getNode(memberReturns ? 0 : 1).addPause(-1);
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   /** The stale reports agree, so only the 3-block window lets the informed members report. */
   @Test
   void agreeingStaleReportsDoNotCloseTheWindowEarly() {
-    Scenario scenario = startHiddenHead(Topology.create(5));
+    Scenario scenario = startHiddenHead(Topology.createTopology(5));
     UpdateId savedHead = scenario.getSavedHead();
     scenario.awaitFreeze();
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   /** Blocks hold one transaction, and another ledger's takeover is ahead of the only lock. */
   @Test
   void queuedReportKeepsTheWindowOpen() {
-    Scenario scenario = startHiddenHead(Topology.create(5).withBlockCapacity(1));
+    Scenario scenario = startHiddenHead(Topology.createTopology(5).withBlockCapacity(1));
     UpdateId savedHead = scenario.getSavedHead();
 
     // Direct faults, because the fault injector would end them after the window's first block.
@@ -104,12 +104,12 @@ class TakeoverScenariosTest {
     scenario.dropMessages((_, recipient, _) -> recipient == 3 && scenario.findTakeover() != null);
     scenario.awaitFreeze();
     scenario.simulation.runBlocks(0.3);
-    scenario.world.getNode(7).crash();
+    scenario.world.getNode(7).crashNode();
     scenario.simulation.runBlocks(1.8);
-    scenario.world.getNode(1).crash();
+    scenario.world.getNode(1).crashNode();
     scenario.simulation.runBlocks(0.7);
     links.get(1).addBlock(-1);
-    scenario.world.getNode(1).start();
+    scenario.world.getNode(1).startNode();
     List<Long> deferredHeights = new ArrayList<>();
     scenario
         .world
@@ -135,7 +135,7 @@ class TakeoverScenariosTest {
     Scenario scenario = new Scenario(5, seed);
     scenario.faults.setEvidenceHidden(true);
     scenario.faults.setFalseHead(FalseHead.START);
-    scenario.corrupt(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
+    scenario.corruptNodes(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
     long branchHeight = scenario.getSavedHead().height();
     // Honest members hear no conflicting vote, and no co-signature from which to build a
     // certificate.
@@ -155,23 +155,23 @@ class TakeoverScenariosTest {
           }
           return !(message instanceof PeerMessage.Reports || message instanceof PeerMessage.Accuse);
         });
-    scenario.corrupt(List.of(0), Behavior.EQUIVOCATE);
+    scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
     scenario.simulation.runBlocks(0.01);
-    scenario.faults.terminate(0);
+    scenario.faults.terminateNode(0);
     UpdateId savedHead = scenario.getSavedHead();
     scenario.world.getNetwork().getDropFilters().clear();
 
     assertThat(scenario.awaitOutcome().base().height())
         .isGreaterThanOrEqualTo(savedHead.height())
         .isGreaterThanOrEqualTo(branchHeight);
-    scenario.finish();
+    scenario.finishScenario();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void freezeOfTheOldEpochKeepsTransfersOfTheNewOne(long seed) {
     Scenario scenario = new Scenario(5, seed);
-    scenario.corrupt(ACCOMPLICES, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
+    scenario.corruptNodes(ACCOMPLICES, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
     scenario
         .simulation
         .getTriggers()
@@ -198,7 +198,7 @@ class TakeoverScenariosTest {
               scenario.blockChainAccess(
                   others.stream().filter(node -> !ACCOMPLICES.contains(node)).toList());
             });
-    scenario.faults.resign(0);
+    scenario.faults.resignLedger(0);
     scenario.simulation.runUntil(
         "an update of the new epoch", 6, () -> scenario.getSavedHead().epoch() > 1);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
@@ -207,7 +207,7 @@ class TakeoverScenariosTest {
     List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
     scenario.simulation.runUntil("the end of epoch 1", 12, () -> scenario.getEpoch().epoch() > 1);
     assertThat(reports).anyMatch(message -> message.reports().getFirst().report().epoch() == 1);
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.world.getChain().getEpoch(0, 2).state())
         .isNotEqualTo(EpochRecord.State.CANCELLED);
   }
@@ -228,11 +228,11 @@ class TakeoverScenariosTest {
               scenario.dropMessages(
                   (_, _, message) ->
                       Scenario.isCosignature(message) && scenario.getEpoch().epoch() == 1);
-              scenario.faults.crash(operator, UNTIL_HEALED);
+              scenario.faults.crashNode(operator, UNTIL_HEALED);
             });
-    scenario.faults.resign(0);
+    scenario.faults.resignLedger(0);
     scenario.awaitOutcome();
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(scenario.simulation.getReachedCases()).contains(HardCase.HANDOVER_WON_RACE);
   }
@@ -248,15 +248,15 @@ class TakeoverScenariosTest {
       UpdateId savedHead = scenario.getSavedHead();
       scenario.faults.wipeDisks(scenario.listMembers().subList(0, quorumSize / 2 + 1), 0.1);
       if (stalePrefix) {
-        scenario.corrupt(List.of(0));
-        scenario.faults.crash(0, 0.05);
+        scenario.corruptNodes(List.of(0));
+        scenario.faults.crashNode(0, 0.05);
         scenario.world.getNode(0).replaceDisk(staleDisk, false);
       }
 
       assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
       assertThat(scenario.awaitOutcome().base().height())
           .isGreaterThanOrEqualTo(savedHead.height());
-      scenario.finish();
+      scenario.finishScenario();
     }
   }
 
@@ -272,26 +272,26 @@ class TakeoverScenariosTest {
                     || message instanceof PeerMessage.SnapshotChunk));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
     // Only members 1, 2 and 3 can endorse, so a claim needs the member that lacks the data.
-    scenario.corrupt(ACCOMPLICES);
+    scenario.corruptNodes(ACCOMPLICES);
     scenario.dropMessages(
         (sender, _, message) ->
             ACCOMPLICES.contains(sender)
                 && (message instanceof PeerMessage.Endorse
                     || message instanceof PeerMessage.Accept));
     scenario.blockChainAccess(ACCOMPLICES);
-    scenario.faults.crash(0, UNTIL_HEALED);
+    scenario.faults.crashNode(0, UNTIL_HEALED);
     scenario.awaitOutcome();
     scenario.simulation.runBlocks(8);
     assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
 
-    scenario.finish();
+    scenario.finishScenario();
     assertThat(scenario.getEpoch().epoch()).isGreaterThan(1);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void refundsSucceedWithNoHeadroomInAnyDeliveryOrder(long seed) {
-    Scenario scenario = new Scenario(Topology.create(3).withLiquidity(0), seed);
+    Scenario scenario = new Scenario(Topology.createTopology(3).withLiquidity(0), seed);
     SplittableRandom random = scenario.world.getRandom();
     scenario.faults.dropMessages(
         "half of all deliveries",
@@ -300,7 +300,7 @@ class TakeoverScenariosTest {
     List<SimulatedRequest> requests = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       int source = random.nextInt(2);
-      requests.add(scenario.pay(source, 1 - source, random.nextLong(1, 200)));
+      requests.add(scenario.sendPayment(source, 1 - source, random.nextLong(1, 200)));
       scenario.simulation.runBlocks(random.nextDouble(0.1));
     }
     scenario.simulation.runUntil(
@@ -325,7 +325,7 @@ class TakeoverScenariosTest {
             message instanceof PeerMessage.Updates
                 || (message instanceof PeerMessage.Propose propose
                     && propose.update().header().epoch() == 2));
-    scenario.faults.crash(0, UNTIL_HEALED);
+    scenario.faults.crashNode(0, UNTIL_HEALED);
     scenario.simulation.runUntil("a proposal of epoch 2", 8, () -> !proposals.isEmpty());
     Update first = proposals.getFirst().update();
     Header header = first.header();
@@ -343,14 +343,14 @@ class TakeoverScenariosTest {
             header.totals(),
             0);
     int operator = scenario.getEpoch().operator();
-    scenario.corrupt(List.of(operator));
-    scenario.faults.crash(operator, UNTIL_HEALED);
+    scenario.corruptNodes(List.of(operator));
+    scenario.faults.crashNode(operator, UNTIL_HEALED);
     Signature signature =
         scenario
             .world
             .getNode(operator)
             .getSigner()
-            .sign(new Attestation(Attestation.Kind.PROPOSE, rewound.computeId()));
+            .signRecord(new Attestation(Attestation.Kind.PROPOSE, rewound.computeId()));
     List<PeerMessage.Attest> votes = scenario.recordMessages(PeerMessage.Attest.class);
     scenario
         .listMembers()
@@ -359,7 +359,7 @@ class TakeoverScenariosTest {
                 scenario
                     .world
                     .getNode(member)
-                    .post(
+                    .postInput(
                         node ->
                             node.onPeerMessage(
                                 operator,
@@ -377,12 +377,12 @@ class TakeoverScenariosTest {
   void prevoteForForgedUpdateIsNoRollback(long seed) {
     Scenario scenario = new Scenario(5, seed);
     scenario.faults.crashChain(3);
-    scenario.corrupt(List.of(0), Behavior.FORGE_TRANSFER);
+    scenario.corruptNodes(List.of(0), Behavior.FORGE_TRANSFER);
     for (int member = 1; member <= 5; member++) {
       scenario.simulation.runBlocks(0.3);
-      scenario.faults.crash(member, 0.01);
+      scenario.faults.crashNode(member, 0.01);
     }
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(scenario.isConvicted(0)).isTrue();
     assertThat(scenario.simulation.getReachedCases()).doesNotContain(HardCase.RECOVERED_REPORT);
@@ -391,9 +391,9 @@ class TakeoverScenariosTest {
   @Test
   void absentMemberClaimsOnceEveryCandidateIsConvicted() {
     Scenario scenario = new Scenario(3, 1);
-    scenario.corrupt(List.of(1, 2));
+    scenario.corruptNodes(List.of(1, 2));
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Endorse);
-    Stream.of(0, 3).forEach(node -> scenario.faults.crash(node, UNTIL_HEALED));
+    Stream.of(0, 3).forEach(node -> scenario.faults.crashNode(node, UNTIL_HEALED));
     assertThat(scenario.awaitOutcome().ranking()).containsExactlyInAnyOrder(1, 2);
     for (int member : List.of(1, 2)) {
       List<SignedAttestation> votes =
@@ -402,16 +402,19 @@ class TakeoverScenariosTest {
               .map(
                   vote ->
                       new SignedAttestation(
-                          vote, member, scenario.world.getNode(member).getSigner().sign(vote)))
+                          vote,
+                          member,
+                          scenario.world.getNode(member).getSigner().signRecord(vote)))
               .toList();
       scenario
           .world
           .getChain()
-          .submit(member, new Transaction.Equivocation(votes.getFirst(), votes.getLast()));
+          .submitTransaction(
+              member, new Transaction.Equivocation(votes.getFirst(), votes.getLast()));
     }
     scenario.simulation.runUntil(
         "both convictions", 3, () -> scenario.isConvicted(1) && scenario.isConvicted(2));
-    scenario.finish();
+    scenario.finishScenario();
 
     assertThat(scenario.getEpoch().operator()).isEqualTo(3);
   }
@@ -421,9 +424,9 @@ class TakeoverScenariosTest {
     Scenario scenario = new Scenario(topology, 1);
     scenario.faults.setEvidenceHidden(true);
     scenario.faults.setFalseHead(FalseHead.ECHOED);
-    scenario.corrupt(
+    scenario.corruptNodes(
         ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
-    scenario.faults.partition(List.of(3), List.of(0, 1, 2), UNTIL_HEALED);
+    scenario.faults.partitionNetwork(List.of(3), List.of(0, 1, 2), UNTIL_HEALED);
     scenario.faults.withholdData(0, 3, UNTIL_HEALED);
     scenario.blockChainAccess(List.of(0, 1, 2));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);

@@ -119,7 +119,7 @@ class TransportTest {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     ByteArrayOutputStream received = new ByteArrayOutputStream();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path);
-    transport.send(
+    transport.sendExchange(
         new Transport.Exchange(uri, "application/octet-stream", body, timeout),
         new Transport.ResponseHandler() {
           @Override

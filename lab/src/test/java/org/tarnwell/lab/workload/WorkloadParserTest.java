@@ -119,7 +119,7 @@ class WorkloadParserTest {
               file -> {
                 Workload workload = WorkloadParser.readFile(file);
                 Workload.NetworkSpec network = workload.network();
-                assertThat(WalletLayout.create(network).getWalletCount())
+                assertThat(WalletLayout.createLayout(network).getWalletCount())
                     .isEqualTo(network.wallets());
                 List<List<Integer>> quorums =
                     QuorumPlanner.planQuorums(network, new Seeds(workload.seed()));

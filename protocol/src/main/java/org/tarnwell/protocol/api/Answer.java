@@ -51,7 +51,7 @@ public sealed interface Answer {
    */
   @Tag(5)
   record Problem(ProblemCode code, String detail, @Nullable String operatorUrl) implements Answer {
-    public static Problem create(ProblemCode code, String detail) {
+    public static Problem createProblem(ProblemCode code, String detail) {
       return new Problem(code, detail, null);
     }
   }

@@ -74,14 +74,15 @@ public final class Ed25519 implements SignatureScheme {
       byte[] encoded = ((java.security.PublicKey) accessor.invoke(privateKey)).getEncoded();
       return new NativeKeyPair(
           privateKey,
-          PublicKey.wrap(Arrays.copyOfRange(encoded, PUBLIC_KEY_HEADER.length, encoded.length)));
+          PublicKey.wrapArray(
+              Arrays.copyOfRange(encoded, PUBLIC_KEY_HEADER.length, encoded.length)));
     } catch (GeneralSecurityException | ReflectiveOperationException exception) {
       throw new IllegalStateException("cannot derive an Ed25519 key pair", exception);
     }
   }
 
   @Override
-  public boolean verify(PublicKey key, byte[] message, Signature signature) {
+  public boolean verifySignature(PublicKey key, byte[] message, Signature signature) {
     if (isForbiddenKey(key.getArray())) {
       return false;
     }
@@ -188,12 +189,12 @@ public final class Ed25519 implements SignatureScheme {
     }
 
     @Override
-    public Signature sign(byte[] message) {
+    public Signature signMessage(byte[] message) {
       java.security.Signature signer = ENGINE.get().signer();
       try {
         signer.initSign(privateKey);
         signer.update(message);
-        return Signature.wrap(signer.sign());
+        return Signature.wrapArray(signer.sign());
       } catch (GeneralSecurityException exception) {
         throw new IllegalStateException("cannot sign with key=" + publicKey, exception);
       }

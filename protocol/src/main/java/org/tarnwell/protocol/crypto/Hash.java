@@ -14,13 +14,13 @@ public final class Hash extends ByteValue implements Comparable<Hash> {
   }
 
   /** Takes ownership of {@code array} without copying. */
-  public static Hash wrap(byte[] array) {
+  public static Hash wrapArray(byte[] array) {
     return new Hash(array);
   }
 
   /** Parses 64 hexadecimal digits, or throws {@link IllegalArgumentException}. */
   public static Hash parseHex(String text) {
-    return wrap(HexFormat.of().parseHex(text));
+    return wrapArray(HexFormat.of().parseHex(text));
   }
 
   @Override

@@ -50,36 +50,36 @@ public final class Hashing {
   }
 
   /** Returns SHA-256(domain || encoding). The encoding has no leading tag. */
-  public static Hash hash(Record value) {
+  public static Hash hashRecord(Record value) {
     Hashing state = INSTANCE.get();
     BinaryWriter writer = state.writer;
     try {
       writer.writeByte(DOMAINS.get(value.getClass()));
-      Encoding.encode(value.getClass(), value, writer);
+      Encoding.encodeValue(value.getClass(), value, writer);
       state.digest.update(writer.getArray(), 0, writer.getLength());
-      return Hash.wrap(state.digest.digest());
+      return Hash.wrapArray(state.digest.digest());
     } finally {
-      writer.reset();
+      writer.resetBuffer();
     }
   }
 
   /** Returns plain SHA-256, without a domain. Never sign it or use it as a Merkle leaf. */
   public static Hash hashBytes(byte[] bytes) {
-    return Hash.wrap(INSTANCE.get().digest.digest(bytes));
+    return Hash.wrapArray(INSTANCE.get().digest.digest(bytes));
   }
 
   /** Returns SHA-256(0 || left || right). */
-  public static Hash combine(Hash left, Hash right) {
+  public static Hash combineHashes(Hash left, Hash right) {
     byte[] output = new byte[Hash.LENGTH];
-    combine(left.getArray(), 0, right.getArray(), 0, output, 0);
-    return Hash.wrap(output);
+    combineHashes(left.getArray(), 0, right.getArray(), 0, output, 0);
+    return Hash.wrapArray(output);
   }
 
   /**
    * Combines two 32-byte ranges into a third, which may overlap them. For trees stored in flat
    * arrays.
    */
-  public static void combine(
+  public static void combineHashes(
       byte[] left, int leftOffset, byte[] right, int rightOffset, byte[] output, int outputOffset) {
     Objects.checkFromIndexSize(outputOffset, Hash.LENGTH, output.length);
     Hashing state = INSTANCE.get();

@@ -26,7 +26,7 @@ public final class MacKey {
 
   /** Returns the key of one signer. */
   public Hash deriveKey(int signer) {
-    return Hash.wrap(mac.doFinal(ByteBuffer.allocate(Integer.BYTES).putInt(signer).array()));
+    return Hash.wrapArray(mac.doFinal(ByteBuffer.allocate(Integer.BYTES).putInt(signer).array()));
   }
 
   /** Returns the tag by which a signer vouches for its signature on digest. */

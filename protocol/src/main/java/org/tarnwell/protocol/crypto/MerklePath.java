@@ -22,8 +22,8 @@ public record MerklePath(int index, List<Hash> siblings) {
   }
 
   /**
-   * The caller must compute {@code leaf} with {@link Hashing#hash}; otherwise an inner node passes
-   * as a leaf.
+   * The caller must compute {@code leaf} with {@link Hashing#hashRecord}; otherwise an inner node
+   * passes as a leaf.
    */
   public Hash computeRoot(Hash leaf) {
     Hash node = leaf;
@@ -31,8 +31,8 @@ public record MerklePath(int index, List<Hash> siblings) {
       Hash sibling = siblings.get(level);
       node =
           ((index >>> level) & 1) == 0
-              ? Hashing.combine(node, sibling)
-              : Hashing.combine(sibling, node);
+              ? Hashing.combineHashes(node, sibling)
+              : Hashing.combineHashes(sibling, node);
     }
     return node;
   }

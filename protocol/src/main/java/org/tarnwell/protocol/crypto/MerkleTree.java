@@ -15,7 +15,7 @@ public final class MerkleTree {
     while (level.length > 1) {
       Hash[] parents = new Hash[(level.length + 1) / 2];
       for (int index = 0; index < parents.length; index++) {
-        parents[index] = Hashing.combine(level[2 * index], getNode(level, 2 * index + 1));
+        parents[index] = Hashing.combineHashes(level[2 * index], getNode(level, 2 * index + 1));
       }
       levels.add(parents);
       level = parents;

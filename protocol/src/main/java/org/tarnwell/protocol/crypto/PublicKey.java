@@ -16,13 +16,13 @@ public final class PublicKey extends ByteValue implements Comparable<PublicKey> 
   }
 
   /** Takes ownership of {@code array} without copying. */
-  public static PublicKey wrap(byte[] array) {
+  public static PublicKey wrapArray(byte[] array) {
     return new PublicKey(array);
   }
 
   /** Parses 64 hexadecimal digits, or throws {@link IllegalArgumentException}. */
   public static PublicKey parseHex(String text) {
-    return wrap(HexFormat.of().parseHex(text));
+    return wrapArray(HexFormat.of().parseHex(text));
   }
 
   @Override

@@ -12,12 +12,12 @@ public final class Signature extends ByteValue {
   }
 
   /** Takes ownership of {@code array} without copying. */
-  public static Signature wrap(byte[] array) {
+  public static Signature wrapArray(byte[] array) {
     return new Signature(array);
   }
 
   /** Parses 128 hexadecimal digits, or throws {@link IllegalArgumentException}. */
   public static Signature parseHex(String text) {
-    return wrap(HexFormat.of().parseHex(text));
+    return wrapArray(HexFormat.of().parseHex(text));
   }
 }

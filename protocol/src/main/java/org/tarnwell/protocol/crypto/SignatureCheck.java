@@ -1,4 +1,7 @@
 package org.tarnwell.protocol.crypto;
 
-/** A signature to verify, where {@code digest} is the {@link Hashing#hash} of the signed record. */
+/**
+ * A signature to verify, where {@code digest} is the {@link Hashing#hashRecord} of the signed
+ * record.
+ */
 public record SignatureCheck(PublicKey key, Hash digest, Signature signature) {}

@@ -11,12 +11,12 @@ public interface SignatureScheme {
   KeyPair deriveKeyPair(byte[] seed);
 
   /** Returns false, and never throws, for an invalid key or signature. */
-  boolean verify(PublicKey key, byte[] message, Signature signature);
+  boolean verifySignature(PublicKey key, byte[] message, Signature signature);
 
   /** A private key with its public key. Thread-safe. */
   interface KeyPair {
     PublicKey getPublicKey();
 
-    Signature sign(byte[] message);
+    Signature signMessage(byte[] message);
   }
 }

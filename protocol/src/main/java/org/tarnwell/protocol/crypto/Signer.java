@@ -18,12 +18,12 @@ public final class Signer {
     return networkId;
   }
 
-  public Signature sign(Record value) {
-    return signDigest(Hashing.hash(value));
+  public Signature signRecord(Record value) {
+    return signDigest(Hashing.hashRecord(value));
   }
 
-  /** Signs the record whose {@link Hashing#hash} is {@code digest}. */
+  /** Signs the record whose {@link Hashing#hashRecord} is {@code digest}. */
   public Signature signDigest(Hash digest) {
-    return keyPair.sign(SignedMessage.createMessage(networkId, digest));
+    return keyPair.signMessage(SignedMessage.createMessage(networkId, digest));
   }
 }

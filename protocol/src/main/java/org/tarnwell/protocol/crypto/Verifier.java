@@ -14,12 +14,12 @@ public final class Verifier {
     return networkId;
   }
 
-  public boolean verify(PublicKey key, Record value, Signature signature) {
-    return verify(new SignatureCheck(key, Hashing.hash(value), signature));
+  public boolean verifySignature(PublicKey key, Record value, Signature signature) {
+    return verifySignature(new SignatureCheck(key, Hashing.hashRecord(value), signature));
   }
 
-  public boolean verify(SignatureCheck check) {
-    return scheme.verify(
+  public boolean verifySignature(SignatureCheck check) {
+    return scheme.verifySignature(
         check.key(), SignedMessage.createMessage(networkId, check.digest()), check.signature());
   }
 }

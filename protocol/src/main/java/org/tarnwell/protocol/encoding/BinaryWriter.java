@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** A growable big-endian output buffer. Reusable through {@link #reset}; not thread-safe. */
+/** A growable big-endian output buffer. Reusable through {@link #resetBuffer}; not thread-safe. */
 public final class BinaryWriter {
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -19,7 +19,7 @@ public final class BinaryWriter {
   private int depth;
 
   /** Empties the buffer, and releases its memory if one large value has grown it. */
-  public void reset() {
+  public void resetBuffer() {
     length = 0;
     depth = 0;
     if (array.length > MAX_RETAINED_BYTES) {

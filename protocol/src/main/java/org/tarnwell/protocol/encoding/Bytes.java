@@ -11,12 +11,12 @@ public final class Bytes extends ByteValue {
   }
 
   /** Takes ownership of {@code array} without copying. */
-  public static Bytes wrap(byte[] array) {
+  public static Bytes wrapArray(byte[] array) {
     return new Bytes(array);
   }
 
   /** Parses hexadecimal text, or throws {@link IllegalArgumentException}. */
   public static Bytes parseHex(String text) {
-    return wrap(HexFormat.of().parseHex(text));
+    return wrapArray(HexFormat.of().parseHex(text));
   }
 }

@@ -16,28 +16,28 @@ public final class Encoding {
 
   private Encoding() {}
 
-  public static <T> byte[] encode(Class<T> type, T value) {
+  public static <T> byte[] encodeValue(Class<T> type, T value) {
     BinaryWriter writer = WRITER.get();
     try {
-      encode(type, value, writer);
+      encodeValue(type, value, writer);
       return writer.toByteArray();
     } finally {
-      writer.reset();
+      writer.resetBuffer();
     }
   }
 
   /** Appends the encoding to {@code writer}. */
-  public static <T> void encode(Class<? extends T> type, T value, BinaryWriter writer) {
+  public static <T> void encodeValue(Class<? extends T> type, T value, BinaryWriter writer) {
     Codecs.CACHE.get(type).writeValue(writer, value);
   }
 
   /** Decodes all of {@code bytes}, or throws {@link MalformedException}. */
-  public static <T> T decode(Class<T> type, byte[] bytes) {
-    return decode(type, bytes, 0, bytes.length);
+  public static <T> T decodeValue(Class<T> type, byte[] bytes) {
+    return decodeValue(type, bytes, 0, bytes.length);
   }
 
   /** Decodes exactly {@code length} bytes. The result never shares memory with {@code bytes}. */
-  public static <T> T decode(Class<T> type, byte[] bytes, int offset, int length) {
+  public static <T> T decodeValue(Class<T> type, byte[] bytes, int offset, int length) {
     BinaryReader reader = new BinaryReader(bytes, offset, length);
     T value = decodeNext(type, reader);
     if (reader.getRemainingBytes() != 0) {

@@ -41,12 +41,12 @@ public final class Json {
   private Json() {}
 
   /** Returns UTF-8. A variant of a sealed interface includes its "kind". */
-  public static byte[] write(Object value) {
+  public static byte[] writeValue(Object value) {
     return writeDocument(value, ObjectWriteContext.empty());
   }
 
   public static String writeString(Object value) {
-    return new String(write(value), StandardCharsets.UTF_8);
+    return new String(writeValue(value), StandardCharsets.UTF_8);
   }
 
   /** Returns indented text that ends in a newline, for files that people read. */
@@ -67,7 +67,7 @@ public final class Json {
    * Reads one UTF-8 document, or throws {@link MalformedException} with the path of the invalid
    * value.
    */
-  public static <T> T read(Class<T> type, byte[] bytes) {
+  public static <T> T readValue(Class<T> type, byte[] bytes) {
     if (bytes.length > MAX_DOCUMENT_BYTES) {
       throw new MalformedException(
           "JSON length=" + bytes.length + " exceeds maxDocumentBytes=" + MAX_DOCUMENT_BYTES);
@@ -77,8 +77,8 @@ public final class Json {
     }
   }
 
-  public static <T> T read(Class<T> type, String text) {
-    return read(type, text.getBytes(StandardCharsets.UTF_8));
+  public static <T> T readValue(Class<T> type, String text) {
+    return readValue(type, text.getBytes(StandardCharsets.UTF_8));
   }
 
   private static byte[] writeDocument(Object value, ObjectWriteContext context) {

@@ -62,7 +62,7 @@ final class JsonReader {
       case Scalar scalar -> readScalar(scalar);
       case RecordShape record -> {
         if (record.getType().equals(Address.class)) {
-          yield Address.parse(readString());
+          yield Address.parseAddress(readString());
         }
         requireToken(JsonToken.START_OBJECT, "an object");
         parser.nextToken();

@@ -84,28 +84,28 @@ final class ScalarCodecs {
 
             @Override
             public Object readValue(BinaryReader reader) {
-              return Bytes.wrap(reader.readRaw(reader.readCount()));
+              return Bytes.wrapArray(reader.readRaw(reader.readCount()));
             }
           };
       case HASH ->
           new FixedLengthCodec() {
             @Override
             public Object readValue(BinaryReader reader) {
-              return Hash.wrap(reader.readRaw(Hash.LENGTH));
+              return Hash.wrapArray(reader.readRaw(Hash.LENGTH));
             }
           };
       case PUBLIC_KEY ->
           new FixedLengthCodec() {
             @Override
             public Object readValue(BinaryReader reader) {
-              return PublicKey.wrap(reader.readRaw(PublicKey.LENGTH));
+              return PublicKey.wrapArray(reader.readRaw(PublicKey.LENGTH));
             }
           };
       case SIGNATURE ->
           new FixedLengthCodec() {
             @Override
             public Object readValue(BinaryReader reader) {
-              return Signature.wrap(reader.readRaw(Signature.LENGTH));
+              return Signature.wrapArray(reader.readRaw(Signature.LENGTH));
             }
           };
       case DOUBLE, ANY ->

@@ -25,6 +25,6 @@ public record Header(
     Totals totals,
     int handoverEpoch) {
   public UpdateId computeId() {
-    return new UpdateId(ledger, epoch, height, Hashing.hash(this));
+    return new UpdateId(ledger, epoch, height, Hashing.hashRecord(this));
   }
 }

@@ -15,7 +15,7 @@ import org.tarnwell.protocol.wallet.Request;
 /** A leaf of an update's results tree. The leaf hash is the record's own hash. */
 public sealed interface Result {
   default Hash computeHash() {
-    return Hashing.hash((Record) this);
+    return Hashing.hashRecord((Record) this);
   }
 
   /**

@@ -6,6 +6,6 @@ import org.tarnwell.protocol.crypto.Signature;
 /** A proposal. The signature is the operator's PROPOSE attestation; all zero in epoch 0. */
 public record Update(Header header, Signature signature, UpdateBody body) {
   public boolean hasMatchingBody() {
-    return Hashing.hash(body).equals(header.bodyHash());
+    return Hashing.hashRecord(body).equals(header.bodyHash());
   }
 }

@@ -30,7 +30,7 @@ public final class PageChecks {
       requireEqual(
           "root of noncePath",
           page.header().getHeader().readsRoot(),
-          noncePath.computeRoot(Hashing.hash(new ReadNonce(nonce))));
+          noncePath.computeRoot(Hashing.hashRecord(new ReadNonce(nonce))));
     }
     long sequence = page.state().sequence();
     long after =
@@ -66,7 +66,7 @@ public final class PageChecks {
     requireEqual(
         "root of statePath",
         page.header().getHeader().stateRoot(),
-        page.statePath().computeRoot(Hashing.hash(state)));
+        page.statePath().computeRoot(Hashing.hashRecord(state)));
     Result.WalletEntry last = null;
     long expectedSequence = after;
     for (Result.WalletEntry entry : page.entries()) {

@@ -49,7 +49,7 @@ public final class ProofVerifier {
       return;
     }
     for (SignatureCheck check : checks) {
-      if (!verifier.verify(check)) {
+      if (!verifier.verifySignature(check)) {
         throw new VerificationException(
             "certificate at height=%d of ledger=%d has an invalid signature of key=%s"
                 .formatted(header.height(), ledger, check.key()));

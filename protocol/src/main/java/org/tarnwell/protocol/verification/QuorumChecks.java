@@ -55,7 +55,7 @@ public final class QuorumChecks {
     }
 
     return listMemberChecks(
-        Hashing.hash(new Attestation(kind, header.computeId())), proof.signatures(), epoch);
+        Hashing.hashRecord(new Attestation(kind, header.computeId())), proof.signatures(), epoch);
   }
 
   /** Returns the kind of attestation that proof's signatures must be on. */
@@ -86,7 +86,7 @@ public final class QuorumChecks {
 
   public static boolean isValid(QuorumProof proof, EpochRecord epoch, Verifier verifier) {
     List<SignatureCheck> checks = listChecks(proof, epoch);
-    return checks != null && checks.stream().allMatch(verifier::verify);
+    return checks != null && checks.stream().allMatch(verifier::verifySignature);
   }
 
   /** Returns whether the ancestors form a hash chain that ends at the certified header. */
@@ -94,7 +94,8 @@ public final class QuorumChecks {
     Header child = proof.certificate().header();
     for (Header ancestor : proof.ancestors().reversed()) {
       // Otherwise one ledger's quorum could certify an "ancestor" of any other ledger.
-      if (ancestor.ledger() != child.ledger() || !child.parent().equals(Hashing.hash(ancestor))) {
+      if (ancestor.ledger() != child.ledger()
+          || !child.parent().equals(Hashing.hashRecord(ancestor))) {
         return false;
       }
       child = ancestor;

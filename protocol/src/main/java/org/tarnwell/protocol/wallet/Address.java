@@ -18,7 +18,7 @@ public record Address(int ledger, PublicKey key) {
   }
 
   /** Parses the text form, or throws {@link IllegalArgumentException} with the reason. */
-  public static Address parse(String text) {
+  public static Address parseAddress(String text) {
     Bech32m.Decoded decoded = Bech32m.decodeText(text);
     if (!decoded.prefix().equals(PREFIX)) {
       throw new IllegalArgumentException(
@@ -37,7 +37,7 @@ public record Address(int ledger, PublicKey key) {
     int ledger = payload.getInt();
     byte[] key = new byte[PublicKey.LENGTH];
     payload.get(key);
-    return new Address(ledger, PublicKey.wrap(key));
+    return new Address(ledger, PublicKey.wrapArray(key));
   }
 
   @Override

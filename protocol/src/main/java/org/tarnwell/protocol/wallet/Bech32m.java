@@ -62,7 +62,8 @@ final class Bech32m {
       throw new IllegalArgumentException(
           "address checksum does not match; check for a typing error");
     }
-    return new Decoded(prefix, Bytes.wrap(Arrays.copyOf(values, values.length - CHECKSUM_LENGTH)));
+    return new Decoded(
+        prefix, Bytes.wrapArray(Arrays.copyOf(values, values.length - CHECKSUM_LENGTH)));
   }
 
   /**

@@ -7,6 +7,6 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 /** A request and its wallet's signature. */
 public record SignedRequest(Request request, Signature signature) {
   public SignatureCheck createCheck() {
-    return new SignatureCheck(request.wallet().key(), Hashing.hash(request), signature);
+    return new SignatureCheck(request.wallet().key(), Hashing.hashRecord(request), signature);
   }
 }

@@ -21,8 +21,9 @@ final class MacKeyTest {
     for (int round = 0; round < 20; round++) {
       byte[] input = new byte[Hash.LENGTH + Signature.LENGTH];
       random.nextBytes(input);
-      Hash digest = Hash.wrap(Arrays.copyOf(input, Hash.LENGTH));
-      Signature signature = Signature.wrap(Arrays.copyOfRange(input, Hash.LENGTH, input.length));
+      Hash digest = Hash.wrapArray(Arrays.copyOf(input, Hash.LENGTH));
+      Signature signature =
+          Signature.wrapArray(Arrays.copyOfRange(input, Hash.LENGTH, input.length));
 
       assertThat(key.computeTag(digest, signature))
           .isEqualTo(Arrays.copyOf(reference.doFinal(input), MacKey.TAG_BYTES));

@@ -59,7 +59,7 @@ class MerkleTreeTest {
             .digest(
                 ByteBuffer.allocate(65).put((byte) 0).put(array, 1, 32).put(array, 36, 32).array());
     byte[] nodes = array.clone();
-    Hashing.combine(nodes, 1, nodes, 36, nodes, 20);
+    Hashing.combineHashes(nodes, 1, nodes, 36, nodes, 20);
     assertThat(Arrays.copyOfRange(nodes, 20, 52)).isEqualTo(expected);
   }
 }

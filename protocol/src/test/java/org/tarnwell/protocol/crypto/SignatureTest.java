@@ -35,7 +35,7 @@ class SignatureTest {
   private record Refund(long amount) {}
 
   static List<Vector> readVectors() throws IOException {
-    return Json.read(
+    return Json.readValue(
             VectorFile.class,
             Files.readAllBytes(
                 ProtocolTypes.getRepositoryRoot().resolve("test-vectors/signatures.json")))
@@ -45,13 +45,15 @@ class SignatureTest {
   @ParameterizedTest
   @MethodSource("readVectors")
   void followsTheValidityRule(Vector vector) {
-    assertThat(Ed25519.SCHEME.verify(vector.key(), vector.message().getArray(), vector.signature()))
+    assertThat(
+            Ed25519.SCHEME.verifySignature(
+                vector.key(), vector.message().getArray(), vector.signature()))
         .as(vector.description())
         .isEqualTo(vector.valid());
     if (vector.seed() != null) {
       SignatureScheme.KeyPair pair = Ed25519.SCHEME.deriveKeyPair(vector.seed().getArray());
       assertThat(pair.getPublicKey()).isEqualTo(vector.key());
-      assertThat(pair.sign(vector.message().getArray())).isEqualTo(vector.signature());
+      assertThat(pair.signMessage(vector.message().getArray())).isEqualTo(vector.signature());
     }
   }
 
@@ -59,14 +61,16 @@ class SignatureTest {
   void bindsContentDomainAndNetwork(@ForAll @Size(32) byte[] seed, @ForAll long amount) {
     Signer signer = new Signer(Ed25519.SCHEME, Hash.ZERO, seed);
     Verifier verifier = new Verifier(Ed25519.SCHEME, Hash.ZERO);
-    Signature signature = signer.sign(new Payment(amount));
-    assertThat(verifier.verify(signer.getPublicKey(), new Payment(amount), signature)).isTrue();
-    assertThat(verifier.verify(signer.getPublicKey(), new Payment(amount + 1), signature))
+    Signature signature = signer.signRecord(new Payment(amount));
+    assertThat(verifier.verifySignature(signer.getPublicKey(), new Payment(amount), signature))
+        .isTrue();
+    assertThat(verifier.verifySignature(signer.getPublicKey(), new Payment(amount + 1), signature))
         .isFalse();
-    assertThat(verifier.verify(signer.getPublicKey(), new Refund(amount), signature)).isFalse();
+    assertThat(verifier.verifySignature(signer.getPublicKey(), new Refund(amount), signature))
+        .isFalse();
     assertThat(
             new Verifier(Ed25519.SCHEME, Hashing.hashBytes(seed))
-                .verify(signer.getPublicKey(), new Payment(amount), signature))
+                .verifySignature(signer.getPublicKey(), new Payment(amount), signature))
         .isFalse();
   }
 
@@ -74,11 +78,16 @@ class SignatureTest {
   void refusesArbitraryInputWithoutAffectingLaterChecks(
       @ForAll @Size(32) byte[] key, @ForAll @Size(64) byte[] signature) {
     SignatureScheme.KeyPair pair = Ed25519.SCHEME.deriveKeyPair(key);
-    assertThat(Ed25519.SCHEME.verify(PublicKey.wrap(key), key, Signature.wrap(signature)))
+    assertThat(
+            Ed25519.SCHEME.verifySignature(
+                PublicKey.wrapArray(key), key, Signature.wrapArray(signature)))
         .isFalse();
-    assertThat(Ed25519.SCHEME.verify(pair.getPublicKey(), key, Signature.wrap(signature)))
+    assertThat(
+            Ed25519.SCHEME.verifySignature(
+                pair.getPublicKey(), key, Signature.wrapArray(signature)))
         .isFalse();
-    assertThat(Ed25519.SCHEME.verify(pair.getPublicKey(), key, pair.sign(key))).isTrue();
+    assertThat(Ed25519.SCHEME.verifySignature(pair.getPublicKey(), key, pair.signMessage(key)))
+        .isTrue();
   }
 
   @Test
@@ -88,14 +97,14 @@ class SignatureTest {
     List<Signature> signatures =
         IntStream.range(0, 2000)
             .parallel()
-            .mapToObj(amount -> signer.sign(new Payment(amount)))
+            .mapToObj(amount -> signer.signRecord(new Payment(amount)))
             .toList();
     assertThat(
             IntStream.range(0, 2000)
                 .parallel()
                 .allMatch(
                     amount ->
-                        verifier.verify(
+                        verifier.verifySignature(
                             signer.getPublicKey(), new Payment(amount), signatures.get(amount))))
         .isTrue();
   }

@@ -54,7 +54,7 @@ class EncodingTest {
             null,
             7,
             List.of(new EmptyLeaf(), new Leaf(258)));
-    assertThat(Bytes.wrap(Encoding.encode(Layout.class, value)))
+    assertThat(Bytes.wrapArray(Encoding.encodeValue(Layout.class, value)))
         .hasToString(
             "01 fffffffe 00000000000000010000000000000002 01 00000002c3a9 00000001ab 00 0100000007 00000002 00 c80000000000000102"
                 .replace(" ", ""));
@@ -86,25 +86,27 @@ class EncodingTest {
             .skip(Encoding.MAX_DEPTH - 1)
             .findFirst()
             .orElseThrow();
-    assertThatThrownBy(() -> Encoding.encode(Node.class, new Branch(deepest)))
+    assertThatThrownBy(() -> Encoding.encodeValue(Node.class, new Branch(deepest)))
         .hasMessageContaining("nesting");
-    assertThat(Encoding.decode(Node.class, Encoding.encode(Node.class, deepest)))
+    assertThat(Encoding.decodeValue(Node.class, Encoding.encodeValue(Node.class, deepest)))
         .isEqualTo(deepest);
   }
 
   @Test
   void refusesValuesWithoutAnEncoding() {
-    assertThatThrownBy(() -> Encoding.encode(Text.class, new Text("a\ud800")))
+    assertThatThrownBy(() -> Encoding.encodeValue(Text.class, new Text("a\ud800")))
         .hasMessageContaining("surrogate");
-    assertThatThrownBy(() -> Encoding.encode(Text.class, new Text(null))).hasMessage("Text.value");
-    assertThatThrownBy(() -> Encoding.encode(Clashing.class, new First()))
+    assertThatThrownBy(() -> Encoding.encodeValue(Text.class, new Text(null)))
+        .hasMessage("Text.value");
+    assertThatThrownBy(() -> Encoding.encodeValue(Clashing.class, new First()))
         .hasMessageContaining("@Tag");
   }
 
   @Test
   void decodesLargeListsAsImmutable() {
     Numbers value = new Numbers(IntStream.range(0, 100_001).boxed().toList());
-    Numbers decoded = Encoding.decode(Numbers.class, Encoding.encode(Numbers.class, value));
+    Numbers decoded =
+        Encoding.decodeValue(Numbers.class, Encoding.encodeValue(Numbers.class, value));
     assertThat(decoded).isEqualTo(value);
     assertThat(decoded.items()).isUnmodifiable();
   }
@@ -112,13 +114,13 @@ class EncodingTest {
   @Test
   void staysWithinTheGivenRange() {
     byte[] bytes = HexFormat.of().parseHex("ff0000000161ff");
-    assertThat(Encoding.decode(Text.class, bytes, 1, 5)).isEqualTo(new Text("a"));
-    assertThatThrownBy(() -> Encoding.decode(Text.class, bytes, 1, 4))
+    assertThat(Encoding.decodeValue(Text.class, bytes, 1, 5)).isEqualTo(new Text("a"));
+    assertThatThrownBy(() -> Encoding.decodeValue(Text.class, bytes, 1, 4))
         .isInstanceOf(MalformedException.class);
   }
 
   private static void assertMalformed(Class<?> type, String hex, String message) {
-    assertThatThrownBy(() -> Encoding.decode(type, HexFormat.of().parseHex(hex)))
+    assertThatThrownBy(() -> Encoding.decodeValue(type, HexFormat.of().parseHex(hex)))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining(message);
   }

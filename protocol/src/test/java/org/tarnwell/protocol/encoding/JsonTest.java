@@ -42,18 +42,18 @@ class JsonTest {
   @Test
   void readsExactIntegersAndKindInAnyPosition() {
     assertThat(
-            Json.read(
+            Json.readValue(
                 Node.class,
                 " {\"next\": {\"amount\": 9007199254740993, \"kind\": \"leaf\"}, \"kind\": \"branch\"}"))
         .isEqualTo(new Branch(new Leaf(9007199254740993L)));
-    assertThat(Json.read(Branch.class, "{\"next\": null}")).isEqualTo(new Branch(null));
+    assertThat(Json.readValue(Branch.class, "{\"next\": null}")).isEqualTo(new Branch(null));
   }
 
   @Test
   void supportsReportTypes() {
     Report report =
         new Report(1.5, Map.of("sent", 3L), Map.of("items", List.of(1, "two", true, 0.5)));
-    assertThat(Json.read(Report.class, Json.write(report))).isEqualTo(report);
+    assertThat(Json.readValue(Report.class, Json.writeValue(report))).isEqualTo(report);
   }
 
   @ParameterizedTest
@@ -111,12 +111,12 @@ class JsonTest {
     assertMalformed(Options.class, "", "expected an object");
     assertMalformed(Node.class, "{\"kind\":\"branch\",\"next\":".repeat(100_000), "nesting");
     assertMalformed(Node.class, "{\"next\":".repeat(100_000), "nesting");
-    assertThatThrownBy(() -> Json.read(Options.class, new byte[Json.MAX_DOCUMENT_BYTES + 1]))
+    assertThatThrownBy(() -> Json.readValue(Options.class, new byte[Json.MAX_DOCUMENT_BYTES + 1]))
         .hasMessageContaining("maxDocumentBytes");
   }
 
   private static void assertMalformed(Class<?> type, String document, String message) {
-    assertThatThrownBy(() -> Json.read(type, document))
+    assertThatThrownBy(() -> Json.readValue(type, document))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining(message);
   }

@@ -27,7 +27,9 @@ class ParserFuzzTest {
   static Stream<byte[]> createJsonSeeds() {
     return IntStream.range(0, 40)
         .mapToObj(
-            seed -> Json.write(new RandomValues(seed).createValue(TYPES.get(seed % TYPES.size()))));
+            seed ->
+                Json.writeValue(
+                    new RandomValues(seed).createValue(TYPES.get(seed % TYPES.size()))));
   }
 
   @MethodSource("createBinarySeeds")
@@ -47,6 +49,6 @@ class ParserFuzzTest {
   }
 
   private static <T> byte[] createEncoding(Class<T> type, long seed) {
-    return Encoding.encode(type, new RandomValues(seed).createValue(type));
+    return Encoding.encodeValue(type, new RandomValues(seed).createValue(type));
   }
 }

@@ -91,10 +91,10 @@ final class RandomValues {
               .ints(random.nextInt(5), 0, CODE_POINTS.length)
               .mapToObj(index -> Character.toString(CODE_POINTS[index]))
               .collect(Collectors.joining());
-      case BYTES -> Bytes.wrap(createBytes(random.nextInt(20)));
-      case HASH -> Hash.wrap(createBytes(Hash.LENGTH));
-      case PUBLIC_KEY -> PublicKey.wrap(createBytes(PublicKey.LENGTH));
-      case SIGNATURE -> Signature.wrap(createBytes(Signature.LENGTH));
+      case BYTES -> Bytes.wrapArray(createBytes(random.nextInt(20)));
+      case HASH -> Hash.wrapArray(createBytes(Hash.LENGTH));
+      case PUBLIC_KEY -> PublicKey.wrapArray(createBytes(PublicKey.LENGTH));
+      case SIGNATURE -> Signature.wrapArray(createBytes(Signature.LENGTH));
       case DOUBLE, ANY -> throw new AssertionError(scalar);
     };
   }

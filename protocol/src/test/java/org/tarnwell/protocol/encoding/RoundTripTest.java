@@ -25,8 +25,8 @@ class RoundTripTest {
     RandomValues random = new RandomValues(type.getName().hashCode());
     for (int index = 0; index < VALUE_COUNT; index++) {
       T value = random.createValue(type);
-      byte[] bytes = Encoding.encode(type, value);
-      assertThat(Encoding.decode(type, bytes)).isEqualTo(value).hasSameHashCodeAs(value);
+      byte[] bytes = Encoding.encodeValue(type, value);
+      assertThat(Encoding.decodeValue(type, bytes)).isEqualTo(value).hasSameHashCodeAs(value);
       assertThat(Samples.checkBinaryInput(type, Arrays.copyOf(bytes, bytes.length + 1))).isFalse();
       for (int mutation = 0; mutation < MUTATION_COUNT; mutation++) {
         Samples.checkBinaryInput(type, random.mutateBytes(bytes));
@@ -40,9 +40,9 @@ class RoundTripTest {
     RandomValues random = new RandomValues(type.getName().hashCode());
     for (int index = 0; index < VALUE_COUNT; index++) {
       T value = random.createValue(type);
-      byte[] bytes = Json.write(value);
-      assertThat(Json.read(type, bytes)).isEqualTo(value);
-      assertThat(Json.read(type, Json.writeIndented(value))).isEqualTo(value);
+      byte[] bytes = Json.writeValue(value);
+      assertThat(Json.readValue(type, bytes)).isEqualTo(value);
+      assertThat(Json.readValue(type, Json.writeIndented(value))).isEqualTo(value);
       for (int mutation = 0; mutation < MUTATION_COUNT; mutation++) {
         Samples.checkJsonInput(type, random.mutateBytes(bytes));
       }

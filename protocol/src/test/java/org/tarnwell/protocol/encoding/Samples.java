@@ -65,11 +65,11 @@ final class Samples {
   static <T> boolean checkBinaryInput(Class<T> type, byte[] bytes) {
     T value;
     try {
-      value = Encoding.decode(type, bytes);
+      value = Encoding.decodeValue(type, bytes);
     } catch (MalformedException _) {
       return false;
     }
-    assertThat(Encoding.encode(type, value)).isEqualTo(bytes);
+    assertThat(Encoding.encodeValue(type, value)).isEqualTo(bytes);
     return true;
   }
 
@@ -77,10 +77,10 @@ final class Samples {
   static <T> void checkJsonInput(Class<T> type, byte[] bytes) {
     T value;
     try {
-      value = Json.read(type, bytes);
+      value = Json.readValue(type, bytes);
     } catch (MalformedException _) {
       return;
     }
-    assertThat(Json.read(type, Json.write(value))).isEqualTo(value);
+    assertThat(Json.readValue(type, Json.writeValue(value))).isEqualTo(value);
   }
 }

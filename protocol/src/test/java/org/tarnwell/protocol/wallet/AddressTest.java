@@ -17,7 +17,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 
 class AddressTest {
   private static final String TEXT =
-      new Address(3, PublicKey.wrap(Hashing.hashBytes(new byte[0]).getArray())).toString();
+      new Address(3, PublicKey.wrapArray(Hashing.hashBytes(new byte[0]).getArray())).toString();
 
   @ParameterizedTest
   @ValueSource(
@@ -59,9 +59,10 @@ class AddressTest {
 
   @Property(seed = "1")
   void parsesItsOwnText(@ForAll @IntRange(min = 0) int ledger, @ForAll @Size(32) byte[] key) {
-    Address address = new Address(ledger, PublicKey.wrap(key));
-    assertThat(Address.parse(address.toString())).isEqualTo(address);
-    assertThat(Address.parse(address.toString().toUpperCase(Locale.ROOT))).isEqualTo(address);
+    Address address = new Address(ledger, PublicKey.wrapArray(key));
+    assertThat(Address.parseAddress(address.toString())).isEqualTo(address);
+    assertThat(Address.parseAddress(address.toString().toUpperCase(Locale.ROOT)))
+        .isEqualTo(address);
   }
 
   @Test
@@ -97,7 +98,7 @@ class AddressTest {
   }
 
   private static void assertInvalid(String text, String message) {
-    assertThatThrownBy(() -> Address.parse(text))
+    assertThatThrownBy(() -> Address.parseAddress(text))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);
   }

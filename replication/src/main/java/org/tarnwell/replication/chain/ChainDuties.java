@@ -42,7 +42,7 @@ public final class ChainDuties {
     this.host = host;
     this.chain = chain;
     this.rows = new Rows(store);
-    Escrows stored = rows.find(Escrows.class, Table.NODE_STATE.createKey(1));
+    Escrows stored = rows.findRow(Escrows.class, Table.NODE_STATE.createKey(1));
     if (stored != null) {
       escrows.addAll(stored.presences());
     }
@@ -52,7 +52,7 @@ public final class ChainDuties {
   public void submitEvidence(int operator, Transaction evidence) {
     if (!isEvidenceSubmitted(operator)) {
       convictions.put(operator, new Conviction(evidence, chain.getHeight()));
-      host.submit(evidence);
+      host.submitTransaction(evidence);
     }
   }
 
@@ -78,7 +78,7 @@ public final class ChainDuties {
         case FORFEITED, RETURNED -> escrows.remove(presence);
         case POSTED, AWARDED -> {}
       }
-      rows.put(Escrows.class, Table.NODE_STATE.createKey(1), new Escrows(List.copyOf(escrows)));
+      rows.putRow(Escrows.class, Table.NODE_STATE.createKey(1), new Escrows(List.copyOf(escrows)));
     }
   }
 
@@ -91,16 +91,17 @@ public final class ChainDuties {
                 isConvicted(entry.getKey())
                     || chain.getHeight()
                         > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
-    convictions.values().forEach(conviction -> host.submit(conviction.evidence()));
+    convictions.values().forEach(conviction -> host.submitTransaction(conviction.evidence()));
     for (Presence presence : escrows) {
-      host.submit(new Transaction.Redeem(presence, settings.signer().sign(presence)));
+      host.submitTransaction(
+          new Transaction.Redeem(presence, settings.signer().signRecord(presence)));
     }
     for (LedgerRecord ledger : chain.listLedgers()) {
       EpochRecord epoch = chain.findCurrentEpoch(ledger.id());
       if (epoch != null && epoch.state() == EpochRecord.State.FORMING) {
         Seat seat = epoch.findSeat(self);
         if (seat != null && seat.commitment().equals(Hash.ZERO)) {
-          host.submit(
+          host.submitTransaction(
               new Transaction.AcceptSeat(
                   Lottery.acceptSeat(settings.signer(), self, ledger.id(), epoch.epoch())));
         }

@@ -50,49 +50,51 @@ public final class ChainView implements ChainReader {
   public ChainView(Store store, NodeSettings settings) {
     this.rows = new Rows(store);
     this.settings = settings;
-    Tip stored = rows.find(Tip.class, Table.BLOCK.createKey(1));
+    Tip stored = rows.findRow(Tip.class, Table.BLOCK.createKey(1));
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
     scanTable(OperatorRecord.class, Table.OPERATOR).forEach(row -> operators.put(row.id(), row));
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
   }
 
   /** Applies the block if it is the next one and the chain signed it. Returns whether it did. */
-  public boolean apply(SignedBlock signed) {
+  public boolean applyBlock(SignedBlock signed) {
     Block block = signed.block();
     if (block.height() != tip.height() + 1) {
       return false;
     }
-    Hash hash = Hashing.hash(block);
+    Hash hash = Hashing.hashRecord(block);
     PublicKey chainKey = settings.network().chainKey();
-    if (!settings.verifier().verify(new SignatureCheck(chainKey, hash, signed.signature()))) {
+    if (!settings
+        .verifier()
+        .verifySignature(new SignatureCheck(chainKey, hash, signed.signature()))) {
       return false;
     }
     for (OperatorRecord operator : block.operators()) {
       operators.put(operator.id(), operator);
-      rows.put(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
+      rows.putRow(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
     }
     for (LedgerRecord ledger : block.ledgers()) {
       ledgers.put(ledger.id(), ledger);
-      rows.put(LedgerRecord.class, Table.LEDGER.createKey(ledger.id()), ledger);
+      rows.putRow(LedgerRecord.class, Table.LEDGER.createKey(ledger.id()), ledger);
     }
     for (EpochRecord epoch : block.epochs()) {
       cacheEpoch(epoch);
-      rows.put(EpochRecord.class, Table.EPOCH.createKey(epoch.ledger(), epoch.epoch()), epoch);
+      rows.putRow(EpochRecord.class, Table.EPOCH.createKey(epoch.ledger(), epoch.epoch()), epoch);
     }
     block.vaultEvents().stream()
         .collect(Collectors.groupingBy(VaultEvent::ledger))
         .forEach(
             (ledger, events) ->
-                rows.put(
+                rows.putRow(
                     VaultEvents.class,
                     Table.VAULT_EVENTS.createKey(ledger, block.height()),
                     new VaultEvents(events)));
-    rows.put(SignedBlock.class, Table.BLOCK.createKey(0, block.height()), signed);
+    rows.putRow(SignedBlock.class, Table.BLOCK.createKey(0, block.height()), signed);
     if (block.height() > RELAY_BLOCKS) {
-      rows.delete(Table.BLOCK.createKey(0, block.height() - RELAY_BLOCKS));
+      rows.deleteRow(Table.BLOCK.createKey(0, block.height() - RELAY_BLOCKS));
     }
     tip = new Tip(block.height(), hash, block.poolBalance());
-    rows.put(Tip.class, Table.BLOCK.createKey(1), tip);
+    rows.putRow(Tip.class, Table.BLOCK.createKey(1), tip);
     return true;
   }
 
@@ -111,7 +113,7 @@ public final class ChainView implements ChainReader {
     if (fromHeight < 1 || fromHeight > tip.height()) {
       return List.of();
     }
-    return rows.scan(
+    return rows.scanRows(
         SignedBlock.class,
         Table.BLOCK.createKey(0, fromHeight),
         Table.BLOCK.createKey(0, fromHeight + 8),
@@ -145,7 +147,7 @@ public final class ChainView implements ChainReader {
   public @Nullable EpochRecord findEpoch(int ledger, int epoch) {
     EpochRecord record = epochs.get(createEpochKey(ledger, epoch));
     if (record == null) {
-      record = rows.find(EpochRecord.class, Table.EPOCH.createKey(ledger, epoch));
+      record = rows.findRow(EpochRecord.class, Table.EPOCH.createKey(ledger, epoch));
       if (record != null) {
         cacheEpoch(record);
       }
@@ -184,7 +186,7 @@ public final class ChainView implements ChainReader {
       return List.of();
     }
     return rows
-        .scan(
+        .scanRows(
             VaultEvents.class,
             Table.VAULT_EVENTS.createKey(ledger, afterHeight + 1),
             Table.VAULT_EVENTS.createKey(ledger, throughHeight + 1),
@@ -195,7 +197,7 @@ public final class ChainView implements ChainReader {
   }
 
   private <T> List<T> scanTable(Class<T> type, Table table) {
-    return rows.scan(
+    return rows.scanRows(
         type, table.createKey(0), table.createKey(Integer.MAX_VALUE), Integer.MAX_VALUE);
   }
 

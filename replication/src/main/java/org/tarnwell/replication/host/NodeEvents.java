@@ -11,7 +11,7 @@ import org.tarnwell.replication.message.PeerMessage;
 /** The inputs of a node. The host calls it from one thread. No input makes it throw. */
 public interface NodeEvents {
   /** Loads durable state. Called once, first. genesis is empty except on a node's first start. */
-  void start(List<Update> genesis);
+  void startNode(List<Update> genesis);
 
   /** Returns the height of the newest block applied; the host fetches blocks after it. */
   long getChainHeight();
@@ -28,7 +28,7 @@ public interface NodeEvents {
   void onCall(LedgerCall call, Consumer<Answer> reply);
 
   /** Starts a voluntary handover of a ledger. Returns false if this node does not operate it. */
-  boolean resign(int ledger);
+  boolean resignLedger(int ledger);
 
   NodeStatus getStatus();
 }

@@ -3,5 +3,5 @@ package org.tarnwell.replication.host;
 /** Creates a node's state machine. Production passes {@code Node::new}; tests may wrap it. */
 @FunctionalInterface
 public interface NodeFactory {
-  NodeEvents create(NodeSettings settings, Store store, NodeHost host);
+  NodeEvents createNode(NodeSettings settings, Store store, NodeHost host);
 }

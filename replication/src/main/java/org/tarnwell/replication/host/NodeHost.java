@@ -17,28 +17,28 @@ public interface NodeHost {
   long getTimeMicros();
 
   /** Runs task after delayMicros; with 0, after the events that are already queued. */
-  void schedule(long delayMicros, Runnable task);
+  void scheduleTask(long delayMicros, Runnable task);
 
   /**
    * Sends to another operator, in order, over an authenticated connection opened on demand. If a
    * message may have been dropped the host later calls {@link NodeEvents#onPeerReset}.
    */
-  void send(int peer, PeerMessage message);
+  void sendMessage(int peer, PeerMessage message);
 
   /** Offers a transaction to the chain once. The node repeats it until a block shows its effect. */
-  void submit(Transaction transaction);
+  void submitTransaction(Transaction transaction);
 
   /** Runs callback once all earlier writes are durable. Callbacks run in order. */
-  void sync(Runnable callback);
+  void syncStore(Runnable callback);
 
   /**
    * Checks signatures, on any cores. Bit i is set if check i passed. Callbacks run in any order.
    */
-  void verify(List<SignatureCheck> checks, Consumer<BitSet> callback);
+  void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback);
 
   /** Announces a registry row: every known one at start, then each change. */
   void updatePeer(OperatorRecord operator);
 
   /** Records a notable event, as a name in snake_case and key=value details. */
-  void log(String event, int ledger, String detail);
+  void logEvent(String event, int ledger, String detail);
 }

@@ -6,18 +6,19 @@ import org.tarnwell.protocol.encoding.Bytes;
 
 /**
  * A node's ordered key-value storage. Reads see all earlier writes. A write is durable once a later
- * {@link NodeHost#sync} completes. A crash keeps a prefix of the writes, which never ends between
- * two writes of one event. Keys compare as unsigned bytes. Arrays are never modified afterwards.
+ * {@link NodeHost#syncStore} completes. A crash keeps a prefix of the writes, which never ends
+ * between two writes of one event. Keys compare as unsigned bytes. Arrays are never modified
+ * afterwards.
  */
 public interface Store {
-  byte @Nullable [] get(byte[] key);
+  byte @Nullable [] getValue(byte[] key);
 
-  void put(byte[] key, byte[] value);
+  void putValue(byte[] key, byte[] value);
 
-  void delete(byte[] key);
+  void deleteKey(byte[] key);
 
   /** Returns up to limit rows with fromKey <= key < toKey, in ascending order. */
-  List<Row> scan(byte[] fromKey, byte[] toKey, int limit);
+  List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit);
 
   /** One key and its value. */
   record Row(Bytes key, Bytes value) {}

@@ -43,7 +43,7 @@ final class Anchorer {
   void onHandover(Certificate certificate) {
     int successor = certificate.header().handoverEpoch();
     if (successor != 0 && successor == replica.getRecord().pendingEpoch()) {
-      context.host().submit(new Transaction.AddCertificate(certificate));
+      context.host().submitTransaction(new Transaction.AddCertificate(certificate));
     }
   }
 
@@ -56,7 +56,7 @@ final class Anchorer {
         && takeover.outcome() == null
         && ledger.currentEpoch() == certificate.header().epoch()
         && certificate.header().height() > takeover.highestHeight()) {
-      context.host().submit(new Transaction.AddCertificate(certificate));
+      context.host().submitTransaction(new Transaction.AddCertificate(certificate));
     }
   }
 
@@ -78,7 +78,7 @@ final class Anchorer {
         && (replica.findProposer() != null
             || (dueBlockCount > 0
                 && (dueBlockCount + context.self()) % MEMBER_DELAY_BLOCKS == 0))) {
-      context.host().submit(new Transaction.Anchor(certificate));
+      context.host().submitTransaction(new Transaction.Anchor(certificate));
     }
   }
 }

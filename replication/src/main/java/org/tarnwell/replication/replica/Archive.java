@@ -38,8 +38,9 @@ public final class Archive {
           Ledger ledger = Ledger.createEmpty(id);
           LedgerLog log = new LedgerLog(store, id);
           for (Update update : genesis) {
-            Execution execution = ledger.execute(update, chain);
-            log.append(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
+            Execution execution = ledger.executeUpdate(update, chain);
+            log.appendUpdate(
+                new ExecutedUpdate(update, execution.results()), execution.resultsTree());
           }
           SnapshotStore.Draft draft = new SnapshotStore(store, id).createDraft();
           ledger.createSnapshot().forEach(draft::addChunk);
@@ -110,7 +111,7 @@ public final class Archive {
     long certifiedHeight = log.getState().certifiedHeight();
     List<Update> updates = listUpdates(log, fromHeight, certifiedHeight, MAX_HISTORY_UPDATES);
     if (certifiedHeight == 0 || (updates.isEmpty() && fromHeight <= certifiedHeight)) {
-      return Answer.Problem.create(
+      return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE, "this node lacks ledger=" + ledger + " at height=" + fromHeight);
     }
     return new Answer.UpdatePage(updates);

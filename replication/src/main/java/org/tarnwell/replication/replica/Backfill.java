@@ -51,7 +51,7 @@ final class Backfill {
         || peer < 0
         || ++turnTickCount >= TURN_TICKS) {
       endTurn();
-      request();
+      requestPage();
     }
   }
 
@@ -62,7 +62,7 @@ final class Backfill {
     peer = -1;
   }
 
-  private void request() {
+  private void requestPage() {
     long height = replica.head.getLog().getState().backfillHeight();
     if (height == 0 || replica.isClosed()) {
       return;
@@ -74,7 +74,7 @@ final class Backfill {
       peer = holders.get(Math.floorMod(attemptCount, holders.size()));
     }
     requestedAtMicros = context.getTimeMicros();
-    context.send(peer, new PeerMessage.FetchHistory(replica.id, height));
+    context.sendMessage(peer, new PeerMessage.FetchHistory(replica.id, height));
   }
 
   void onHistory(int sender, PeerMessage.History history) {
@@ -90,7 +90,7 @@ final class Backfill {
           || !isExpected(executed.update(), tree, log.getState())) {
         break;
       }
-      log.backfill(executed, tree);
+      log.backfillUpdate(executed, tree);
       stored.add(executed.update().header());
     }
     boolean progressed = !stored.isEmpty();
@@ -99,7 +99,7 @@ final class Backfill {
     for (QuorumProof.Certificate certificate : history.certificates()) {
       if (certificate.header().height() >= nextHeight
           && stored.remove(certificate.header())
-          && context.verify(certificate)) {
+          && context.verifyProof(certificate)) {
         nextHeight = certificate.header().height() + CERTIFICATE_STRIDE;
         updatesWithoutCertificate =
             Math.min(
@@ -119,7 +119,9 @@ final class Backfill {
       requestedAtMicros = context.getTimeMicros();
       long pauseMicros =
           Math.max(MIN_PAUSE_MICROS, PAUSE_FACTOR * (requestedAtMicros - startMicros));
-      context.host().schedule(Math.min(pauseMicros, context.getTickMicros()), this::request);
+      context
+          .host()
+          .scheduleTask(Math.min(pauseMicros, context.getTickMicros()), this::requestPage);
     }
   }
 

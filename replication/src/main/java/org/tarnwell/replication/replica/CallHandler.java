@@ -41,7 +41,7 @@ final class CallHandler {
     this.context = replica.context;
   }
 
-  void handle(LedgerCall ledgerCall, Consumer<Answer> reply) {
+  void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
     Call call = ledgerCall.call();
     boolean escalate = ledgerCall.escalate();
     Answer saved = findSavedAnswer(call);
@@ -55,10 +55,10 @@ final class CallHandler {
       case Call.Submit submit -> verifyLater(new Submission(submit.request(), escalate, reply));
       case Call.GetOutcome get -> getOutcome(new RequestKey(get.wallet(), get.id()), reply);
       case Call.GetCredit get -> getCredit(ledger, get, reply);
-      case Call.Read read -> read(ledger, read, reply);
+      case Call.Read read -> readWallet(ledger, read, reply);
       case Call.Watch watch -> {
         if (requireWallet(ledger, watch.wallet(), reply)) {
-          replica.pendingCalls.watch(watch, reply);
+          replica.pendingCalls.addWatch(watch, reply);
         }
       }
       case Call.GetHead _, Call.GetUpdates _ ->
@@ -119,12 +119,12 @@ final class CallHandler {
   }
 
   private Answer.Problem createOverloaded() {
-    return Answer.Problem.create(
+    return Answer.Problem.createProblem(
         ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
   }
 
   private static Answer.Problem createUnavailable(String detail) {
-    return Answer.Problem.create(ProblemCode.UNAVAILABLE, detail);
+    return Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, detail);
   }
 
   /** Collects the submissions of the queued events into one batch of signature checks. */
@@ -133,7 +133,7 @@ final class CallHandler {
       submission
           .reply()
           .accept(
-              Answer.Problem.create(
+              Answer.Problem.createProblem(
                   ProblemCode.MALFORMED, "the request's wallet is not on ledger=" + replica.id));
       return;
     }
@@ -142,14 +142,14 @@ final class CallHandler {
     Admission admission =
         Objects.requireNonNull(replica.head.findLedger()).checkRequest(request, context.chain());
     if (admission == Admission.DESTINATION_UNAVAILABLE
-        && replica.head.getLog().getIndex().findRequest(RequestKey.create(request)) == null) {
+        && replica.head.getLog().getIndex().findRequest(RequestKey.createKey(request)) == null) {
       submission.reply().accept(PendingCalls.createProblem(request, admission));
       return;
     }
     verifyingCount++;
     unverified.add(submission);
     if (unverified.size() == 1) {
-      context.host().schedule(0, this::verifyBatch);
+      context.host().scheduleTask(0, this::verifyBatch);
     }
   }
 
@@ -158,15 +158,15 @@ final class CallHandler {
     unverified = new ArrayList<>();
     context
         .host()
-        .verify(
+        .verifySignatures(
             batch.stream().map(submission -> submission.request().createCheck()).toList(),
             passed -> {
               verifyingCount -= batch.size();
               for (int index = 0; index < batch.size(); index++) {
                 Answer answer =
                     passed.get(index)
-                        ? submit(batch.get(index))
-                        : Answer.Problem.create(
+                        ? submitRequest(batch.get(index))
+                        : Answer.Problem.createProblem(
                             ProblemCode.BAD_SIGNATURE,
                             "the signature is not the wallet's, for this request on this network");
                 if (answer != null) {
@@ -177,9 +177,9 @@ final class CallHandler {
   }
 
   /** Returns the answer, or null if the call now waits for a certificate. */
-  private @Nullable Answer submit(Submission submission) {
+  private @Nullable Answer submitRequest(Submission submission) {
     SignedRequest signed = submission.request();
-    RequestKey key = RequestKey.create(signed.request());
+    RequestKey key = RequestKey.createKey(signed.request());
     Location location = replica.head.getLog().getIndex().findRequest(key);
     Answer answer = findOutcome(location);
     if (answer == null) {
@@ -228,17 +228,17 @@ final class CallHandler {
       reply.accept(createNotFound("channel message " + key.sequence() + " is no credit"));
       return;
     }
-    replica.inbound.expect(key.source(), key.sequence(), -1);
+    replica.inbound.expectMessages(key.source(), key.sequence(), -1);
     replica.pendingCalls.awaitCredit(key, reply);
   }
 
   private Answer.Problem createNotFound(String detail) {
     return replica.head.getLog().getState().backfillHeight() > 0
         ? createUnavailable("this node is fetching the history of ledger=" + replica.id)
-        : Answer.Problem.create(ProblemCode.NOT_FOUND, detail);
+        : Answer.Problem.createProblem(ProblemCode.NOT_FOUND, detail);
   }
 
-  private void read(Ledger ledger, Call.Read read, Consumer<Answer> reply) {
+  private void readWallet(Ledger ledger, Call.Read read, Consumer<Answer> reply) {
     if (!requireWallet(ledger, read.wallet(), reply)) {
       return;
     }
@@ -259,7 +259,7 @@ final class CallHandler {
   private boolean requireWallet(Ledger ledger, PublicKey wallet, Consumer<Answer> reply) {
     if (ledger.findWallet(wallet) == null) {
       reply.accept(
-          Answer.Problem.create(
+          Answer.Problem.createProblem(
               ProblemCode.NOT_FOUND, "the wallet is not open on ledger=" + replica.id));
       return false;
     }

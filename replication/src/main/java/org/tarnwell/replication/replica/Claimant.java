@@ -51,29 +51,29 @@ final class Claimant {
     }
     Endorsement endorsement = new Endorsement(configuration, signature);
     Deque<Endorsement> held = endorsements.computeIfAbsent(member, _ -> new ArrayDeque<>());
-    if (held.remove(endorsement) || context.verify(member, configuration, signature)) {
+    if (held.remove(endorsement) || context.verifySignature(member, configuration, signature)) {
       held.addFirst(endorsement);
       if (held.size() > KEPT_ENDORSEMENTS) {
         held.removeLast();
       }
-      submit(configuration);
+      submitConfiguration(configuration);
     }
   }
 
   void onTick() {
-    submit();
+    submitEndorsed();
   }
 
   /** Submits a member's newest endorsed configuration if it has a majority. */
-  void submit() {
+  void submitEndorsed() {
     for (Deque<Endorsement> held : endorsements.values()) {
       if (!held.isEmpty()) {
-        submit(held.getFirst().configuration());
+        submitConfiguration(held.getFirst().configuration());
       }
     }
   }
 
-  private void submit(Configuration configuration) {
+  private void submitConfiguration(Configuration configuration) {
     boolean isSubmitted =
         submitted != null
             && submittedAtHeight == context.chain().getHeight()
@@ -99,18 +99,21 @@ final class Claimant {
         new EndorsedConfiguration(
             configuration,
             List.copyOf(signatures.subList(0, session.thresholds.majority())),
-            configuration.operator() == context.self() ? context.sign(configuration) : null);
+            configuration.operator() == context.self() ? context.signRecord(configuration) : null);
     boolean isRotation = configuration.base() == null;
     context
         .host()
-        .log(isRotation ? "rotation" : "claim", replica.id, "epoch=" + configuration.epoch());
+        .logEvent(isRotation ? "rotation" : "claim", replica.id, "epoch=" + configuration.epoch());
     if (isRotation) {
-      context.host().submit(new Transaction.Rotation(endorsed));
+      context.host().submitTransaction(new Transaction.Rotation(endorsed));
     } else if (session.getRecord().state() == EpochRecord.State.FROZEN) {
-      context.host().submit(new Transaction.Claim(List.of(), endorsed));
+      context.host().submitTransaction(new Transaction.Claim(List.of(), endorsed));
     } else {
-      context.host().submit(new Transaction.Claim(session.freezer.listReports(), endorsed));
-      context.broadcast(session.participants, new PeerMessage.Claimed(replica.id, session.epoch));
+      context
+          .host()
+          .submitTransaction(new Transaction.Claim(session.freezer.listReports(), endorsed));
+      context.broadcastMessage(
+          session.participants, new PeerMessage.Claimed(replica.id, session.epoch));
       session.freezer.onClaimed(context.self());
     }
   }
@@ -128,11 +131,11 @@ final class Claimant {
         || !outcome.base().equals(base)) {
       return false;
     }
-    if (replica.head.contains(base) || replica.predictedBase.isHeld(base)) {
+    if (replica.head.containsUpdate(base) || replica.predictedBase.isHeld(base)) {
       return true;
     }
     if (session.getRecord().state() == EpochRecord.State.ACTIVE) {
-      replica.predictedBase.fetch(base, session.members);
+      replica.predictedBase.fetchBase(base, session.members);
     }
     return false;
   }

@@ -57,7 +57,7 @@ final class DeferredChecks {
   }
 
   /** Records the unchecked signatures of the update that has just become the head. */
-  void add(Update update, SignedAttestation proposal, List<SignatureCheck> checks) {
+  void addChecks(Update update, SignedAttestation proposal, List<SignatureCheck> checks) {
     if (!checks.isEmpty()) {
       byHeight.put(update.header().height(), new Deferred(update, proposal, checks));
     }
@@ -66,7 +66,7 @@ final class DeferredChecks {
   /**
    * Treats every request's signature in the uncertified updates of other operators as unchecked.
    */
-  void reset() {
+  void clearChecks() {
     byHeight.clear();
     long height = replica.head.getHeight();
     for (long finalHeight = replica.head.getFinalHeight(); height > finalHeight; height--) {
@@ -78,7 +78,7 @@ final class DeferredChecks {
           || stored.header().epoch() != replica.head.getId().epoch()) {
         return;
       }
-      add(stored, proposal, UpdateIngest.listRequestChecks(stored));
+      addChecks(stored, proposal, UpdateIngest.listRequestChecks(stored));
     }
   }
 
@@ -100,7 +100,7 @@ final class DeferredChecks {
         replica
             .context
             .host()
-            .verify(
+            .verifySignatures(
                 deferred.checks,
                 passed -> onChecked(deferred, passed.cardinality() == deferred.checks.size()));
       }
@@ -119,10 +119,11 @@ final class DeferredChecks {
       // The freeze is written in the same event, so this node never signs at that height again.
       session.setState(session.getState().withSignedHeight(session.roster.getExplainedHeight()));
       replica.rollBack(header.height() - 1);
-      replica.ingest.reject(deferred.update, deferred.proposal, "an entry's signature is invalid");
+      replica.ingest.rejectUpdate(
+          deferred.update, deferred.proposal, "an entry's signature is invalid");
     }
     if (session != null) {
-      session.resume();
+      session.resumeSession();
     }
   }
 }

@@ -47,7 +47,7 @@ final class DeliveryChecks {
     this.context = replica.context;
   }
 
-  void add(int peer, Entry.Delivery delivery) {
+  void addDelivery(int peer, Entry.Delivery delivery) {
     int quota = replica.listParticipants().contains(peer) ? peer : SHARED_QUOTA;
     if (itemCountsByQuota.getOrDefault(quota, 0) > MAX_WAITING_ITEMS
         || !replica.inbound.isNew(delivery)) {
@@ -55,13 +55,13 @@ final class DeliveryChecks {
     }
     Origin origin = new Origin(peer, delivery.getSource(), quota);
     Entry.Delivery earlier = waiting.get(origin);
-    Entry.Delivery joined = earlier == null ? delivery : join(earlier, delivery);
+    Entry.Delivery joined = earlier == null ? delivery : joinDeliveries(earlier, delivery);
     waiting.put(origin, joined);
     itemCountsByQuota.merge(
         quota, countItems(joined) - (earlier == null ? 0 : countItems(earlier)), Integer::sum);
     if (!isBusy) {
       isBusy = true;
-      context.host().schedule(0, this::checkWaiting);
+      context.host().scheduleTask(0, this::checkWaiting);
     }
   }
 
@@ -70,7 +70,7 @@ final class DeliveryChecks {
   }
 
   /** Returns the delivery that ends later, extended backwards by the other if they are adjacent. */
-  private static Entry.Delivery join(Entry.Delivery first, Entry.Delivery second) {
+  private static Entry.Delivery joinDeliveries(Entry.Delivery first, Entry.Delivery second) {
     boolean isSecondNewer =
         second.messages().getLast().sequence() >= first.messages().getLast().sequence();
     Entry.Delivery newer = isSecondNewer ? second : first;
@@ -104,7 +104,7 @@ final class DeliveryChecks {
       List<SignatureCheck> own = EntryChecks.listChecks(delivery, context.chain());
       if (own == null) {
         // Its epoch may be in a block that has yet to arrive.
-        replica.inbound.expect(
+        replica.inbound.expectMessages(
             origin.source(), delivery.messages().getLast().sequence(), origin.peer());
       } else {
         sources.add(origin.source());
@@ -114,7 +114,7 @@ final class DeliveryChecks {
     }
     isBusy = !batch.isEmpty();
     if (isBusy) {
-      context.host().verify(checks, passed -> onChecked(batch, passed));
+      context.host().verifySignatures(checks, passed -> onChecked(batch, passed));
     }
   }
 

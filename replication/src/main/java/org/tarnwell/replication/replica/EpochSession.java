@@ -56,7 +56,7 @@ final class EpochSession {
     participants = ChainView.listParticipants(record);
     thresholds = record.getThresholds();
     rows = new Rows(context.store());
-    EpochState stored = rows.find(EpochState.class, createKey());
+    EpochState stored = rows.findRow(EpochState.class, createKey());
     state = stored == null ? new EpochState(false, false, null, null, null, 0) : stored;
     if (record.registeredAt() <= context.amnesiaHeight()) {
       state = state.withAmnesia();
@@ -89,7 +89,7 @@ final class EpochSession {
   /** Writes the state. It is durable after the next sync. */
   void setState(EpochState next) {
     state = next;
-    rows.put(EpochState.class, createKey(), next);
+    rows.putRow(EpochState.class, createKey(), next);
   }
 
   boolean isMember() {
@@ -120,7 +120,7 @@ final class EpochSession {
     return canAttest()
         && (record.start() == null
             ? replica.head.findLedger() != null
-            : replica.head.getId().epoch() == epoch || replica.head.contains(record.start()));
+            : replica.head.getId().epoch() == epoch || replica.head.containsUpdate(record.start()));
   }
 
   /** Returns whether updates are due in this epoch, which a pending epoch's are not yet. */
@@ -156,10 +156,10 @@ final class EpochSession {
     return start != null ? start.height() : replica.head.getCertifiedHeight();
   }
 
-  SignedAttestation attest(Attestation.Kind kind, UpdateId update) {
+  SignedAttestation signAttestation(Attestation.Kind kind, UpdateId update) {
     attestedHeight = Math.max(attestedHeight, update.height());
     Attestation attestation = new Attestation(kind, update);
-    return new SignedAttestation(attestation, context.self(), context.sign(attestation));
+    return new SignedAttestation(attestation, context.self(), context.signRecord(attestation));
   }
 
   /** Returns the highest height that this process has attested in this epoch, or 0. */
@@ -169,13 +169,13 @@ final class EpochSession {
 
   void enterAmnesia(String reason) {
     if (!state.amnesia()) {
-      context.host().log("amnesia", replica.id, "epoch=" + epoch + " reason=" + reason);
+      context.host().logEvent("amnesia", replica.id, "epoch=" + epoch + " reason=" + reason);
       setState(state.withAmnesia());
       roster.broadcastStatus();
     }
   }
 
-  boolean resign() {
+  boolean resignLedger() {
     if (proposer == null) {
       return false;
     }
@@ -191,19 +191,19 @@ final class EpochSession {
       roster.broadcastStatus();
     }
     freezer.onChainAdvanced();
-    claimant.submit();
+    claimant.submitEndorsed();
     if (proposer != null) {
       proposer.onChainAdvanced();
     }
-    resume();
-    reconfigurer.advance();
+    resumeSession();
+    reconfigurer.endorsePlans();
   }
 
   /** Does whatever a changed precondition may have made possible. */
-  void resume() {
+  void resumeSession() {
     if (voter != null) {
-      voter.vote();
-      freezer.report();
+      voter.sendVotes();
+      freezer.signReport();
     }
     if (proposer != null) {
       proposer.scheduleProposal();
@@ -214,7 +214,7 @@ final class EpochSession {
     fraud.onAppended(execution.id());
     if (voter != null && detector != null) {
       detector.onProgress(execution.header());
-      voter.vote();
+      voter.sendVotes();
     }
     collector.assembleProof(execution.id().height());
   }
@@ -240,7 +240,7 @@ final class EpochSession {
     if (detector != null && isHigher) {
       detector.onProgress(proof.header());
     }
-    resume();
+    resumeSession();
   }
 
   void onMessage(int peer, PeerMessage message) {
@@ -290,7 +290,7 @@ final class EpochSession {
       roster.onAttestation(signed);
       replica.synchronizer.recordClaim(peer, update.height());
       replica.outbound.tags.addTags(signed, attest.tags());
-      collector.add(signed);
+      collector.addAttestation(signed);
       // A member that is stuck will soon name those that have not voted, so they vote at once.
       if (signed.attestation().kind() == Attestation.Kind.VOTE
           && voter != null
@@ -339,11 +339,11 @@ final class EpochSession {
     return isReady() ? NodeStatus.Phase.SERVING : NodeStatus.Phase.SYNCING;
   }
 
-  void close() {
+  void closeSession() {
     closed = true;
-    rows.delete(createKey());
+    rows.deleteRow(createKey());
     if (proposer != null) {
-      proposer.close();
+      proposer.stopProposing();
     }
   }
 }

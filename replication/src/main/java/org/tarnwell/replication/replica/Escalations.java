@@ -54,7 +54,7 @@ final class Escalations {
   void addRequest(int currentOperator, SignedRequest request) {
     if (requests.putIfAbsent(request, 0L) == null) {
       admittedInTickCount++;
-      replica.context.send(
+      replica.context.sendMessage(
           currentOperator, new PeerMessage.Forward(replica.id, List.of(request), List.of()));
     }
   }
@@ -62,7 +62,7 @@ final class Escalations {
   void addNonce(int currentOperator, ReadNonce nonce) {
     if (nonces.putIfAbsent(nonce, 0L) == null) {
       admittedInTickCount++;
-      replica.context.send(
+      replica.context.sendMessage(
           currentOperator, new PeerMessage.Forward(replica.id, List.of(), List.of(nonce)));
     }
   }
@@ -81,7 +81,7 @@ final class Escalations {
   void forwardAll(int currentOperator) {
 
     if (!requests.isEmpty() || !nonces.isEmpty()) {
-      replica.context.send(
+      replica.context.sendMessage(
           currentOperator,
           new PeerMessage.Forward(
               replica.id, List.copyOf(requests.keySet()), List.copyOf(nonces.keySet())));
@@ -108,7 +108,8 @@ final class Escalations {
         .removeIf(
             signed ->
                 ledger == null
-                    || index.findRequest(HistoryIndex.RequestKey.create(signed.request())) != null
+                    || index.findRequest(HistoryIndex.RequestKey.createKey(signed.request()))
+                        != null
                     || ledger.checkRequest(signed.request(), replica.context.chain())
                         != Admission.APPLIED);
     requests.replaceAll((_, micros) -> micros + watchedMicros);
@@ -122,7 +123,7 @@ final class Escalations {
       replica
           .context
           .host()
-          .log(
+          .logEvent(
               "escalation_overdue",
               replica.id,
               "requests=%d nonces=%d delivery_wait_ms=%d"

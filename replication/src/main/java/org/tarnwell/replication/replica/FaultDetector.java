@@ -101,7 +101,7 @@ final class FaultDetector {
       replica.escalations.forwardAll(session.operator);
     }
     if (observed != null && (isHeartbeat || observed != previous)) {
-      session.freezer.accuse(observed);
+      session.freezer.accuseOperator(observed);
     }
   }
 
@@ -225,7 +225,7 @@ final class FaultDetector {
       for (SignedAttestation signed : session.collector.listAttestations(update)) {
         if (signed.attestation().kind() == Attestation.Kind.VOTE
             && !voters.contains(signed.signer())
-            && context.verify(signed)) {
+            && context.verifyAttestation(signed)) {
           voters.add(signed.signer());
         }
       }

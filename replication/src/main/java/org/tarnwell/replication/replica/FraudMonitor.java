@@ -64,7 +64,7 @@ final class FraudMonitor {
   void compareHead(int peer, UpdateId update) {
     SignedAttestation own = findConflictingProposal(update);
     if (own != null && session.isMember() && answeredPeers.add(peer)) {
-      context.send(peer, new PeerMessage.Attest(replica.id, own));
+      context.sendMessage(peer, new PeerMessage.Attest(replica.id, own));
     }
   }
 
@@ -89,8 +89,8 @@ final class FraudMonitor {
         && update.epoch() == session.epoch
         && update.conflictsWith(second.attestation().update())
         && !(first.signer() == session.operator && evidence instanceof PeerMessage.Conflict)
-        && context.verify(first)
-        && context.verify(second)) {
+        && context.verifyAttestation(first)
+        && context.verifyAttestation(second)) {
       onConflict(first, second);
     }
   }
@@ -105,10 +105,10 @@ final class FraudMonitor {
     Transaction.Equivocation equivocation = new Transaction.Equivocation(first, second);
     context.duties().submitEvidence(signer, equivocation);
     if (signer == session.operator && !(evidence instanceof PeerMessage.Conflict)) {
-      context.host().log("equivocation", replica.id, "operator=" + signer);
+      context.host().logEvent("equivocation", replica.id, "operator=" + signer);
       evidence = new PeerMessage.Conflict(replica.id, equivocation);
-      context.broadcast(session.members, evidence);
-      session.freezer.freeze(Verdict.FRAUD, null);
+      context.broadcastMessage(session.members, evidence);
+      session.freezer.freezeEpoch(Verdict.FRAUD, null);
     }
   }
 
@@ -124,13 +124,13 @@ final class FraudMonitor {
     }
     invalidProposal = proposal;
     PeerMessage.Invalid verdict =
-        new PeerMessage.Invalid(replica.id, update, context.sign(new FraudVerdict(id)));
+        new PeerMessage.Invalid(replica.id, update, context.signRecord(new FraudVerdict(id)));
     verdicts.put(context.self(), verdict);
     if (!(evidence instanceof PeerMessage.Conflict)) {
       evidence = verdict;
     }
-    context.broadcast(session.members, verdict);
-    session.freezer.freeze(Verdict.FRAUD, id);
+    context.broadcastMessage(session.members, verdict);
+    session.freezer.freezeEpoch(Verdict.FRAUD, id);
     submitInvalidUpdate();
   }
 
@@ -151,10 +151,10 @@ final class FraudMonitor {
    */
   void onInvalidDelivery(Update update) {
     if (session.isMember() && !session.isClosed() && evidence == null) {
-      context.host().log("invalid_delivery", replica.id, "height=" + update.header().height());
+      context.host().logEvent("invalid_delivery", replica.id, "height=" + update.header().height());
       evidence = new PeerMessage.InvalidDelivery(replica.id, update);
-      context.broadcast(session.members, evidence);
-      session.freezer.freeze(Verdict.FRAUD, null);
+      context.broadcastMessage(session.members, evidence);
+      session.freezer.freezeEpoch(Verdict.FRAUD, null);
     }
   }
 
@@ -172,7 +172,7 @@ final class FraudMonitor {
     if (checks != null && !checks.isEmpty()) {
       context
           .host()
-          .verify(
+          .verifySignatures(
               checks,
               passed -> {
                 if (passed.cardinality() < checks.size()) {
@@ -198,14 +198,16 @@ final class FraudMonitor {
     List<SignedAttestation> accused = new ArrayList<>(List.of(invalidProposal));
     accused.addAll(session.collector.listAttestations(verdict.invalidUpdate()));
     accused.removeIf(
-        signed -> context.duties().isEvidenceSubmitted(signed.signer()) || !context.verify(signed));
+        signed ->
+            context.duties().isEvidenceSubmitted(signed.signer())
+                || !context.verifyAttestation(signed));
     if (accused.isEmpty()) {
       return;
     }
     List<NodeSignature> signatures = new ArrayList<>();
     verdicts.forEach(
         (member, message) -> {
-          if (context.verify(member, verdict, message.verdictSignature())) {
+          if (context.verifySignature(member, verdict, message.verdictSignature())) {
             signatures.add(new NodeSignature(member, message.verdictSignature()));
           }
         });
@@ -220,7 +222,7 @@ final class FraudMonitor {
   void repeatEvidence() {
     answeredPeers.clear();
     if (evidence != null && !context.duties().isConvicted(session.operator)) {
-      context.broadcast(session.members, evidence);
+      context.broadcastMessage(session.members, evidence);
     }
   }
 }

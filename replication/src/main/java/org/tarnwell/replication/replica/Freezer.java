@@ -55,17 +55,17 @@ final class Freezer {
     isReportDue = session.getState().freeze() != null;
   }
 
-  void accuse(Accusation.Kind kind) {
+  void accuseOperator(Accusation.Kind kind) {
     if (session.roster.countAnswers() < session.thresholds.majority()) {
       return;
     }
     long expiry = context.chain().getHeight() + ACCUSATION_LIFETIME_BLOCKS;
     Accusation accusation = new Accusation(replica.id, session.epoch, context.self(), kind, expiry);
-    Accusation.Signed signed = new Accusation.Signed(accusation, context.sign(accusation));
+    Accusation.Signed signed = new Accusation.Signed(accusation, context.signRecord(accusation));
     if (accusations.put(context.self(), signed) == null) {
-      context.host().log("accusation", replica.id, "epoch=" + session.epoch + " kind=" + kind);
+      context.host().logEvent("accusation", replica.id, "epoch=" + session.epoch + " kind=" + kind);
     }
-    context.broadcast(session.members, new PeerMessage.Accuse(replica.id, List.of(signed)));
+    context.broadcastMessage(session.members, new PeerMessage.Accuse(replica.id, List.of(signed)));
     freezeIfAccused();
   }
 
@@ -82,7 +82,7 @@ final class Freezer {
           && accusation.expiry() >= context.chain().getHeight()
           && !signed.equals(held)
           && (held == null || accusation.expiry() >= held.accusation().expiry())
-          && context.verify(accusation.member(), accusation, signed.signature())) {
+          && context.verifySignature(accusation.member(), accusation, signed.signature())) {
         accusations.put(accusation.member(), signed);
       }
     }
@@ -98,12 +98,12 @@ final class Freezer {
 
   private void freezeIfAccused() {
     if (countAccusers() >= session.thresholds.majority()) {
-      freeze(Verdict.BLAMELESS, null);
+      freezeEpoch(Verdict.BLAMELESS, null);
     }
   }
 
   /** Stops voting for good. A later call can only raise the verdict of a report not yet signed. */
-  void freeze(Verdict verdict, @Nullable UpdateId invalidUpdate) {
+  void freezeEpoch(Verdict verdict, @Nullable UpdateId invalidUpdate) {
     EpochState.Freeze earlier = session.getState().freeze();
     if (session.isClosed() || (earlier != null && earlier.verdict().compareTo(verdict) >= 0)) {
       return;
@@ -117,31 +117,31 @@ final class Freezer {
                 new EpochState.Freeze(
                     verdict, invalidUpdate, earlier == null ? notVoting : earlier.notVoting())));
     if (earlier == null) {
-      context.host().log("freeze", replica.id, "epoch=" + session.epoch);
+      context.host().logEvent("freeze", replica.id, "epoch=" + session.epoch);
       repeatAccusations();
       replica.deferredChecks.checkAll();
       // The heartbeats make every member fetch the longest chain before it reports.
       session.roster.broadcastStatus();
       context
           .host()
-          .schedule(
+          .scheduleTask(
               context.getTickMicros() / 2,
               () -> {
                 isReportDue = true;
-                report();
+                signReport();
               });
     }
   }
 
   private void repeatAccusations() {
     if (!accusations.isEmpty() && session.isMember()) {
-      context.broadcast(
+      context.broadcastMessage(
           session.members, new PeerMessage.Accuse(replica.id, List.copyOf(accusations.values())));
     }
   }
 
   /** Signs this member's one report, once it is frozen and able to. */
-  void report() {
+  void signReport() {
     EpochState state = session.getState();
     EpochState.Freeze freeze = state.freeze();
     if (freeze == null
@@ -174,16 +174,16 @@ final class Freezer {
             freeze.notVoting(),
             state.amnesia(),
             Lottery.deriveSecret(context.settings().signer(), replica.id, session.epoch));
-    SignedReport signed = new SignedReport(report, context.sign(report));
+    SignedReport signed = new SignedReport(report, context.signRecord(report));
     session.setState(state.withReport(signed));
     isReportSyncing = true;
     context
         .host()
-        .sync(
+        .syncStore(
             () -> {
               isReportSyncing = false;
-              context.host().log("report", replica.id, "verdict=" + report.verdict());
-              context.broadcast(
+              context.host().logEvent("report", replica.id, "verdict=" + report.verdict());
+              context.broadcastMessage(
                   session.participants, new PeerMessage.Reports(replica.id, List.of(signed)));
               addReport(signed);
             });
@@ -195,7 +195,7 @@ final class Freezer {
     Header last = proof == null ? null : proof.header();
     long proofHeight = session.getProofHeight();
     UpdateId start = session.getRecord().start();
-    Hash parent = last != null ? Hashing.hash(last) : start != null ? start.hash() : null;
+    Hash parent = last != null ? Hashing.hashRecord(last) : start != null ? start.hash() : null;
     for (int offset = 1; offset <= Limits.MAX_UNCERTIFIED_UPDATES; offset++) {
       Header header = replica.head.findHeader(proofHeight + offset);
       if (header == null
@@ -204,7 +204,7 @@ final class Freezer {
         break;
       }
       last = header;
-      parent = Hashing.hash(header);
+      parent = Hashing.hashRecord(header);
       hashes.add(parent);
     }
     return last;
@@ -249,7 +249,7 @@ final class Freezer {
       if (report.member() == context.self()) {
         // Only a rolled-back disk lacks its own report.
         session.setState(session.getState().withReport(signed));
-        freeze(Verdict.BLAMELESS, null);
+        freezeEpoch(Verdict.BLAMELESS, null);
       }
       if (report.proof() != null) {
         replica.offerProof(report.proof());
@@ -262,7 +262,7 @@ final class Freezer {
     reports.put(signed.report().member(), signed);
     freezeIfAccused();
     submitReports();
-    session.reconfigurer.advance();
+    session.reconfigurer.endorsePlans();
   }
 
   void onClaimed(int peer) {
@@ -278,16 +278,16 @@ final class Freezer {
       accusations.values().removeIf(signed -> signed.accusation().expiry() < height);
     }
     if (context.duties().isConvicted(session.operator) && session.hasStarted()) {
-      freeze(Verdict.FRAUD, null);
+      freezeEpoch(Verdict.FRAUD, null);
     } else if (session.getRecord().state() == EpochRecord.State.FROZEN) {
-      freeze(Verdict.BLAMELESS, null);
+      freezeEpoch(Verdict.BLAMELESS, null);
     }
     submittedReportCount = 0;
     submitReports();
   }
 
   void onTick(boolean isHeartbeat) {
-    report();
+    signReport();
     if (reports.isEmpty() || session.isClosed()) {
       return;
     }
@@ -296,7 +296,8 @@ final class Freezer {
     }
     if (isHeartbeat && !isReportSyncing && replica.findFinalUpdate(session.getRecord()) == null) {
       repeatAccusations();
-      context.broadcast(session.participants, new PeerMessage.Reports(replica.id, listReports()));
+      context.broadcastMessage(
+          session.participants, new PeerMessage.Reports(replica.id, listReports()));
     }
     submitReports();
   }
@@ -319,7 +320,7 @@ final class Freezer {
             && missing.size() >= session.thresholds.majority()
             && !isClaimExpected())) {
       submittedReportCount = missing.size();
-      context.host().submit(new Transaction.Freeze(missing));
+      context.host().submitTransaction(new Transaction.Freeze(missing));
     }
   }
 

@@ -108,9 +108,9 @@ final class InboundChannels {
     if (received.messages().getFirst().sequence() > sequence + 1) {
       // A replica that lags gets the same gap again, as the source drops acknowledged messages.
       if (gapPulledSources.add(source)) {
-        pull(peer, source);
+        pullMessages(peer, source);
       }
-      expect(source, getLastSequence(received), peer);
+      expectMessages(source, getLastSequence(received), peer);
       return;
     }
     appendAfter(messages, received.messages(), sequence, Long.MAX_VALUE);
@@ -119,7 +119,7 @@ final class InboundChannels {
     }
     Entry.Delivery delivery = new Entry.Delivery(messages, received.proof());
     if (!isLive(delivery)) {
-      expect(source, getLastSequence(received), peer);
+      expectMessages(source, getLastSequence(received), peer);
       return;
     }
     Certificate certificate = delivery.proof().header().certificate();
@@ -137,7 +137,7 @@ final class InboundChannels {
     if (session != null && session.proposer != null) {
       session.proposer.scheduleProposal();
     } else if (session != null) {
-      context.send(session.operator, new PeerMessage.Deliver(replica.id, delivery));
+      context.sendMessage(session.operator, new PeerMessage.Deliver(replica.id, delivery));
     }
   }
 
@@ -198,7 +198,8 @@ final class InboundChannels {
           ledger.getInboundSequence(delivery.getSource()),
           Long.MAX_VALUE);
       if (!messages.isEmpty()
-          && builder.add(new Entry.Delivery(messages, delivery.proof())) == Admission.UPDATE_FULL) {
+          && builder.addEntry(new Entry.Delivery(messages, delivery.proof()))
+              == Admission.UPDATE_FULL) {
         return;
       }
       iterator.remove();
@@ -206,7 +207,7 @@ final class InboundChannels {
   }
 
   /** Notes that source should have messages up to sequence. preferredPeer may be -1. */
-  void expect(int source, long sequence, int preferredPeer) {
+  void expectMessages(int source, long sequence, int preferredPeer) {
     Ledger ledger = replica.head.findLedger();
     if (ledger == null
         || source == replica.id
@@ -224,9 +225,9 @@ final class InboundChannels {
     expectation.remainingTickCount = EXPECTATION_TICKS;
   }
 
-  private void pull(int peer, int source) {
+  private void pullMessages(int peer, int source) {
     long sequence = Objects.requireNonNull(replica.head.findLedger()).getInboundSequence(source);
-    context.send(peer, new PeerMessage.ChannelPull(source, replica.id, sequence));
+    context.sendMessage(peer, new PeerMessage.ChannelPull(source, replica.id, sequence));
   }
 
   void onTick() {
@@ -251,12 +252,12 @@ final class InboundChannels {
       // not blamed for omitting the fork that the ledger did not follow.
       if (!ledger.isDeliverable(waiting.delivery, context.chain())) {
         held.remove(source);
-        expect(source, getLastSequence(waiting.delivery), -1);
+        expectMessages(source, getLastSequence(waiting.delivery), -1);
       } else if (sequence >= waiting.firstSequence) {
         held.put(source, new Held(waiting.delivery));
       } else if (session.isMember() && isServing && ++waiting.tickCount % 3 == 2) {
         // The other members must time the operator too, since only a majority can depose it.
-        context.broadcast(
+        context.broadcastMessage(
             session.participants, new PeerMessage.Deliver(replica.id, waiting.delivery));
       }
     }
@@ -273,9 +274,9 @@ final class InboundChannels {
     }
     int attempt = expectation.tickCount++;
     if (attempt == 1 && expectation.preferredPeer >= 0) {
-      pull(expectation.preferredPeer, source);
+      pullMessages(expectation.preferredPeer, source);
     } else if (attempt >= 1 && epoch.state() == EpochRecord.State.ACTIVE) {
-      pull(
+      pullMessages(
           epoch.members().get((attempt + context.self()) % epoch.members().size()).operator(),
           source);
     }

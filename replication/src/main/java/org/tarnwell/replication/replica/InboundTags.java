@@ -85,7 +85,7 @@ final class InboundTags {
       for (byte[] row : rows) {
         tags.put(row, seatIndex * TAG_BYTES, TAG_BYTES);
       }
-      byMember.put(members.get(seatIndex), Bytes.wrap(tags.array()));
+      byMember.put(members.get(seatIndex), Bytes.wrapArray(tags.array()));
     }
     return byMember;
   }

@@ -61,7 +61,7 @@ final class LedgerHead {
   }
 
   /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
-  void load(Consumer<Execution> listener) {
+  void loadState(Consumer<Execution> listener) {
     clearCaches();
     ledger = null;
     certificate = log.findCertificate(getCertifiedHeight());
@@ -105,9 +105,9 @@ final class LedgerHead {
         && log.getState().backfillHeight() == 0;
   }
 
-  void append(Execution execution, Signature signature) {
+  void appendUpdate(Execution execution, Signature signature) {
     Update update = new Update(execution.header(), signature, execution.body());
-    log.append(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
+    log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
     cacheExecution(execution);
   }
 
@@ -122,7 +122,7 @@ final class LedgerHead {
   }
 
   /** Stores a certificate above the certified height. Returns the executions that it saves. */
-  List<Execution> certify(Certificate next, boolean isOperator) {
+  List<Execution> applyCertificate(Certificate next, boolean isOperator) {
     long height = next.header().height();
     List<Execution> executions =
         List.copyOf(recent.subMap(getCertifiedHeight(), false, height, true).values());
@@ -150,19 +150,19 @@ final class LedgerHead {
     savedResultCount = 0;
   }
 
-  /** Removes the updates above height. The caller must {@link #load} afterwards. */
-  void truncate(long height) {
+  /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
+  void truncateLog(long height) {
     SnapshotManifest manifest = snapshots.findManifest();
     if (manifest != null && manifest.header().height() > height) {
-      snapshots.delete();
-      log.truncate(0);
+      snapshots.deleteSnapshot();
+      log.truncateLog(0);
     } else {
-      log.truncate(height);
+      log.truncateLog(height);
     }
   }
 
   /** Replaces the state with a verified snapshot above the head. */
-  void install(SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
+  void installSnapshot(SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
     log.skipTo(manifest.header());
     draft.commitSnapshot(manifest.header(), manifest.proof());
     clearCaches();
@@ -227,7 +227,7 @@ final class LedgerHead {
   }
 
   /** Returns whether the state is at update or a descendant of it. */
-  boolean contains(UpdateId update) {
+  boolean containsUpdate(UpdateId update) {
     if (ledger == null || update.height() > getHeight()) {
       return false;
     }

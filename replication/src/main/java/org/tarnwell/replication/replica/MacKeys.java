@@ -29,7 +29,7 @@ public final class MacKeys {
   private int requestCount;
 
   public MacKeys(Signer signer) {
-    masterKey = new MacKey(Hashing.hashBytes(signer.sign(new SecretInput(1)).getArray()));
+    masterKey = new MacKey(Hashing.hashBytes(signer.signRecord(new SecretInput(1)).getArray()));
   }
 
   void onTick() {
@@ -62,7 +62,7 @@ public final class MacKeys {
       if (requestTick == null || tickCount - requestTick >= NodeContext.TICKS_PER_BLOCK) {
         requestCount++;
         requestedAtTick.put(verifier, tickCount);
-        context.send(verifier, new PeerMessage.FetchKey(-1));
+        context.sendMessage(verifier, new PeerMessage.FetchKey(-1));
       }
     }
     return key;

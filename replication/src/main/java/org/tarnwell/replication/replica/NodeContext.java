@@ -52,47 +52,48 @@ public record NodeContext(
     return getBlockMicros() / TICKS_PER_BLOCK;
   }
 
-  Signature sign(Record value) {
-    return settings.signer().sign(value);
+  Signature signRecord(Record value) {
+    return settings.signer().signRecord(value);
   }
 
   /** Returns whether a registered operator signed value. */
-  boolean verify(int signer, Record value, Signature signature) {
+  boolean verifySignature(int signer, Record value, Signature signature) {
     OperatorRecord operator = chain.findOperator(signer);
-    return operator != null && settings.verifier().verify(operator.key(), value, signature);
+    return operator != null
+        && settings.verifier().verifySignature(operator.key(), value, signature);
   }
 
-  boolean verify(SignedAttestation signed) {
-    return verify(signed.signer(), signed.attestation(), signed.signature());
+  boolean verifyAttestation(SignedAttestation signed) {
+    return verifySignature(signed.signer(), signed.attestation(), signed.signature());
   }
 
   /** Returns whether operator signed the update's header, and that header commits to its body. */
   boolean isProposedBy(Update update, int operator) {
     UpdateId id = update.header().computeId();
-    return verify(SignedAttestation.createProposal(id, operator, update.signature()))
+    return verifyAttestation(SignedAttestation.createProposal(id, operator, update.signature()))
         && update.hasMatchingBody();
   }
 
   /** Returns whether proof is valid for its epoch as the chain shows it now. */
-  boolean verify(QuorumProof proof) {
+  boolean verifyProof(QuorumProof proof) {
     EpochRecord epoch = chain.findEpoch(proof.header().ledger(), proof.header().epoch());
     return epoch != null && QuorumChecks.isValid(proof, epoch, settings.verifier());
   }
 
   /** Sends message to peer. That may be this node, which can serve both ends of a channel. */
-  public void send(int peer, PeerMessage message) {
+  public void sendMessage(int peer, PeerMessage message) {
     if (peer == self) {
-      host.schedule(0, () -> receiver.accept(self, message));
+      host.scheduleTask(0, () -> receiver.accept(self, message));
     } else {
-      host.send(peer, message);
+      host.sendMessage(peer, message);
     }
   }
 
   /** Sends message to each of peers but this node. */
-  void broadcast(Collection<Integer> peers, PeerMessage message) {
+  void broadcastMessage(Collection<Integer> peers, PeerMessage message) {
     for (int peer : peers) {
       if (peer != self) {
-        host.send(peer, message);
+        host.sendMessage(peer, message);
       }
     }
   }
@@ -102,10 +103,11 @@ public record NodeContext(
     EpochRecord epoch = chain.findCurrentEpoch(ledger);
     OperatorRecord operator = epoch == null ? null : chain.findOperator(epoch.operator());
     if (operator == null) {
-      return Answer.Problem.create(ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
+      return Answer.Problem.createProblem(
+          ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
     }
     if (operator.id() == self) {
-      return Answer.Problem.create(
+      return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE, "ledger=" + ledger + " is changing its operator or quorum");
     }
     return new Answer.Problem(

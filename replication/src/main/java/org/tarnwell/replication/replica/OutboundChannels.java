@@ -51,9 +51,9 @@ final class OutboundChannels {
     tags = new OutboundTags(context);
   }
 
-  void reset() {
+  void resetChannels() {
     unsaved.clear();
-    tags.reset();
+    tags.clearTags();
     channels.clear();
   }
 
@@ -83,12 +83,12 @@ final class OutboundChannels {
       changed.add(channel);
     }
     if (replica.findProposer() != null) {
-      changed.forEach(this::push);
+      changed.forEach(this::pushMessages);
     }
     tags.discardThrough(replica.head.getCertifiedHeight());
   }
 
-  private void push(Channel channel) {
+  private void pushMessages(Channel channel) {
     Head head = channel.saved;
     if (head == null || head.sequence() <= channel.pushedSequence) {
       return;
@@ -97,7 +97,7 @@ final class OutboundChannels {
     if (destination != null) {
       PeerMessage delivery = findDelivery(head, channel.pushedSequence);
       if (delivery != null) {
-        context.send(destination.operator(), delivery);
+        context.sendMessage(destination.operator(), delivery);
       }
       channel.pushedSequence = head.sequence();
     }
@@ -144,7 +144,7 @@ final class OutboundChannels {
           }
           if (!session.isMember()) {
             if (isDueInThisTick(destination)) {
-              push(channel);
+              pushMessages(channel);
             }
           } else if (head.sequence() > channel.noticedSequence
               || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS) {
@@ -157,7 +157,7 @@ final class OutboundChannels {
             channel.noticedAtHeight = chainHeight;
             PeerMessage notice =
                 new PeerMessage.ChannelNotice(destination, replica.id, head.sequence());
-            partners.forEach(partner -> context.send(partner, notice));
+            partners.forEach(partner -> context.sendMessage(partner, notice));
           }
         });
   }
@@ -209,7 +209,7 @@ final class OutboundChannels {
       channel.noticedSequence = 0;
       channel.pushedSequence = 0;
       if (replica.findProposer() != null) {
-        push(channel);
+        pushMessages(channel);
       }
     }
   }

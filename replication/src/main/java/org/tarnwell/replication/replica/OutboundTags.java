@@ -48,7 +48,7 @@ final class OutboundTags {
     this.context = context;
   }
 
-  void reset() {
+  void clearTags() {
     byHeight.clear();
     lastSequences.clear();
   }
@@ -71,7 +71,7 @@ final class OutboundTags {
     if (pending == null || signed.attestation().kind() == Attestation.Kind.VOTE) {
       return List.of();
     }
-    Hash digest = Hashing.hash(signed.attestation());
+    Hash digest = Hashing.hashRecord(signed.attestation());
     List<ChannelTags> created = new ArrayList<>();
     for (int destination : pending.destinations()) {
       EpochRecord epoch = context.chain().findCurrentEpoch(destination);
@@ -81,7 +81,7 @@ final class OutboundTags {
           MacKey key = context.macKeys().findTaggingKey(context, seat.operator());
           tags.put(key == null ? new byte[TAG_BYTES] : key.computeTag(digest, signed.signature()));
         }
-        created.add(new ChannelTags(destination, Bytes.wrap(tags.array())));
+        created.add(new ChannelTags(destination, Bytes.wrapArray(tags.array())));
       }
     }
     return created;

@@ -40,7 +40,7 @@ public final class PeerRequests {
   }
 
   /** Handles message if it is a request or a key, and returns whether it is one. */
-  public boolean handle(int peer, PeerMessage message, @Nullable Replica replica) {
+  public boolean handleRequest(int peer, PeerMessage message, @Nullable Replica replica) {
     switch (message) {
       case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
       case PeerMessage.FetchUpdates fetch ->
@@ -48,10 +48,11 @@ public final class PeerRequests {
       case PeerMessage.FetchHistory fetch ->
           respondAfterSync(peer, () -> archive.findHistory(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
-      case PeerMessage.Invite invite -> respond(peer, () -> findAcceptance(peer, invite));
+      case PeerMessage.Invite invite -> sendResponse(peer, () -> findAcceptance(peer, invite));
       case PeerMessage.ChannelPull pull ->
-          respond(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
-      case PeerMessage.FetchKey _ -> respond(peer, () -> context.macKeys().createResponse(peer));
+          sendResponse(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
+      case PeerMessage.FetchKey _ ->
+          sendResponse(peer, () -> context.macKeys().createResponse(peer));
       case PeerMessage.KeyGrant grant -> context.macKeys().onResponse(peer, grant.key());
       default -> {
         return false;
@@ -61,7 +62,7 @@ public final class PeerRequests {
   }
 
   public void sendBlocks(int peer, long fromHeight) {
-    respond(
+    sendResponse(
         peer,
         () -> {
           List<SignedBlock> blocks = context.chain().listBlocks(fromHeight);
@@ -71,7 +72,7 @@ public final class PeerRequests {
 
   private void sendSnapshotChunk(
       int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
-    Runnable send = () -> respond(peer, () -> archive.findSnapshotChunk(fetch));
+    Runnable send = () -> sendResponse(peer, () -> archive.findSnapshotChunk(fetch));
     if (fetch.height() == 0
         && replica != null
         && admitRequest(peer)
@@ -89,7 +90,7 @@ public final class PeerRequests {
     } else if (remainingPollCount > 0) {
       context
           .host()
-          .schedule(
+          .scheduleTask(
               context.getTickMicros() / SNAPSHOT_POLLS_PER_TICK,
               () -> runAfterSnapshot(replica, remainingPollCount - 1, task));
     }
@@ -110,10 +111,10 @@ public final class PeerRequests {
     return new PeerMessage.Accept(ledger.id(), List.of(acceptance));
   }
 
-  private void respond(int peer, Supplier<@Nullable PeerMessage> createResponse) {
+  private void sendResponse(int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = createWithinBudget(peer, createResponse);
     if (response != null) {
-      context.send(peer, response);
+      context.sendMessage(peer, response);
     }
   }
 
@@ -121,7 +122,7 @@ public final class PeerRequests {
   private void respondAfterSync(int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = createWithinBudget(peer, createResponse);
     if (response != null) {
-      context.host().sync(() -> context.send(peer, response));
+      context.host().syncStore(() -> context.sendMessage(peer, response));
     }
   }
 
@@ -129,7 +130,8 @@ public final class PeerRequests {
       int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = admitRequest(peer) ? createResponse.get() : null;
     if (response != null) {
-      spentBytes.merge(peer, (long) Encoding.encode(PeerMessage.class, response).length, Long::sum);
+      spentBytes.merge(
+          peer, (long) Encoding.encodeValue(PeerMessage.class, response).length, Long::sum);
     }
     return response;
   }

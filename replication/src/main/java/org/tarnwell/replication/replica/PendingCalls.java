@@ -96,22 +96,22 @@ final class PendingCalls {
   }
 
   void awaitRequest(RequestKey key, Consumer<Answer> reply) {
-    requests.add(key, createWaiter(key, reply));
+    requests.addWaiter(key, createWaiter(key, reply));
   }
 
   void awaitCredit(CreditKey key, Consumer<Answer> reply) {
-    credits.add(key, createWaiter(key, reply));
+    credits.addWaiter(key, createWaiter(key, reply));
   }
 
   void awaitNonce(ReadNonce nonce, Call.Read read, Consumer<Answer> reply) {
-    nonces.add(nonce, createWaiter(read, reply));
+    nonces.addWaiter(nonce, createWaiter(read, reply));
   }
 
-  void watch(Call.Watch watch, Consumer<Answer> reply) {
-    watch(createWaiter(watch, reply));
+  void addWatch(Call.Watch watch, Consumer<Answer> reply) {
+    addWatch(createWaiter(watch, reply));
   }
 
-  private void watch(Waiter<Call.Watch> waiter) {
+  private void addWatch(Waiter<Call.Watch> waiter) {
     Call.Watch watch = waiter.value();
     WalletState state =
         Objects.requireNonNull(replica.head.findLedger()).findWallet(watch.wallet());
@@ -121,7 +121,7 @@ final class PendingCalls {
           waiter.reply(),
           null);
     } else {
-      watches.add(watch.wallet(), waiter);
+      watches.addWaiter(watch.wallet(), waiter);
     }
   }
 
@@ -138,7 +138,7 @@ final class PendingCalls {
     if (height <= replica.head.getCertifiedHeight()) {
       reply.accept(createPage(height, capture));
     } else {
-      captured.add(height, createWaiter(capture, reply));
+      captured.addWaiter(height, createWaiter(capture, reply));
     }
   }
 
@@ -146,14 +146,14 @@ final class PendingCalls {
     replica.escalations.onExecuted(execution);
     List<ReadNonce> included = execution.body().nonces();
     for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
-      for (Waiter<Call.Read> waiter : nonces.take(included.get(index))) {
+      for (Waiter<Call.Read> waiter : nonces.takeWaiters(included.get(index))) {
         readAtHead(waiter.value(), waiter.reply(), execution.readsTree().getPath(index));
       }
     }
     if (watches.getCount() > 0) {
       for (Result result : execution.results()) {
         if (result instanceof Result.WalletEntry entry) {
-          watches.take(entry.wallet()).forEach(this::watch);
+          watches.takeWaiters(entry.wallet()).forEach(this::addWatch);
         }
       }
     }
@@ -166,13 +166,13 @@ final class PendingCalls {
           index < results.size() && requests.getCount() + credits.getCount() > 0;
           index++) {
         Result result = results.get(index);
-        answer(requests.take(RequestKey.findForResult(result)), execution, index);
-        answer(credits.take(CreditKey.findForResult(result)), execution, index);
+        answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), execution, index);
+        answerWaiters(credits.takeWaiters(CreditKey.findForResult(result)), execution, index);
       }
     }
     for (long height : captured.listKeys()) {
       if (height <= replica.head.getCertifiedHeight()) {
-        captured.take(height).forEach(waiter -> duePages.add(new DuePage(height, waiter)));
+        captured.takeWaiters(height).forEach(waiter -> duePages.add(new DuePage(height, waiter)));
       }
     }
     answerDuePages();
@@ -193,7 +193,7 @@ final class PendingCalls {
       replica
           .context
           .host()
-          .schedule(
+          .scheduleTask(
               0,
               () -> {
                 sliceScheduled = false;
@@ -203,13 +203,13 @@ final class PendingCalls {
   }
 
   private void failCalls(long timeMicros, Answer.Problem problem) {
-    tables.forEach(table -> table.fail(timeMicros, problem));
+    tables.forEach(table -> table.failWaiters(timeMicros, problem));
     List<DuePage> expired = new ArrayList<>();
     duePages.removeIf(page -> page.waiter().deadlineMicros() <= timeMicros && expired.add(page));
     expired.forEach(page -> page.waiter().reply().accept(problem));
   }
 
-  private <V> void answer(List<Waiter<V>> waiters, Execution execution, int index) {
+  private <V> void answerWaiters(List<Waiter<V>> waiters, Execution execution, int index) {
     if (!waiters.isEmpty()) {
       Answer outcome =
           Objects.requireNonNull(findOutcome(new Location(execution.id().height(), index)));
@@ -249,7 +249,7 @@ final class PendingCalls {
                 rows.getLast().location().height(), rows.getLast().location().index())
             : null;
     if (header == null || rows.size() != through - after || (needsAnchor && anchor == null)) {
-      return Answer.Problem.create(
+      return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE, "this node is fetching the history of ledger=" + replica.id);
     }
     return new Answer.WalletPage(
@@ -262,45 +262,50 @@ final class PendingCalls {
   }
 
   /** Answers the calls for a request that an update did not admit. */
-  void refuse(Request request, Admission admission) {
+  void refuseRequest(Request request, Admission admission) {
     // A duplicate's calls are answered by the first copy's result.
     if (admission != Admission.DUPLICATE) {
       Answer problem = createProblem(request, admission);
-      requests.take(RequestKey.create(request)).forEach(waiter -> waiter.reply().accept(problem));
+      requests
+          .takeWaiters(RequestKey.createKey(request))
+          .forEach(waiter -> waiter.reply().accept(problem));
     }
   }
 
   static Answer.Problem createProblem(Request request, Admission admission) {
     return switch (admission) {
       case EXPIRED ->
-          Answer.Problem.create(ProblemCode.EXPIRED, "expiry=" + request.expiry() + " has passed");
+          Answer.Problem.createProblem(
+              ProblemCode.EXPIRED, "expiry=" + request.expiry() + " has passed");
       case EXPIRY_TOO_FAR ->
-          Answer.Problem.create(
+          Answer.Problem.createProblem(
               ProblemCode.EXPIRY_TOO_FAR,
               "expiry=%d is over %d blocks ahead"
                   .formatted(request.expiry(), Limits.MAX_EXPIRY_BLOCKS));
       case DESTINATION_UNAVAILABLE ->
-          Answer.Problem.create(
+          Answer.Problem.createProblem(
               ProblemCode.DESTINATION_UNAVAILABLE,
               "the recipient's ledger is frozen or too far behind");
       case INVALID ->
-          Answer.Problem.create(ProblemCode.MALFORMED, "the request is not valid on this ledger");
+          Answer.Problem.createProblem(
+              ProblemCode.MALFORMED, "the request is not valid on this ledger");
       case APPLIED, DUPLICATE, UPDATE_FULL ->
-          Answer.Problem.create(ProblemCode.UNAVAILABLE, "the result is not available here yet");
+          Answer.Problem.createProblem(
+              ProblemCode.UNAVAILABLE, "the result is not available here yet");
     };
   }
 
-  void expire() {
+  void expireWaiters() {
     if (getCount() > 0) {
       Answer.Problem problem =
-          Answer.Problem.create(
+          Answer.Problem.createProblem(
               ProblemCode.TIMEOUT, "no result was saved within one block interval");
       failCalls(replica.context.getTimeMicros(), problem);
     }
   }
 
   void failAll(String detail) {
-    Answer.Problem problem = Answer.Problem.create(ProblemCode.UNAVAILABLE, detail);
+    Answer.Problem problem = Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, detail);
     failCalls(Long.MAX_VALUE, problem);
   }
 }

@@ -30,11 +30,11 @@ final class PredictedBase {
   }
 
   /** Asks members once per base. If none sends it, the takeover takes two transactions. */
-  void fetch(UpdateId update, List<Integer> members) {
+  void fetchBase(UpdateId update, List<Integer> members) {
     if (!update.equals(base)) {
       base = update;
       updates = List.of();
-      context.broadcast(
+      context.broadcastMessage(
           members, new PeerMessage.FetchUpdates(replica.id, replica.head.getFinalHeight() + 1));
     }
   }
@@ -81,11 +81,11 @@ final class PredictedBase {
     List<Update> held = isHeld(end) ? updates : List.of();
     base = null;
     updates = List.of();
-    if (!held.isEmpty() && !replica.head.contains(end)) {
+    if (!held.isEmpty() && !replica.head.containsUpdate(end)) {
       if (replica.head.getFinalHeight() < replica.head.getHeight()) {
         replica.rollBack(replica.head.getFinalHeight());
       }
-      held.forEach(update -> replica.ingest.offer(sourcePeer, update, false, Bytes.EMPTY));
+      held.forEach(update -> replica.ingest.offerUpdate(sourcePeer, update, false, Bytes.EMPTY));
     }
   }
 }

@@ -109,12 +109,12 @@ final class Proposer {
     }
     Ledger ledger = replica.head.findLedger();
     for (SignedRequest signed : forward.requests()) {
-      HistoryIndex.RequestKey key = HistoryIndex.RequestKey.create(signed.request());
+      HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
       if (ledger != null
           && !signed.equals(escalated.get(key))
           && ledger.checkRequest(signed.request(), context.chain()) == Admission.APPLIED
           && replica.head.getLog().getIndex().findRequest(key) == null
-          && context.settings().verifier().verify(signed.createCheck())) {
+          && context.settings().verifier().verifySignature(signed.createCheck())) {
         escalated.put(key, signed);
       }
     }
@@ -129,7 +129,7 @@ final class Proposer {
     long height = context.chain().getHeight();
     context
         .host()
-        .schedule(
+        .scheduleTask(
             context.getTickMicros() / 2,
             () -> {
               isHeartbeatDue |= height > chainHeight;
@@ -143,7 +143,7 @@ final class Proposer {
     pacer.onTick();
     QuorumProof.Certificate certificate = takeCertificate(1);
     if (certificate != null) {
-      context.broadcast(
+      context.broadcastMessage(
           replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
     }
     isHeartbeatDue |= ++idleTickCount >= IDLE_TICKS;
@@ -172,12 +172,12 @@ final class Proposer {
       scheduledAtMicros = dueMicros;
       context
           .host()
-          .schedule(
+          .scheduleTask(
               delayMicros,
               () -> {
                 if (scheduledAtMicros == dueMicros) {
                   scheduledAtMicros = Long.MAX_VALUE;
-                  propose();
+                  proposeUpdate();
                 }
               });
     }
@@ -225,7 +225,7 @@ final class Proposer {
                             && status.head().height() >= heightAtRegistration));
   }
 
-  private void propose() {
+  private void proposeUpdate() {
 
     Ledger ledger = replica.head.findLedger();
     if (ledger == null || !canPropose() || !hasWork()) {
@@ -240,7 +240,7 @@ final class Proposer {
     UpdateBuilder builder = ledger.beginUpdate(session.epoch, chainHeight, context.chain());
     escalated.values().removeIf(request -> addRequest(builder, request));
     replica.inbound.addDeliveries(builder, chainHeight);
-    acknowledgements.forEach(source -> builder.add(new Entry.Acknowledge(source)));
+    acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
     while (!requests.isEmpty() && addRequest(builder, requests.getFirst())) {
       requests.removeFirst();
     }
@@ -249,7 +249,7 @@ final class Proposer {
     while (!nonces.isEmpty() && included.size() < Limits.MAX_UPDATE_ENTRIES) {
       included.add(nonces.removeFirst());
     }
-    Execution execution = builder.finish(included, handoverEpoch);
+    Execution execution = builder.finishUpdate(included, handoverEpoch);
     if (EntryChecks.isMostlyFull(execution.body().entries())) {
       fullUpdateHeights.addLast(execution.id().height());
       if (fullUpdateHeights.size() > MAX_FULL_UPDATES_IN_FLIGHT) {
@@ -259,16 +259,17 @@ final class Proposer {
     isHeartbeatDue = false;
     areAcknowledgementsDue = false;
     idleTickCount = 0;
-    Signature signature = session.attest(Attestation.Kind.PROPOSE, execution.id()).signature();
-    replica.append(execution, signature);
+    Signature signature =
+        session.signAttestation(Attestation.Kind.PROPOSE, execution.id()).signature();
+    replica.appendUpdate(execution, signature);
     Update update = new Update(execution.header(), signature, execution.body());
     pacer.onProposed(execution.id().height());
     Map<Integer, Bytes> tags = replica.inboundTags.takeMemberTags(update, session.members);
-    context.host().sync(() -> send(update, tags));
+    context.host().syncStore(() -> sendProposal(update, tags));
     scheduleProposal();
   }
 
-  private void send(Update update, Map<Integer, Bytes> tags) {
+  private void sendProposal(Update update, Map<Integer, Bytes> tags) {
     long height = update.header().height();
     isLocking = !pacer.mayTryUnanimity() || (isLocking && !areAllMembersCosigning());
     if (isLocking) {
@@ -276,7 +277,7 @@ final class Proposer {
     } else {
       context
           .host()
-          .schedule(
+          .scheduleTask(
               pacer.getUnanimityTimeoutMicros(),
               () -> {
                 if (height > Math.max(session.getCertifiedHeight(), lockRequestedHeight)
@@ -286,15 +287,18 @@ final class Proposer {
                       session.members.stream()
                           .filter(member -> session.roster.getVotedHeight(member) < height)
                           .toList();
-                  context.host().log("unanimity_timeout", replica.id, "members=" + slowMembers);
+                  context
+                      .host()
+                      .logEvent("unanimity_timeout", replica.id, "members=" + slowMembers);
                   isLocking = true;
                   requestLock(replica.head.getHeight());
                 }
               });
     }
     tags.forEach(
-        (member, own) -> context.send(member, new PeerMessage.ProposalTags(replica.id, own)));
-    context.broadcast(
+        (member, own) ->
+            context.sendMessage(member, new PeerMessage.ProposalTags(replica.id, own)));
+    context.broadcastMessage(
         replica.listParticipants(),
         new PeerMessage.Propose(
             replica.id,
@@ -318,7 +322,7 @@ final class Proposer {
 
   private void requestLock(long height) {
     lockRequestedHeight = Math.max(lockRequestedHeight, height);
-    context.broadcast(
+    context.broadcastMessage(
         session.members, new PeerMessage.RequestLock(replica.id, session.epoch, height));
   }
 
@@ -343,9 +347,9 @@ final class Proposer {
 
   /** Returns false if the update has no room for the request, which then stays queued. */
   private boolean addRequest(UpdateBuilder builder, SignedRequest request) {
-    Admission admission = builder.add(new Entry.Submission(request));
+    Admission admission = builder.addEntry(new Entry.Submission(request));
     if (admission != Admission.APPLIED && admission != Admission.UPDATE_FULL) {
-      replica.pendingCalls.refuse(request.request(), admission);
+      replica.pendingCalls.refuseRequest(request.request(), admission);
     }
     return admission != Admission.UPDATE_FULL;
   }
@@ -353,14 +357,14 @@ final class Proposer {
   void onCertified(QuorumProof.Certificate certificate) {
     pacer.onCertified(certificate.header().height());
     if (certificate.header().handoverEpoch() != 0) {
-      context.broadcast(
+      context.broadcastMessage(
           replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
-      close();
+      stopProposing();
     }
   }
 
   /** Passes the queued work to this node's proposer of the next epoch, or else refuses it. */
-  void close() {
+  void stopProposing() {
     EpochSession next = replica.findSession(replica.getRecord().nextEpoch() - 1);
     Proposer successor = next == null || next.epoch <= session.epoch ? null : next.proposer;
     if (successor == null) {

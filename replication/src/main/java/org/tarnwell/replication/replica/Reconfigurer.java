@@ -81,15 +81,15 @@ final class Reconfigurer {
     if (isHeartbeat) {
       for (int candidate : new TreeSet<>(invitedAtMicros.keySet())) {
         if (!acceptances.containsKey(candidate)) {
-          context.send(candidate, new PeerMessage.Invite(replica.id, nextEpoch));
+          context.sendMessage(candidate, new PeerMessage.Invite(replica.id, nextEpoch));
         }
       }
     }
-    plans.forEach(this::endorse);
+    plans.forEach(this::endorsePlan);
   }
 
-  void advance() {
-    listPlans().forEach(this::endorse);
+  void endorsePlans() {
+    listPlans().forEach(this::endorsePlan);
   }
 
   void onAcceptances(List<SignedAcceptance> received) {
@@ -101,19 +101,19 @@ final class Reconfigurer {
           && acceptance.epoch() == nextEpoch
           && !signed.equals(held)
           && !excluded.contains(acceptance.operator())
-          && context.verify(acceptance.operator(), acceptance, signed.signature())) {
+          && context.verifySignature(acceptance.operator(), acceptance, signed.signature())) {
         changed = true;
         if (held == null) {
           acceptances.put(acceptance.operator(), signed);
         } else {
           excluded.add(acceptance.operator());
-          context.broadcast(
+          context.broadcastMessage(
               session.members, new PeerMessage.Accept(replica.id, List.of(held, signed)));
         }
       }
     }
     if (changed) {
-      advance();
+      endorsePlans();
     }
   }
 
@@ -141,7 +141,7 @@ final class Reconfigurer {
 
   private List<Plan> listTakeoverPlans() {
     TakeoverOutcome outcome = session.freezer.findOutcome();
-    if (outcome == null || !replica.head.contains(outcome.base())) {
+    if (outcome == null || !replica.head.containsUpdate(outcome.base())) {
       return List.of();
     }
     List<Integer> retained = outcome.retainedMembers().stream().filter(this::isEligible).toList();
@@ -242,7 +242,7 @@ final class Reconfigurer {
     return record != null && record.isEligible();
   }
 
-  private void endorse(Plan plan) {
+  private void endorsePlan(Plan plan) {
     List<SignedAcceptance> seats = new ArrayList<>();
     if (!fillSeats(seats, plan.preferred(), replica.getRecord().quorumSize())
         || !fillSeats(seats, plan.lastResort(), MIN_QUORUM_SIZE)
@@ -260,8 +260,8 @@ final class Reconfigurer {
         new Configuration(
             replica.id, session.epoch, nextEpoch, plan.operator(), seats, plan.base());
     if (!configuration.equals(endorsed.put(plan.operator(), configuration))) {
-      Signature signature = context.sign(configuration);
-      context.broadcast(
+      Signature signature = context.signRecord(configuration);
+      context.broadcastMessage(
           session.participants, new PeerMessage.Endorse(replica.id, configuration, signature));
       session.onOwnEndorsement(configuration, signature);
     }
@@ -301,7 +301,7 @@ final class Reconfigurer {
       }
       Long invitedAt = invitedAtMicros.putIfAbsent(candidate, now);
       if (invitedAt == null) {
-        context.send(candidate, new PeerMessage.Invite(replica.id, nextEpoch));
+        context.sendMessage(candidate, new PeerMessage.Invite(replica.id, nextEpoch));
       }
       if (invitedAt == null || now - invitedAt < context.getTickMicros()) {
         awaitedCount++;

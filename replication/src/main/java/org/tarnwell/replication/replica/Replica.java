@@ -72,7 +72,7 @@ public final class Replica {
     download = new SnapshotDownload(this);
     backfill = new Backfill(this);
     anchorer = new Anchorer(this);
-    reload();
+    reloadState();
   }
 
   /** Applies the chain's current records of this ledger. Called at start and after blocks. */
@@ -85,14 +85,14 @@ public final class Replica {
             .toList();
     for (EpochSession session : List.copyOf(sessions.values())) {
       if (open.stream().noneMatch(epoch -> epoch.epoch() == session.epoch)) {
-        session.close();
+        session.closeSession();
         sessions.remove(session.epoch);
       }
     }
     discardVoidUpdates();
     predictedBase.onChainAdvanced();
     UpdateId start = open.getFirst().start();
-    if (start != null && head.contains(start)) {
+    if (start != null && head.containsUpdate(start)) {
       deferredChecks.discardThrough(start.height());
     }
     for (EpochRecord epoch : open) {
@@ -106,7 +106,7 @@ public final class Replica {
         session.onChainAdvanced(epoch);
       }
     }
-    ingest.drain();
+    ingest.drainCandidates();
     synchronizer.fetchIfBehindChain();
     download.startIfStateless();
     anchorer.onChainAdvanced();
@@ -128,7 +128,7 @@ public final class Replica {
         rollBack(Math.min(own.height() - 1, head.getFinalHeight()));
       } else if (end == null || own.height() < end.height() || own.equals(end)) {
         return;
-      } else if (head.contains(end)) {
+      } else if (head.containsUpdate(end)) {
         rollBack(end.height());
       } else {
         rollBack(Math.min(end.height() - 1, head.getFinalHeight()));
@@ -146,30 +146,30 @@ public final class Replica {
   }
 
   void rollBack(long height) {
-    context.host().log("rollback", id, "from=" + head.getHeight() + " to=" + height);
-    head.truncate(height);
+    context.host().logEvent("rollback", id, "from=" + head.getHeight() + " to=" + height);
+    head.truncateLog(height);
     certificatesAhead.clear();
     pendingCalls.failAll("the node rolled back unsaved updates");
-    reload();
+    reloadState();
   }
 
   /** Rebuilds the state from storage. */
-  void reload() {
-    snapshotter.reset();
-    outbound.reset();
-    head.load(
+  void reloadState() {
+    snapshotter.resetSnapshot();
+    outbound.resetChannels();
+    head.loadState(
         execution -> {
           snapshotter.countUpdate(execution);
           outbound.onExecuted(execution);
         });
-    deferredChecks.reset();
+    deferredChecks.clearChecks();
     outbound.onCertified();
     provenHeight = Math.max(provenHeight, head.getCertifiedHeight());
   }
 
   /** Records an update that the state has just executed. */
-  void append(Execution execution, Signature signature) {
-    head.append(execution, signature);
+  void appendUpdate(Execution execution, Signature signature) {
+    head.appendUpdate(execution, signature);
     snapshotter.onAppended(execution);
     download.onAppended(execution);
     outbound.onExecuted(execution);
@@ -193,12 +193,12 @@ public final class Replica {
             ? header.height() > head.getCertifiedHeight()
                 && !certificatesAhead.containsKey(header.height())
             : session != null && header.height() > session.getProofHeight();
-    if (header.ledger() != id || !isNew || !context.verify(proof)) {
+    if (header.ledger() != id || !isNew || !context.verifyProof(proof)) {
       return;
     }
     if (proof instanceof Certificate certificate) {
       addCertificate(certificate);
-      ingest.drain();
+      ingest.drainCandidates();
     } else if (session != null) {
       session.onProof(proof);
     }
@@ -215,7 +215,7 @@ public final class Replica {
       }
     } else if (header.height() > head.getCertifiedHeight()
         && header.equals(head.findHeader(header.height()))) {
-      List<Execution> saved = head.certify(certificate, findProposer() != null);
+      List<Execution> saved = head.applyCertificate(certificate, findProposer() != null);
       deferredChecks.discardThrough(header.height());
       certificatesAhead.headMap(header.height(), true).clear();
       outbound.onCertified();
@@ -230,7 +230,7 @@ public final class Replica {
       anchorer.onHandover(certificate);
       EpochSession successor = sessions.get(header.handoverEpoch());
       if (successor != null) {
-        successor.resume();
+        successor.resumeSession();
       }
     }
   }
@@ -279,10 +279,10 @@ public final class Replica {
       case PeerMessage.History history -> backfill.onHistory(peer, history);
       case PeerMessage.Deliver deliver -> {
         inboundTags.onDeliver(peer, deliver);
-        deliveryChecks.add(peer, deliver.delivery());
+        deliveryChecks.addDelivery(peer, deliver.delivery());
       }
       case PeerMessage.ChannelNotice notice ->
-          inbound.expect(notice.source(), notice.sequence(), peer);
+          inbound.expectMessages(notice.source(), notice.sequence(), peer);
 
       default -> {
         for (EpochSession session : List.copyOf(sessions.values())) {
@@ -298,7 +298,7 @@ public final class Replica {
     if (session != null
         && session.members.contains(peer)
         && predictedBase.onUpdates(peer, response.updates())) {
-      session.claimant.submit();
+      session.claimant.submitEndorsed();
     }
   }
 
@@ -309,12 +309,12 @@ public final class Replica {
   void offerPushedUpdate(int peer, Update update, Bytes tags) {
     EpochRecord epoch = context.chain().findEpoch(id, update.header().epoch());
     if (epoch != null && findFinalUpdate(epoch) == null) {
-      ingest.offer(peer, update, false, tags);
+      ingest.offerUpdate(peer, update, false, tags);
     }
   }
 
   public void onCall(LedgerCall call, Consumer<Answer> reply) {
-    calls.handle(call, reply);
+    calls.handleCall(call, reply);
   }
 
   public void onPeerReset(int peer) {
@@ -340,22 +340,22 @@ public final class Replica {
     backfill.onTick();
     inbound.onTick();
     outbound.onTick();
-    pendingCalls.expire();
+    pendingCalls.expireWaiters();
     escalations.onTick();
     anchorer.onTick();
   }
 
-  public boolean resign() {
+  public boolean resignLedger() {
     EpochSession session = sessions.get(getRecord().currentEpoch());
-    return session != null && session.resign();
+    return session != null && session.resignLedger();
   }
 
-  public void close() {
+  public void closeReplica() {
     closed = true;
-    sessions.values().forEach(EpochSession::close);
+    sessions.values().forEach(EpochSession::closeSession);
     sessions.clear();
-    download.stop();
-    snapshotter.reset();
+    download.stopDownload();
+    snapshotter.resetSnapshot();
     pendingCalls.failAll("the node left the ledger");
   }
 
@@ -406,7 +406,7 @@ public final class Replica {
     if (ledger == null || header == null) {
       return ledger == null ? null : Ledger.createEmpty(id);
     }
-    return Ledger.restore(header, ledger.createSnapshot());
+    return Ledger.restoreLedger(header, ledger.createSnapshot());
   }
 
   public NodeStatus.ReplicaStatus getStatus() {

@@ -66,7 +66,7 @@ final class Roster {
 
   private void sendStatus(int recipient) {
     Peer peer = getPeer(recipient);
-    context.send(
+    context.sendMessage(
         recipient,
         new PeerMessage.Status(
             replica.id,
@@ -144,10 +144,10 @@ final class Roster {
     if (certificate != null
         && status.certifiedHeight() < certificate.header().height()
         && status.head().height() <= certificate.header().height()) {
-      context.send(sender, new PeerMessage.Certified(replica.id, certificate));
+      context.sendMessage(sender, new PeerMessage.Certified(replica.id, certificate));
     }
     session.fraud.compareHead(sender, status.head());
-    session.resume();
+    session.resumeSession();
   }
 
   /** Updates fetched since the start explain no signature until this process has signed them. */
@@ -171,7 +171,7 @@ final class Roster {
           && update.ledger() == replica.id
           && update.epoch() == session.epoch
           && replica.findFinalUpdate(session.getRecord()) == null
-          && context.verify(signed)) {
+          && context.verifyAttestation(signed)) {
         session.enterAmnesia("a peer holds its signature at height=" + update.height());
       }
     }

@@ -43,7 +43,7 @@ final class SignatureCollector {
   }
 
   /** Adds an attestation that came from its signer. Its signature is checked only when needed. */
-  void add(SignedAttestation signed) {
+  void addAttestation(SignedAttestation signed) {
     long height = signed.attestation().update().height();
     if (height <= session.getCertifiedHeight()
         || height > replica.head.getHeight() + UpdateIngest.WINDOW) {
@@ -75,15 +75,16 @@ final class SignatureCollector {
       return;
     }
     Header header = Objects.requireNonNull(replica.head.findHeader(height));
-    List<NodeSignature> signatures = collect(cosignatures, id, session.thresholds.majority());
+    List<NodeSignature> signatures =
+        collectSignatures(cosignatures, id, session.thresholds.majority());
     if (signatures == null && session.proposer != null) {
-      signatures = collect(prevotes, id, session.members.size());
+      signatures = collectSignatures(prevotes, id, session.members.size());
     }
     if (signatures != null) {
       replica.addCertificate(new QuorumProof.Certificate(header, signatures));
     } else if (session.voter != null && height > session.getProofHeight()) {
 
-      signatures = collect(votes, id, session.thresholds.voteThreshold());
+      signatures = collectSignatures(votes, id, session.thresholds.voteThreshold());
       if (signatures != null) {
         session.onProof(new QuorumProof.Lock(header, signatures));
       }
@@ -91,7 +92,7 @@ final class SignatureCollector {
   }
 
   /** Returns requiredCount valid signatures on id, or null. Invalid ones are dropped. */
-  private @Nullable List<NodeSignature> collect(
+  private @Nullable List<NodeSignature> collectSignatures(
       Map<Long, Map<Integer, Received>> table, UpdateId id, int requiredCount) {
     Map<Integer, Received> bySigner = table.get(id.height());
     if (bySigner == null || bySigner.size() < requiredCount) {
@@ -109,7 +110,7 @@ final class SignatureCollector {
     matching.sort(Comparator.comparing(received -> !received.verified));
     List<NodeSignature> signatures = new ArrayList<>();
     for (Received received : matching) {
-      if (received.verified || context.verify(received.signed)) {
+      if (received.verified || context.verifyAttestation(received.signed)) {
         received.verified = true;
         signatures.add(new NodeSignature(received.signed.signer(), received.signed.signature()));
         if (signatures.size() == requiredCount) {

@@ -78,7 +78,7 @@ final class SnapshotDownload {
 
   void onTick() {
     if (!isNeeded()) {
-      stop();
+      stopDownload();
       attemptCount = 0;
       chunkLimit = INITIAL_CHUNK_LIMIT;
     } else if (peer < 0
@@ -91,7 +91,7 @@ final class SnapshotDownload {
     }
   }
 
-  void stop() {
+  void stopDownload() {
     peer = -1;
     if (transfer != null) {
       transfer.draft().discardChunks();
@@ -100,7 +100,7 @@ final class SnapshotDownload {
   }
 
   private void switchPeer() {
-    stop();
+    stopDownload();
     List<Integer> holders = replica.synchronizer.listHolders();
     if (!holders.isEmpty()) {
       // The operator is first in the list and the busiest, so the members are tried before it.
@@ -118,7 +118,8 @@ final class SnapshotDownload {
 
   private void requestChunk() {
     long height = transfer == null ? 0 : transfer.manifest().header().height();
-    context.send(peer, new PeerMessage.FetchSnapshot(replica.id, height, getNextChunkIndex()));
+    context.sendMessage(
+        peer, new PeerMessage.FetchSnapshot(replica.id, height, getNextChunkIndex()));
   }
 
   private int getNextChunkIndex() {
@@ -144,8 +145,8 @@ final class SnapshotDownload {
     try {
       restored = restoreChunk(transfer, chunk.data());
     } catch (MalformedException exception) {
-      context.host().log("invalid_snapshot", replica.id, "peer=" + sender);
-      stop();
+      context.host().logEvent("invalid_snapshot", replica.id, "peer=" + sender);
+      stopDownload();
       return;
     }
     if (restored == null) {
@@ -154,9 +155,9 @@ final class SnapshotDownload {
       SnapshotStore.Draft draft = transfer.draft();
       transfer = null;
       peer = -1;
-      install(sender, manifest, draft, restored);
+      installSnapshot(sender, manifest, draft, restored);
     } else {
-      stop();
+      stopDownload();
     }
   }
 
@@ -187,17 +188,19 @@ final class SnapshotDownload {
     }
     return proof.getHeader().equals(header)
         && QuorumChecks.isLinked(proof)
-        && context.verify(proof.certificate());
+        && context.verifyProof(proof.certificate());
   }
 
-  private void install(
+  private void installSnapshot(
       int sender, SnapshotManifest accepted, SnapshotStore.Draft draft, Ledger restored) {
-    context.host().log("snapshot_installed", replica.id, "height=" + accepted.header().height());
-    replica.head.install(accepted, draft, restored);
+    context
+        .host()
+        .logEvent("snapshot_installed", replica.id, "height=" + accepted.header().height());
+    replica.head.installSnapshot(accepted, draft, restored);
     policy.onSnapshotInstalled();
-    replica.snapshotter.reset();
-    replica.outbound.reset();
-    replica.deferredChecks.reset();
+    replica.snapshotter.resetSnapshot();
+    replica.outbound.resetChannels();
+    replica.deferredChecks.clearChecks();
     if (accepted.proof() != null) {
       replica.addCertificate(accepted.proof().certificate());
     }

@@ -63,7 +63,7 @@ final class Snapshotter {
     this.replica = replica;
   }
 
-  void reset() {
+  void resetSnapshot() {
     replayWork = 0;
     fingerprintCount = 0;
     if (pending != null) {
@@ -94,7 +94,7 @@ final class Snapshotter {
             Math.max(MAX_REPLAY_WORK, snapshotBytes / MAX_BYTES_PER_WORK));
     if (pending == null
         && replayWork >= threshold + threshold * (replica.context.self() % 17) / 32) {
-      create();
+      createSnapshot();
     }
   }
 
@@ -104,7 +104,7 @@ final class Snapshotter {
     boolean isOld =
         replayWork > REFRESH_WORK && replica.context.getTimeMicros() >= freshUntilMicros;
     if (pending == null && (isOld || replica.head.getSnapshots().findManifest() == null)) {
-      create();
+      createSnapshot();
     }
     return prioritizeSnapshot();
   }
@@ -119,7 +119,7 @@ final class Snapshotter {
         < replica.context.getTickMicros() / 2;
   }
 
-  private void create() {
+  private void createSnapshot() {
     Ledger ledger = replica.head.findLedger();
     Header header = ledger == null ? null : ledger.getHead();
     if (ledger != null && header != null) {
@@ -143,7 +143,7 @@ final class Snapshotter {
       replica
           .context
           .host()
-          .schedule(
+          .scheduleTask(
               snapshot.isUrgent ? URGENT_CHUNK_PAUSE_MICROS : CHUNK_PAUSE_MICROS,
               () -> writeChunk(snapshot));
     } else {

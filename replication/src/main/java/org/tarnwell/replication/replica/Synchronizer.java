@@ -65,7 +65,7 @@ final class Synchronizer {
         && !isAwaiting()
         && !replica.ingest.isBusy()
         && isHolder(peer)) {
-      fetch(peer);
+      fetchUpdates(peer);
     }
   }
 
@@ -78,7 +78,7 @@ final class Synchronizer {
 
   private void fetchFromNextHolder() {
     List<Integer> holders = listHolders();
-    fetch(holders.get(Math.floorMod(holderIndex++, holders.size())));
+    fetchUpdates(holders.get(Math.floorMod(holderIndex++, holders.size())));
   }
 
   private boolean isBehindChain() {
@@ -128,7 +128,7 @@ final class Synchronizer {
       fetchFromNextHolder();
     } else if (!ahead.isEmpty()) {
       lastTickPeer = Objects.requireNonNullElse(ahead.higher(lastTickPeer), ahead.first());
-      fetch(lastTickPeer);
+      fetchUpdates(lastTickPeer);
     }
   }
 
@@ -137,7 +137,7 @@ final class Synchronizer {
         && context.getTimeMicros() - requestedAtMicros < context.getTickMicros() * 9 / 10;
   }
 
-  private void fetch(int peer) {
+  private void fetchUpdates(int peer) {
     // Updates that the snapshot covers would only take time from its download.
     if (replica.head.findLedger() == null || replica.download.isTransferring()) {
       return;
@@ -146,7 +146,8 @@ final class Synchronizer {
     awaitedPeer = peer;
     requestedAtMicros = context.getTimeMicros();
     claimedHeights.remove(peer);
-    context.send(peer, new PeerMessage.FetchUpdates(replica.id, replica.head.getHeight() + 1));
+    context.sendMessage(
+        peer, new PeerMessage.FetchUpdates(replica.id, replica.head.getHeight() + 1));
   }
 
   void onUpdates(int peer, PeerMessage.Updates response) {
@@ -168,7 +169,7 @@ final class Synchronizer {
     }
     long heightBefore = replica.head.getHeight();
     for (int index = 0; index < updates.size(); index++) {
-      replica.ingest.offer(peer, updates.get(index), saved[index], Bytes.EMPTY);
+      replica.ingest.offerUpdate(peer, updates.get(index), saved[index], Bytes.EMPTY);
     }
     if (peer == awaitedPeer
         && (replica.head.getHeight() > heightBefore || replica.ingest.isBusy())) {
@@ -183,7 +184,7 @@ final class Synchronizer {
     if (continuationPeer != NO_PEER && !replica.ingest.isBusy()) {
       int peer = continuationPeer;
       continuationPeer = NO_PEER;
-      fetch(peer);
+      fetchUpdates(peer);
     }
   }
 

@@ -77,7 +77,7 @@ final class UpdateIngest {
    * @param saved whether a verified certificate covers it, so that its entries need no checks
    * @param tags see {@link PeerMessage.ProposalTags}
    */
-  void offer(int peer, Update update, boolean saved, Bytes tags) {
+  void offerUpdate(int peer, Update update, boolean saved, Bytes tags) {
     Header header = update.header();
     EpochRecord epoch = context.chain().findEpoch(replica.id, header.epoch());
     if (header.ledger() != replica.id || epoch == null || header.height() < 1) {
@@ -90,7 +90,7 @@ final class UpdateIngest {
     // Before the duplicate check: the update may have been held since before the base was decided.
     if (header.height() == replica.head.getHeight() + 1
         && !header.parent().equals(replica.head.getId().hash())
-        && context.verify(proposal)) {
+        && context.verifyAttestation(proposal)) {
       replica.synchronizer.onUnlinked(id);
     }
     long headHeight = replica.head.getHeight();
@@ -130,14 +130,14 @@ final class UpdateIngest {
         new Candidate(update, proposal, saved ? Stage.VERIFIED : Stage.WAITING_FOR_CHAIN);
     candidate.tags = tags;
     if (byParent.size() >= UNMETERED_CANDIDATES) {
-      candidate.meteredBytes = Encoding.encode(UpdateBody.class, update.body()).length;
+      candidate.meteredBytes = Encoding.encodeValue(UpdateBody.class, update.body()).length;
     }
     byParent.put(header.parent(), candidate);
     beginChecks(candidate);
     if (!header.parent().equals(replica.head.getId().hash()) && !holdsCandidate(header.parent())) {
       replica.synchronizer.fetchNow(peer, header.height());
     }
-    drain();
+    drainCandidates();
   }
 
   private boolean holdsCandidate(Hash hash) {
@@ -172,7 +172,7 @@ final class UpdateIngest {
     candidate.stage = Stage.VERIFYING;
     context
         .host()
-        .verify(
+        .verifySignatures(
             checks,
             passed -> {
               int firstFailed = passed.nextClearBit(0);
@@ -181,7 +181,7 @@ final class UpdateIngest {
               } else {
                 candidate.stage = firstFailed < checks.size() ? Stage.BAD_DELIVERY : Stage.VERIFIED;
               }
-              drain();
+              drainCandidates();
             });
   }
 
@@ -196,7 +196,7 @@ final class UpdateIngest {
   }
 
   /** Executes every candidate that is ready and extends the head. */
-  void drain() {
+  void drainCandidates() {
     if (draining || replica.isClosed()) {
       return;
     }
@@ -238,7 +238,7 @@ final class UpdateIngest {
     }
     byParent.remove(header.parent());
     if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
-      reject(
+      rejectUpdate(
           candidate.update, candidate.proposal, "an entry's signature or the handover is invalid");
       return false;
     }
@@ -252,18 +252,19 @@ final class UpdateIngest {
     if (execution == null) {
       return false;
     }
-    replica.deferredChecks.add(candidate.update, candidate.proposal, candidate.deferredChecks);
-    replica.append(execution, candidate.update.signature());
+    replica.deferredChecks.addChecks(
+        candidate.update, candidate.proposal, candidate.deferredChecks);
+    replica.appendUpdate(execution, candidate.update.signature());
     return true;
   }
 
   /** Returns null, with the state reloaded, if the update is invalid. */
   private @Nullable Execution executeOrReject(Ledger ledger, Candidate candidate) {
     try {
-      return ledger.execute(candidate.update, context.chain());
+      return ledger.executeUpdate(candidate.update, context.chain());
     } catch (InvalidUpdateException exception) {
-      replica.reload();
-      reject(candidate.update, candidate.proposal, String.valueOf(exception.getMessage()));
+      replica.reloadState();
+      rejectUpdate(candidate.update, candidate.proposal, String.valueOf(exception.getMessage()));
       return null;
     }
   }
@@ -279,7 +280,7 @@ final class UpdateIngest {
       return;
     }
     if (executeOrReject(ledger, candidate) != null) {
-      replica.reload();
+      replica.reloadState();
       session.fraud.onInvalidDelivery(candidate.update);
     }
   }
@@ -310,9 +311,11 @@ final class UpdateIngest {
         && successor.registeredAt() <= header.chainHeight();
   }
 
-  void reject(Update update, SignedAttestation proposal, String reason) {
+  void rejectUpdate(Update update, SignedAttestation proposal, String reason) {
     UpdateId id = proposal.attestation().update();
-    context.host().log("invalid_update", replica.id, "height=" + id.height() + " reason=" + reason);
+    context
+        .host()
+        .logEvent("invalid_update", replica.id, "height=" + id.height() + " reason=" + reason);
     addBounded(invalidHashes, id.hash());
     EpochSession session = replica.findSession(id.epoch());
     if (session != null) {

@@ -47,11 +47,11 @@ final class Voter {
 
   void requestLock(long throughHeight) {
     lockRequestedHeight = Math.max(lockRequestedHeight, throughHeight);
-    vote();
+    sendVotes();
   }
 
   /** Prevotes or votes for the updates up to the head, and co-signs those up to the lock. */
-  void vote() {
+  void sendVotes() {
     if (!session.canAttest() || replica.head.getId().epoch() != session.epoch) {
       return;
     }
@@ -77,7 +77,7 @@ final class Voter {
     cosignSyncHeight = Math.max(cosignSyncHeight, lockedHeight);
     context
         .host()
-        .sync(
+        .syncStore(
             () -> {
               attestThrough(Kind.VOTE, voteHeight);
               attestThrough(Kind.PREVOTE, prevoteHeight);
@@ -109,13 +109,13 @@ final class Voter {
       if (id == null || id.epoch() != session.epoch || height <= getHeight(kind)) {
         continue;
       }
-      SignedAttestation signed = session.attest(kind, id);
+      SignedAttestation signed = session.signAttestation(kind, id);
       newest.put(kind, signed);
       List<Integer> recipients = kind == Kind.VOTE ? session.members : List.of(session.operator);
-      context.broadcast(
+      context.broadcastMessage(
           recipients,
           new PeerMessage.Attest(replica.id, signed, replica.outbound.tags.createTags(signed)));
-      session.collector.add(signed);
+      session.collector.addAttestation(signed);
     }
   }
 
@@ -129,7 +129,7 @@ final class Voter {
     SignedAttestation prevote = newest.get(Kind.PREVOTE);
     if (prevote != null && getHeight(Kind.PREVOTE) > sharedPrevoteHeight) {
       sharedPrevoteHeight = getHeight(Kind.PREVOTE);
-      context.broadcast(session.members, new PeerMessage.Attest(replica.id, prevote));
+      context.broadcastMessage(session.members, new PeerMessage.Attest(replica.id, prevote));
     }
   }
 
@@ -145,12 +145,12 @@ final class Voter {
     requestLock(head.height());
 
     if (session.findProof() instanceof QuorumProof.Lock lock) {
-      context.broadcast(session.members, new PeerMessage.Certified(replica.id, lock));
+      context.broadcastMessage(session.members, new PeerMessage.Certified(replica.id, lock));
     }
     for (Kind kind : List.of(Kind.VOTE, Kind.COSIGN)) {
       SignedAttestation signed = newest.get(kind);
       if (signed != null && getHeight(kind) > session.getCertifiedHeight()) {
-        context.broadcast(session.participants, new PeerMessage.Attest(replica.id, signed));
+        context.broadcastMessage(session.participants, new PeerMessage.Attest(replica.id, signed));
       }
     }
   }

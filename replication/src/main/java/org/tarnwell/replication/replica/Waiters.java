@@ -17,13 +17,13 @@ final class Waiters<K, V> {
   private final Map<K, List<Waiter<V>>> byKey = new LinkedHashMap<>();
   private int count;
 
-  void add(K key, Waiter<V> waiter) {
+  void addWaiter(K key, Waiter<V> waiter) {
     byKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(waiter);
     count++;
   }
 
   /** Removes and returns the calls that wait for key. */
-  List<Waiter<V>> take(@Nullable K key) {
+  List<Waiter<V>> takeWaiters(@Nullable K key) {
     List<Waiter<V>> waiters = key == null || count == 0 ? null : byKey.remove(key);
     if (waiters == null) {
       return List.of();
@@ -41,7 +41,7 @@ final class Waiters<K, V> {
   }
 
   /** Answers with problem the calls whose deadline is at or before timeMicros. */
-  void fail(long timeMicros, Answer.Problem problem) {
+  void failWaiters(long timeMicros, Answer.Problem problem) {
     List<Waiter<V>> expired = new ArrayList<>();
     for (Iterator<List<Waiter<V>>> lists = byKey.values().iterator(); lists.hasNext(); ) {
       List<Waiter<V>> waiters = lists.next();

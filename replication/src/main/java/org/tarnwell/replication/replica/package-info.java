@@ -34,7 +34,7 @@
  *       certificates to the chain.
  * </ul>
  *
- * <p>A signature that depends on a write is sent from a {@code NodeHost.sync} callback. Other
+ * <p>A signature that depends on a write is sent from a {@code NodeHost.syncStore} callback. Other
  * events can run before any callback, so it must check its preconditions again.
  */
 package org.tarnwell.replication.replica;

@@ -31,7 +31,7 @@ public final class HistoryIndex {
     /** Returns the request whose outcome is result, or null if it is no outcome. */
     public static @Nullable RequestKey findForResult(Result result) {
       return switch (result) {
-        case Result.Rejection rejection -> create(rejection.request());
+        case Result.Rejection rejection -> createKey(rejection.request());
         case Result.WalletEntry entry ->
             switch (entry.type()) {
               case OPEN, DEBIT, WITHDRAWAL, LIQUIDITY_RELEASE ->
@@ -42,7 +42,7 @@ public final class HistoryIndex {
       };
     }
 
-    public static RequestKey create(Request request) {
+    public static RequestKey createKey(Request request) {
       return new RequestKey(request.wallet().key(), request.id());
     }
   }
@@ -91,7 +91,7 @@ public final class HistoryIndex {
     for (int index = 0; index < results.size(); index++) {
       RequestKey request = RequestKey.findForResult(results.get(index));
       if (request != null) {
-        store.put(
+        store.putValue(
             createRequestKey(request),
             ByteBuffer.allocate(Long.BYTES)
                 .putLong(new Location(height, index).packBits())
@@ -144,13 +144,13 @@ public final class HistoryIndex {
       }
       RequestKey request = RequestKey.findForResult(result);
       if (request != null) {
-        store.delete(createRequestKey(request));
+        store.deleteKey(createRequestKey(request));
       }
     }
   }
 
   public @Nullable Location findRequest(RequestKey request) {
-    byte[] value = store.get(createRequestKey(request));
+    byte[] value = store.getValue(createRequestKey(request));
     return value == null ? null : Location.unpackBits(ByteBuffer.wrap(value).getLong());
   }
 

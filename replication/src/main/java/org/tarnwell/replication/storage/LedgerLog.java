@@ -52,7 +52,7 @@ public final class LedgerLog {
     this.ledger = ledger;
     this.results = new ResultStore(rows, ledger);
     this.index = new HistoryIndex(store, ledger, results);
-    State stored = rows.find(State.class, Table.LOG_STATE.createKey(ledger));
+    State stored = rows.findRow(State.class, Table.LOG_STATE.createKey(ledger));
     this.state = stored == null ? new State(0, 0, 0, Hash.ZERO, 0, 0) : stored;
   }
 
@@ -75,7 +75,7 @@ public final class LedgerLog {
     return results;
   }
 
-  public void append(ExecutedUpdate executed, MerkleTree resultsTree) {
+  public void appendUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
     long height = executed.update().header().height();
     if (height != state.headHeight() + 1) {
       throw new IllegalStateException(
@@ -90,22 +90,22 @@ public final class LedgerLog {
   /** Stores a verified certificate of an update in this log. */
   public void addCertificate(Certificate certificate) {
     long height = certificate.header().height();
-    rows.put(Certificate.class, Table.CERTIFICATE.createKey(ledger, height), certificate);
+    rows.putRow(Certificate.class, Table.CERTIFICATE.createKey(ledger, height), certificate);
     if (height > state.certifiedHeight()) {
       setHeights(state.headHeight(), height);
     }
   }
 
   /** Removes the updates above height. */
-  public void truncate(long height) {
+  public void truncateLog(long height) {
     getIndex().storeOpenRuns();
-    headerProofs.clear();
+    headerProofs.clearEntries();
     for (long removed = state.headHeight(); removed > height; removed--) {
       List<Result> removedResults = results.listResults(removed);
       index.removeResults(removedResults);
       results.deleteResults(removed, removedResults.size());
       for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
-        rows.delete(table.createKey(ledger, removed));
+        rows.deleteRow(table.createKey(ledger, removed));
       }
     }
     long certifiedHeight = Math.min(height, state.certifiedHeight());
@@ -115,26 +115,26 @@ public final class LedgerLog {
     setHeights(Math.min(height, state.headHeight()), certifiedHeight);
   }
 
-  /** Moves the head forward to a snapshot's header, leaving a gap for {@link #backfill}. */
+  /** Moves the head forward to a snapshot's header, leaving a gap for {@link #backfillUpdate}. */
   public void skipTo(Header header) {
     long floor = state.backfillHeight() > 0 ? state.backfillFloor() : state.certifiedHeight();
-    truncate(state.certifiedHeight());
-    rows.put(
+    truncateLog(state.certifiedHeight());
+    rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, header.height()),
-        new SignedHeader(header, Signature.wrap(new byte[64])));
+        new SignedHeader(header, Signature.wrapArray(new byte[64])));
     setState(
         new State(
             header.height(),
             state.certifiedHeight(),
             header.height(),
-            Hashing.hash(header),
+            Hashing.hashRecord(header),
             floor,
             header.height()));
   }
 
   /** Stores the verified update at backfillHeight. */
-  public void backfill(ExecutedUpdate executed, MerkleTree resultsTree) {
+  public void backfillUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
     putUpdate(executed, resultsTree);
     Header header = executed.update().header();
     // The head's index keeps its open runs in order of height, so older results get their own.
@@ -153,7 +153,7 @@ public final class LedgerLog {
   }
 
   public @Nullable SignedHeader findHeader(long height) {
-    return rows.find(SignedHeader.class, Table.HEADER.createKey(ledger, height));
+    return rows.findRow(SignedHeader.class, Table.HEADER.createKey(ledger, height));
   }
 
   public @Nullable Update findUpdate(long height) {
@@ -178,25 +178,25 @@ public final class LedgerLog {
         height != toHeight + step && byteCount < maxBytes;
         height += step) {
       SignedHeader header = findHeader(height);
-      byte[] bytes = store.get(Table.BODY.createKey(ledger, height));
+      byte[] bytes = store.getValue(Table.BODY.createKey(ledger, height));
       if (header == null || bytes == null) {
         break;
       }
       byteCount += bytes.length;
       updates.add(
           new Update(
-              header.header(), header.signature(), Encoding.decode(UpdateBody.class, bytes)));
+              header.header(), header.signature(), Encoding.decodeValue(UpdateBody.class, bytes)));
     }
     return updates;
   }
 
   public @Nullable Certificate findCertificate(long height) {
-    return rows.find(Certificate.class, Table.CERTIFICATE.createKey(ledger, height));
+    return rows.findRow(Certificate.class, Table.CERTIFICATE.createKey(ledger, height));
   }
 
   /** Returns up to limit stored certificates with fromHeight <= height <= toHeight. */
   public List<Certificate> listCertificates(long fromHeight, long toHeight, int limit) {
-    return rows.scan(
+    return rows.scanRows(
         Certificate.class,
         Table.CERTIFICATE.createKey(ledger, fromHeight),
         Table.CERTIFICATE.createKey(ledger, toHeight + 1),
@@ -227,11 +227,11 @@ public final class LedgerLog {
   private void putUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
     Update update = executed.update();
     long height = update.header().height();
-    rows.put(
+    rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, height),
         new SignedHeader(update.header(), update.signature()));
-    rows.put(UpdateBody.class, Table.BODY.createKey(ledger, height), update.body());
+    rows.putRow(UpdateBody.class, Table.BODY.createKey(ledger, height), update.body());
     results.putResults(height, executed.results(), resultsTree);
     index.addRequests(height, executed.results());
   }
@@ -251,6 +251,6 @@ public final class LedgerLog {
 
   private void setState(State next) {
     state = next;
-    rows.put(State.class, Table.LOG_STATE.createKey(ledger), next);
+    rows.putRow(State.class, Table.LOG_STATE.createKey(ledger), next);
   }
 }

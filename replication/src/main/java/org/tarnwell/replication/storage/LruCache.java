@@ -36,7 +36,7 @@ final class LruCache<K, V> {
     }
   }
 
-  void clear() {
+  void clearEntries() {
     entries.clear();
   }
 }

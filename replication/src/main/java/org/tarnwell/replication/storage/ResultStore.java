@@ -47,7 +47,7 @@ public final class ResultStore {
   void putResults(long height, List<Result> results, MerkleTree tree) {
     for (int start = 0; start < results.size(); start += BLOCK_RESULTS) {
       List<Hash> siblings = tree.getPath(start).siblings();
-      rows.put(
+      rows.putRow(
           Block.class,
           createKey(height, start),
           new Block(
@@ -57,10 +57,10 @@ public final class ResultStore {
   }
 
   void deleteResults(long height, int resultCount) {
-    blocks.clear();
-    trees.clear();
+    blocks.clearEntries();
+    trees.clearEntries();
     for (int start = 0; start < resultCount; start += BLOCK_RESULTS) {
-      rows.delete(createKey(height, start));
+      rows.deleteRow(createKey(height, start));
     }
   }
 
@@ -68,7 +68,7 @@ public final class ResultStore {
   List<Result> listResults(long height) {
     List<Result> results = new ArrayList<>();
     do {
-      Block block = rows.find(Block.class, createKey(height, results.size()));
+      Block block = rows.findRow(Block.class, createKey(height, results.size()));
       if (block == null) {
         break;
       }
@@ -106,7 +106,7 @@ public final class ResultStore {
   private @Nullable Block findBlock(Location location) {
     return blocks.loadValue(
         getBlockStart(location),
-        () -> rows.find(Block.class, createKey(location.height(), location.index())));
+        () -> rows.findRow(Block.class, createKey(location.height(), location.index())));
   }
 
   private static Location getBlockStart(Location location) {

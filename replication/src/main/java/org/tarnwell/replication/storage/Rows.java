@@ -14,24 +14,24 @@ public final class Rows {
     this.store = store;
   }
 
-  public <T> @Nullable T find(Class<T> type, byte[] key) {
-    byte[] value = store.get(key);
-    return value == null ? null : Encoding.decode(type, value);
+  public <T> @Nullable T findRow(Class<T> type, byte[] key) {
+    byte[] value = store.getValue(key);
+    return value == null ? null : Encoding.decodeValue(type, value);
   }
 
-  public <T> void put(Class<T> type, byte[] key, T value) {
-    store.put(key, Encoding.encode(type, value));
+  public <T> void putRow(Class<T> type, byte[] key, T value) {
+    store.putValue(key, Encoding.encodeValue(type, value));
   }
 
-  public void delete(byte[] key) {
-    store.delete(key);
+  public void deleteRow(byte[] key) {
+    store.deleteKey(key);
   }
 
   /** Returns up to limit values with fromKey <= key < toKey. */
-  public <T> List<T> scan(Class<T> type, byte[] fromKey, byte[] toKey, int limit) {
+  public <T> List<T> scanRows(Class<T> type, byte[] fromKey, byte[] toKey, int limit) {
     List<T> values = new ArrayList<>();
-    for (Store.Row row : store.scan(fromKey, toKey, limit)) {
-      values.add(Encoding.decode(type, row.value().getArray()));
+    for (Store.Row row : store.scanRange(fromKey, toKey, limit)) {
+      values.add(Encoding.decodeValue(type, row.value().getArray()));
     }
     return values;
   }

@@ -101,7 +101,7 @@ final class SequenceIndex<K> {
       byte[] fromKey = createKey(owner, firstSequence, 0);
       byte[] toKey = createKey(owner, firstSequence + count - 1 + MAX_RUN_LENGTH, 0);
       while (missingCount > 0) {
-        List<Store.Row> rows = store.scan(fromKey, toKey, missingCount);
+        List<Store.Row> rows = store.scanRange(fromKey, toKey, missingCount);
         if (rows.isEmpty()) {
           return null;
         }
@@ -123,10 +123,10 @@ final class SequenceIndex<K> {
 
   /** Removes the owner's numbers from sequence on. No run may be open. */
   void removeFrom(K owner, long sequence) {
-    recentRuns.clear();
+    recentRuns.clearEntries();
     byte[] toKey = createKey(owner, Long.MAX_VALUE, 0);
-    for (Store.Row row : store.scan(createKey(owner, sequence, 0), toKey, Integer.MAX_VALUE)) {
-      store.delete(row.key().getArray());
+    for (Store.Row row : store.scanRange(createKey(owner, sequence, 0), toKey, Integer.MAX_VALUE)) {
+      store.deleteKey(row.key().getArray());
       Run run = decodeRun(row);
       if (run.firstSequence < sequence) {
         run.length = (int) (sequence - run.firstSequence);
@@ -154,7 +154,7 @@ final class SequenceIndex<K> {
   private void storeRun(K owner, Run run) {
     ByteBuffer value = ByteBuffer.allocate(run.length * Long.BYTES);
     value.asLongBuffer().put(run.locations, 0, run.length);
-    store.put(createKey(owner, run.getLastSequence(), run.length), value.array());
+    store.putValue(createKey(owner, run.getLastSequence(), run.length), value.array());
   }
 
   private static Run decodeRun(Store.Row row) {

@@ -30,14 +30,14 @@ public final class SnapshotStore {
     }
 
     public void addChunk(Bytes chunk) {
-      store.put(createKey(slot, chunkCount++), chunk.getArray());
+      store.putValue(createKey(slot, chunkCount++), chunk.getArray());
     }
 
     /** Makes the added chunks the ledger's snapshot of the state after header. */
     public void commitSnapshot(Header header, @Nullable HeaderProof proof) {
-      delete();
+      deleteSnapshot();
       committed = new Committed(new SnapshotManifest(header, proof, chunkCount), slot);
-      rows.put(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger), committed);
+      rows.putRow(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger), committed);
     }
 
     public void discardChunks() {
@@ -55,7 +55,7 @@ public final class SnapshotStore {
     this.store = store;
     this.rows = new Rows(store);
     this.ledger = ledger;
-    committed = rows.find(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger));
+    committed = rows.findRow(Committed.class, Table.SNAPSHOT_MANIFEST.createKey(ledger));
     if (committed != null) {
       usedSlots.set(committed.slot());
     }
@@ -66,11 +66,12 @@ public final class SnapshotStore {
   }
 
   public Bytes getChunk(int chunkIndex) {
-    byte[] chunk = committed == null ? null : store.get(createKey(committed.slot(), chunkIndex));
+    byte[] chunk =
+        committed == null ? null : store.getValue(createKey(committed.slot(), chunkIndex));
     if (chunk == null) {
       throw new IllegalStateException("ledger=" + ledger + " lacks snapshot chunk=" + chunkIndex);
     }
-    return Bytes.wrap(chunk);
+    return Bytes.wrapArray(chunk);
   }
 
   public Draft createDraft() {
@@ -79,17 +80,17 @@ public final class SnapshotStore {
     return new Draft(slot);
   }
 
-  public void delete() {
+  public void deleteSnapshot() {
     if (committed != null) {
       releaseSlot(committed.slot(), committed.manifest().chunkCount());
-      store.delete(Table.SNAPSHOT_MANIFEST.createKey(ledger));
+      store.deleteKey(Table.SNAPSHOT_MANIFEST.createKey(ledger));
       committed = null;
     }
   }
 
   private void releaseSlot(int slot, int chunkCount) {
     for (int index = 0; index < chunkCount; index++) {
-      store.delete(createKey(slot, index));
+      store.deleteKey(createKey(slot, index));
     }
     usedSlots.clear(slot);
   }

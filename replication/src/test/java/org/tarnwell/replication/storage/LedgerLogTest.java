@@ -73,7 +73,7 @@ final class LedgerLogTest {
     assertThat(log.getIndex().listHistory(busiest, 0, histories.get(busiest).size())).isEmpty();
     while (log.getState().backfillHeight() > 0) {
       ExecutedUpdate update = updates.get((int) log.getState().backfillHeight() - 1);
-      log.backfill(update, ResultStore.createTree(update.results()));
+      log.backfillUpdate(update, ResultStore.createTree(update.results()));
     }
     log = new LedgerLog(store, 0);
     checkEverything();
@@ -88,11 +88,11 @@ final class LedgerLogTest {
   }
 
   private void appendUpdate(ExecutedUpdate update) {
-    log.append(update, ResultStore.createTree(update.results()));
+    log.appendUpdate(update, ResultStore.createTree(update.results()));
   }
 
   private void rollBack(int height) {
-    log.truncate(height);
+    log.truncateLog(height);
     histories.values().forEach(rows -> rows.removeIf(row -> row.location().height() > height));
     while (!credits.isEmpty()
         && (credits.getLast() == null || credits.getLast().height() > height)) {
@@ -195,13 +195,13 @@ final class LedgerLogTest {
     Update update =
         new Update(
             header,
-            Signature.wrap(new byte[Signature.LENGTH]),
+            Signature.wrapArray(new byte[Signature.LENGTH]),
             new UpdateBody(List.of(), List.of()));
     updates.add(new ExecutedUpdate(update, results));
     return updates.getLast();
   }
 
   private static PublicKey createKey(int index) {
-    return PublicKey.wrap(ByteBuffer.allocate(PublicKey.LENGTH).putInt(index).array());
+    return PublicKey.wrapArray(ByteBuffer.allocate(PublicKey.LENGTH).putInt(index).array());
   }
 }

@@ -13,25 +13,25 @@ final class MemoryStore implements Store {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] getValue(byte[] key) {
     return rows.get(key);
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
+  public void putValue(byte[] key, byte[] value) {
     rows.put(key, value);
   }
 
   @Override
-  public void delete(byte[] key) {
+  public void deleteKey(byte[] key) {
     rows.remove(key);
   }
 
   @Override
-  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+  public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
     return rows.subMap(fromKey, toKey).entrySet().stream()
         .limit(limit)
-        .map(row -> new Row(Bytes.wrap(row.getKey()), Bytes.wrap(row.getValue())))
+        .map(row -> new Row(Bytes.wrapArray(row.getKey()), Bytes.wrapArray(row.getValue())))
         .toList();
   }
 }

@@ -18,7 +18,7 @@ final class SnapshotStoreTest {
   @Test
   void unfinishedSnapshotLeavesTheCommittedOneIntact() {
     for (int height = 1; height <= 4; height++) {
-      List<Bytes> chunks = Collections.nCopies(5 - height, Bytes.wrap(new byte[height]));
+      List<Bytes> chunks = Collections.nCopies(5 - height, Bytes.wrapArray(new byte[height]));
       SnapshotStore snapshots = new SnapshotStore(store, 0);
       SnapshotStore.Draft draft = snapshots.createDraft();
       chunks.forEach(draft::addChunk);
@@ -33,11 +33,11 @@ final class SnapshotStoreTest {
   void concurrentDraftsKeepTheirOwnChunks() {
     SnapshotStore snapshots = new SnapshotStore(store, 0);
     SnapshotStore.Draft download = snapshots.createDraft();
-    Bytes downloaded = Bytes.wrap(new byte[9]);
+    Bytes downloaded = Bytes.wrapArray(new byte[9]);
     download.addChunk(downloaded);
     for (int height = 1; height <= 3; height++) {
       SnapshotStore.Draft local = snapshots.createDraft();
-      local.addChunk(Bytes.wrap(new byte[height]));
+      local.addChunk(Bytes.wrapArray(new byte[height]));
       local.commitSnapshot(createHeader(height), null);
     }
     SnapshotStore.Draft abandoned = snapshots.createDraft();
@@ -46,7 +46,9 @@ final class SnapshotStoreTest {
     abandoned.discardChunks();
 
     assertStoredSnapshot(9, List.of(downloaded));
-    assertThat(store.scan(Table.SNAPSHOT_CHUNK.createKey(0), Table.SNAPSHOT_CHUNK.createKey(1), 10))
+    assertThat(
+            store.scanRange(
+                Table.SNAPSHOT_CHUNK.createKey(0), Table.SNAPSHOT_CHUNK.createKey(1), 10))
         .hasSize(1);
   }
 

@@ -46,27 +46,28 @@ public final class BlockLog {
     this.chainKey = signer.getPublicKey();
     Verifier verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
     byte[] identity =
-        Hashing.combine(genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()))
+        Hashing.combineHashes(
+                genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()))
             .getArray();
-    byte[] snapshot = store.get(SNAPSHOT_KEY);
+    byte[] snapshot = store.getValue(SNAPSHOT_KEY);
     if (snapshot == null) {
-      chain = Chain.create(genesis, signer, verifier);
-      store.put(GENESIS_KEY, identity);
+      chain = Chain.createChain(genesis, signer, verifier);
+      store.putValue(GENESIS_KEY, identity);
       appendBlock();
       return;
     }
-    if (!Arrays.equals(identity, store.get(GENESIS_KEY))) {
+    if (!Arrays.equals(identity, store.getValue(GENESIS_KEY))) {
       throw new IOException(
           "the data directory belongs to another network or chain key than network_id="
               + genesis.networkId()
               + " key="
               + signer.getPublicKey());
     }
-    chain = Chain.restore(snapshot, signer, verifier);
-    overviewIndex.restoreSnapshot(store.get(OVERVIEW_KEY));
+    chain = Chain.restoreChain(snapshot, signer, verifier);
+    overviewIndex.restoreSnapshot(store.getValue(OVERVIEW_KEY));
     byte[] block;
-    while ((block = store.get(createBlockKey(getHeight() + 1))) != null) {
-      SignedBlock signed = Encoding.decode(SignedBlock.class, block);
+    while ((block = store.getValue(createBlockKey(getHeight() + 1))) != null) {
+      SignedBlock signed = Encoding.decodeValue(SignedBlock.class, block);
       chain.replayBlock(signed);
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
@@ -89,11 +90,12 @@ public final class BlockLog {
   SignedBlock appendBlock() {
     SignedBlock signed = chain.createBlock(System.currentTimeMillis());
     long height = signed.block().height();
-    store.put(createBlockKey(height), Encoding.encode(SignedBlock.class, signed));
+    store.putValue(createBlockKey(height), Encoding.encodeValue(SignedBlock.class, signed));
     overviewIndex.addBlock(signed.block(), chain.getReader());
     if (height % SNAPSHOT_INTERVAL_BLOCKS == 1) {
-      store.put(SNAPSHOT_KEY, chain.createSnapshot());
-      store.put(OVERVIEW_KEY, Encoding.encode(Overview.History.class, overviewIndex.getHistory()));
+      store.putValue(SNAPSHOT_KEY, chain.createSnapshot());
+      store.putValue(
+          OVERVIEW_KEY, Encoding.encodeValue(Overview.History.class, overviewIndex.getHistory()));
     }
     store.syncBlocking();
     return signed;
@@ -105,13 +107,13 @@ public final class BlockLog {
     for (long height = fromHeight;
         height <= getHeight() && blocks.size() < MAX_PAGE_BLOCKS && bytes < MAX_PAGE_BYTES;
         height++) {
-      byte[] block = store.get(createBlockKey(height));
+      byte[] block = store.getValue(createBlockKey(height));
       if (block == null) {
         throw new IllegalStateException(
             "block height=" + height + " is missing below tip=" + getHeight());
       }
       bytes += block.length;
-      blocks.add(Encoding.decode(SignedBlock.class, block));
+      blocks.add(Encoding.decodeValue(SignedBlock.class, block));
     }
     return new BlockPage(getHeight(), blocks);
   }

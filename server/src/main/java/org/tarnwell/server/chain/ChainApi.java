@@ -98,7 +98,7 @@ public final class ChainApi {
       LongPoll poll =
           new LongPoll(
               fromHeight,
-              loop.schedule(
+              loop.scheduleEvent(
                   MAX_WAIT_MS, TimeUnit.MILLISECONDS, () -> respondPage(exchange, fromHeight)));
       longPolls.put(exchange, poll);
       exchange.setCloseHandler(
@@ -118,7 +118,8 @@ public final class ChainApi {
   }
 
   private void handleTransaction(Exchange exchange) {
-    Answer.Problem problem = log.getChain().submit(exchange.parseBody(Transaction.class));
+    Answer.Problem problem =
+        log.getChain().submitTransaction(exchange.parseBody(Transaction.class));
     if (problem == null) {
       exchange.respondEmpty(202);
     } else {
@@ -146,7 +147,7 @@ public final class ChainApi {
                             + " at height="
                             + log.getHeight());
                   }
-                  return new SignedFact(fact, signer.sign((Record) fact));
+                  return new SignedFact(fact, signer.signRecord((Record) fact));
                 }));
   }
 
@@ -156,7 +157,7 @@ public final class ChainApi {
     CacheKey key = new CacheKey(resource, format);
     byte[] content = cache.get(key);
     if (content == null) {
-      content = format.encode(type, supplier.get());
+      content = format.encodeValue(type, supplier.get());
       if (cacheBytes > MAX_CACHE_BYTES) {
         clearCache();
       }

@@ -39,7 +39,7 @@ final class OverviewIndex {
   /** The index is only for display, so one of another version is dropped. */
   void restoreSnapshot(byte @Nullable [] snapshot) {
     if (snapshot != null && ByteBuffer.wrap(snapshot).getInt() == VERSION) {
-      History history = Encoding.decode(History.class, snapshot);
+      History history = Encoding.decodeValue(History.class, snapshot);
       blocks.addAll(history.blocks());
       takeovers.addAll(history.takeovers());
       evidence.addAll(history.evidence());

@@ -31,7 +31,7 @@ public final class ApiException extends RuntimeException {
   }
 
   ProblemDocument toDocument() {
-    return ProblemDocument.create(
-        Answer.Problem.create(code, String.valueOf(getMessage())), status, null);
+    return ProblemDocument.createDocument(
+        Answer.Problem.createProblem(code, String.valueOf(getMessage())), status, null);
   }
 }

@@ -103,7 +103,8 @@ public final class Exchange {
             .toLowerCase(Locale.ROOT);
     for (WireFormat format : WireFormat.values()) {
       if (contentType.startsWith(format.getMediaType())) {
-        return ApiException.parseInput("body", () -> format.decode(type, body, 0, body.length));
+        return ApiException.parseInput(
+            "body", () -> format.decodeValue(type, body, 0, body.length));
       }
     }
     throw new ApiException(
@@ -165,24 +166,24 @@ public final class Exchange {
     responseHeaders.set(name, value);
   }
 
-  public <T> void respond(int status, Class<T> type, T value) {
+  public <T> void sendResponse(int status, Class<T> type, T value) {
     WireFormat format = getResponseFormat();
-    respondBytes(status, format.getMediaType(), format.encode(type, value));
+    respondBytes(status, format.getMediaType(), format.encodeValue(type, value));
   }
 
   public void respondJson(int status, Record value) {
-    respondBytes(status, WireFormat.JSON.getMediaType(), Json.write(value));
+    respondBytes(status, WireFormat.JSON.getMediaType(), Json.writeValue(value));
   }
 
   public void respondProblem(Answer.Problem problem) {
-    respondProblem(ProblemDocument.create(problem, problem.code().getHttpStatus(), null));
+    respondProblem(ProblemDocument.createDocument(problem, problem.code().getHttpStatus(), null));
   }
 
   public void respondProblem(ProblemDocument document) {
     if (document.status() == 429 || document.status() == 503) {
       setHeader("retry-after", "1");
     }
-    respondBytes(document.status(), ProblemDocument.MEDIA_TYPE, Json.write(document));
+    respondBytes(document.status(), ProblemDocument.MEDIA_TYPE, Json.writeValue(document));
   }
 
   public void respondEmpty(int status) {

@@ -186,7 +186,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   void writeContent(HttpObject message) {
     if (isOpen()) {
-      getLoop().write(channel, message);
+      getLoop().writeMessage(channel, message);
     }
   }
 
@@ -223,7 +223,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void abortConnection() {
-    Sockets.abort(channel);
+    Sockets.abortConnection(channel);
   }
 
   private void discardPartialRequest() {
@@ -236,7 +236,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
-      getLoop().defer(this::startNextExchange);
+      getLoop().deferEvent(this::startNextExchange);
     }
   }
 

@@ -62,7 +62,8 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     this.loop = loop;
     this.settings = settings;
     this.router = router;
-    this.port = Sockets.listen(loop, loop.getEventLoop(), settings.address(), this::acceptChannel);
+    this.port =
+        Sockets.openListener(loop, loop.getEventLoop(), settings.address(), this::acceptChannel);
     loop.addBackgroundWork(this);
     sweepConnections();
   }
@@ -107,7 +108,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
             connections.size() - limits.getMaxConnections(),
             quota.connectionCount - limits.getMaxConnectionsPerAddress());
     if (excess >= MAX_REFUSED_CONNECTIONS) {
-      Sockets.abort(channel);
+      Sockets.abortConnection(channel);
       return;
     }
     HttpConnection connection = new HttpConnection(this, channel, quota);
@@ -127,7 +128,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
                     .setTrailersFactory(BoundedHeaders.FACTORY)),
             connection);
     if (excess >= 0) {
-      loop.defer(
+      loop.deferEvent(
           () ->
               connection.refuseConnection(
                   new ApiException(
@@ -180,7 +181,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
         exchange.setHeader("access-control-max-age", "86400");
         exchange.respondEmpty(204);
       } else {
-        router.dispatch(exchange);
+        router.dispatchExchange(exchange);
       }
     } catch (ApiException exception) {
       exchange.respondProblem(exception.toDocument());

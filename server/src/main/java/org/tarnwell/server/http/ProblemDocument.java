@@ -24,7 +24,7 @@ public record ProblemDocument(
   /** A detail may quote the request. */
   private static final int MAX_DETAIL_CODE_POINTS = 500;
 
-  public static ProblemDocument create(
+  public static ProblemDocument createDocument(
       Answer.Problem problem, int status, Answer.@Nullable Outcome outcome) {
     String name = problem.code().name().toLowerCase(Locale.ROOT);
     StringBuilder detail = new StringBuilder();

@@ -37,7 +37,7 @@ public final class Router {
     return new ApiException(ProblemCode.NOT_FOUND, "no route for path=" + exchange.getPath());
   }
 
-  void dispatch(Exchange exchange) {
+  void dispatchExchange(Exchange exchange) {
     List<String> segments = splitPath(exchange.getPath());
     for (Route route : routes) {
       Map<String, String> parameters = matchPath(route.segments(), segments);

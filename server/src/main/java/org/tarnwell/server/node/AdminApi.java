@@ -56,7 +56,7 @@ final class AdminApi {
 
   private void handleResign(Exchange exchange) {
     int ledger = WalletApi.parseLedger(exchange);
-    if (!node.resign(ledger)) {
+    if (!node.resignLedger(ledger)) {
       throw new ApiException(
           ProblemCode.NOT_OPERATOR, "this node does not operate ledger=" + ledger);
     }
@@ -73,7 +73,7 @@ final class AdminApi {
             exchange.respondJson(200, new Checkpoint(directory.toString()));
           } else {
             exchange.respondProblem(
-                Answer.Problem.create(
+                Answer.Problem.createProblem(
                     ProblemCode.UNAVAILABLE,
                     "cannot create a checkpoint: " + failure.getMessage()));
           }

@@ -35,9 +35,11 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   private static final long MAX_SUBMIT_WAIT_NANOS = 500_000_000;
 
   private static final Answer QUEUE_FULL =
-      Answer.Problem.create(ProblemCode.OVERLOADED, "the node's queue of submissions is full");
+      Answer.Problem.createProblem(
+          ProblemCode.OVERLOADED, "the node's queue of submissions is full");
   private static final Answer SLOW_READER =
-      Answer.Problem.create(ProblemCode.OVERLOADED, "the client has not read earlier answers");
+      Answer.Problem.createProblem(
+          ProblemCode.OVERLOADED, "the client has not read earlier answers");
 
   /** Receives the answer to the call at index. */
   interface AnswerSink {

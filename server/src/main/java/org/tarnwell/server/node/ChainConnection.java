@@ -70,12 +70,14 @@ final class ChainConnection {
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     pending =
         new PendingRequest(
-            request, callback, loop.schedule(timeoutMs, TimeUnit.MILLISECONDS, this::closeChannel));
+            request,
+            callback,
+            loop.scheduleEvent(timeoutMs, TimeUnit.MILLISECONDS, this::closeChannel));
     if (channel != null) {
-      loop.write(channel, request);
+      loop.writeMessage(channel, request);
       return;
     }
-    Sockets.connect(loop, loop.getEventLoop(), address, this::initializeChannel);
+    Sockets.openConnection(loop, loop.getEventLoop(), address, this::initializeChannel);
     if (channel == null) {
       closeChannel();
     }
@@ -121,7 +123,7 @@ final class ChainConnection {
     Channel previous = channel;
     channel = null;
     if (previous != null) {
-      Sockets.abort(previous);
+      Sockets.abortConnection(previous);
     }
   }
 
@@ -130,7 +132,7 @@ final class ChainConnection {
     pending = null;
     if (completed != null) {
       completed.timeout().cancel(false);
-      loop.defer(() -> completed.callback().accept(response));
+      loop.deferEvent(() -> completed.callback().accept(response));
     }
   }
 
@@ -138,7 +140,7 @@ final class ChainConnection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       if (context.channel() == channel && pending != null) {
-        loop.write(context.channel(), pending.request());
+        loop.writeMessage(context.channel(), pending.request());
       }
     }
 
@@ -147,7 +149,8 @@ final class ChainConnection {
       if (context.channel() == channel) {
         completeRequest(
             new Response(
-                response.status().code(), Bytes.wrap(ByteBufUtil.getBytes(response.content()))));
+                response.status().code(),
+                Bytes.wrapArray(ByteBufUtil.getBytes(response.content()))));
         if (response.decoderResult().isFailure() || !HttpUtil.isKeepAlive(response)) {
           discardChannel();
         }
@@ -156,7 +159,7 @@ final class ChainConnection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      Sockets.abort(context.channel());
+      Sockets.abortConnection(context.channel());
     }
   }
 }

@@ -74,7 +74,7 @@ final class ChainFollower {
   private static @Nullable BlockPage decodePage(ChainConnection.Response response) {
     try {
       return response.status() == 200
-          ? Encoding.decode(BlockPage.class, response.body().getArray())
+          ? Encoding.decodeValue(BlockPage.class, response.body().getArray())
           : null;
     } catch (MalformedException exception) {
       Log.logWarning("chain_page_malformed", String.valueOf(exception.getMessage()));

@@ -53,7 +53,7 @@ final class EventStream {
             exchange.respondProblem(problem);
           } else {
             writeText("retry: 1000\n\n");
-            loop.defer(this::watchWallet);
+            loop.deferEvent(this::watchWallet);
           }
         });
   }
@@ -73,12 +73,13 @@ final class EventStream {
     if (answer instanceof Answer.WalletPage page && !page.entries().isEmpty()) {
       cursor = page.entries().getLast().sequence();
       writeText("id: " + cursor + "\nevent: page\ndata: " + Json.writeString(page) + "\n\n");
-      loop.defer(this::watchWallet);
+      loop.deferEvent(this::watchWallet);
     } else if (answer instanceof Answer.Problem problem
         && problem.code() != ProblemCode.TIMEOUT
         && problem.code() != ProblemCode.OVERLOADED) {
       String document =
-          Json.writeString(ProblemDocument.create(problem, problem.code().getHttpStatus(), null));
+          Json.writeString(
+              ProblemDocument.createDocument(problem, problem.code().getHttpStatus(), null));
       exchange.finishStream(
           MEDIA_TYPE,
           ("event: problem\ndata: " + document + "\n\n").getBytes(StandardCharsets.UTF_8));

@@ -74,9 +74,9 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             loop, limits.getPeerThreads(), settings.signer(), settings.verifier(), this);
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
     this.submitter = new TransactionSubmitter(loop, settings.network().chainUrl());
-    this.node = factory.create(settings, store, this);
+    this.node = factory.createNode(settings, store, this);
     this.follower = new ChainFollower(loop, settings.network().chainUrl(), node);
-    transport.listen(config.peerListen());
+    transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     this.api =
         new HttpListener(
@@ -103,14 +103,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   /** Starts the state machine, and returns once all that it wrote is durable. */
   public void startNode(List<Update> genesis) {
-    node.start(genesis);
+    node.startNode(genesis);
     store.syncBlocking();
     follower.pollBlocks();
   }
 
   /** Runs event on the state machine's thread. Thread-safe. */
   public void postEvent(Runnable event) {
-    loop.post(event);
+    loop.postEvent(event);
   }
 
   /** Returns "METHOD template" for each route of both listeners. */
@@ -165,31 +165,31 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
-  public void schedule(long delayMicros, Runnable task) {
+  public void scheduleTask(long delayMicros, Runnable task) {
     if (delayMicros <= 0) {
-      loop.defer(task);
+      loop.deferEvent(task);
     } else {
       loop.runAfter(delayMicros, TimeUnit.MICROSECONDS, task);
     }
   }
 
   @Override
-  public void send(int peer, PeerMessage message) {
-    transport.send(peer, message);
+  public void sendMessage(int peer, PeerMessage message) {
+    transport.sendMessage(peer, message);
   }
 
   @Override
-  public void submit(Transaction transaction) {
+  public void submitTransaction(Transaction transaction) {
     submitter.submitTransaction(transaction);
   }
 
   @Override
-  public void sync(Runnable callback) {
-    store.sync(callback);
+  public void syncStore(Runnable callback) {
+    store.syncWrites(callback);
   }
 
   @Override
-  public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
     verifier.verifyChecks(checks, callback);
   }
 
@@ -200,7 +200,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
-  public void log(String event, int ledger, String detail) {
+  public void logEvent(String event, int ledger, String detail) {
     Log.logLedgerEvent(event, ledger, detail);
   }
 

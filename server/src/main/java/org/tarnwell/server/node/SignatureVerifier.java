@@ -64,7 +64,7 @@ final class SignatureVerifier implements AutoCloseable {
     Job job = new Job(List.copyOf(checks), callback);
     pendingChecks += checks.size();
     if (pool == null || checks.size() < MIN_POOLED_CHECKS) {
-      loop.defer(() -> job.runInline(0));
+      loop.deferEvent(() -> job.runInline(0));
       return;
     }
     for (int offset = 0; offset < checks.size(); offset += SLICE_CHECKS) {
@@ -72,7 +72,7 @@ final class SignatureVerifier implements AutoCloseable {
       try {
         pool.execute(() -> job.runPooled(start));
       } catch (RejectedExecutionException exception) {
-        loop.defer(() -> job.runPooled(start));
+        loop.deferEvent(() -> job.runPooled(start));
       }
     }
   }
@@ -94,17 +94,17 @@ final class SignatureVerifier implements AutoCloseable {
       if (runSlice(start)) {
         completeJob();
       } else {
-        loop.defer(() -> runInline(start + SLICE_CHECKS));
+        loop.deferEvent(() -> runInline(start + SLICE_CHECKS));
       }
     }
 
     void runPooled(int start) {
       try {
         if (runSlice(start)) {
-          loop.post(this::completeJob);
+          loop.postEvent(this::completeJob);
         }
       } catch (Throwable error) {
-        loop.fail(error);
+        loop.reportFailure(error);
       }
     }
 
@@ -113,7 +113,7 @@ final class SignatureVerifier implements AutoCloseable {
       int end = Math.min(checks.size(), start + SLICE_CHECKS);
       int mask = 0;
       for (int index = start; index < end; index++) {
-        mask |= (verifier.verify(checks.get(index)) ? 1 : 0) << (index - start);
+        mask |= (verifier.verifySignature(checks.get(index)) ? 1 : 0) << (index - start);
       }
       synchronized (this) {
         for (int index = start; index < end; index++) {

@@ -36,7 +36,7 @@ final class TransactionSubmitter {
     connection.sendRequest(
         HttpMethod.POST,
         "/v1/transactions",
-        Encoding.encode(Transaction.class, transaction),
+        Encoding.encodeValue(Transaction.class, transaction),
         TIMEOUT_MS,
         response -> {
           if (response.status() >= 400) {

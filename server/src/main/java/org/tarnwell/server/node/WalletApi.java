@@ -115,7 +115,7 @@ final class WalletApi {
 
   /** Returns a line of JSON, or a u32 length and the binary encoding. */
   private static byte[] encodeItem(WireFormat format, Batch.Item item) {
-    byte[] bytes = format.encode(Batch.Item.class, item);
+    byte[] bytes = format.encodeValue(Batch.Item.class, item);
     return format == WireFormat.JSON
         ? ByteBuffer.allocate(bytes.length + 1).put(bytes).put((byte) '\n').array()
         : ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).array();
@@ -141,10 +141,11 @@ final class WalletApi {
           if (answer instanceof Answer.Outcome outcome
               && !OutcomeChecks.hasSameContent(request, outcome.proof().result())) {
             Answer.Problem conflict =
-                Answer.Problem.create(
+                Answer.Problem.createProblem(
                     ProblemCode.CONFLICT, "id=" + request.id() + " was used for different content");
             exchange.respondProblem(
-                ProblemDocument.create(conflict, ProblemCode.CONFLICT.getHttpStatus(), outcome));
+                ProblemDocument.createDocument(
+                    conflict, ProblemCode.CONFLICT.getHttpStatus(), outcome));
           } else {
             respondAnswer(exchange, answer);
           }
@@ -175,7 +176,7 @@ final class WalletApi {
     if (answer instanceof Answer.Problem problem) {
       exchange.respondProblem(problem);
     } else {
-      exchange.respond(200, Answer.class, answer);
+      exchange.sendResponse(200, Answer.class, answer);
     }
   }
 
@@ -184,7 +185,7 @@ final class WalletApi {
   }
 
   private static Address parseAddress(Exchange exchange) {
-    return exchange.parsePathParameter("address", Address::parse);
+    return exchange.parsePathParameter("address", Address::parseAddress);
   }
 
   /** {@link UUID#fromString} alone accepts abbreviated groups. */

@@ -93,7 +93,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   private Runnable decodeFrame(byte type, byte[] payload, boolean isEstablished) {
     if (type == PeerConnection.HELLO && !hasFirstFrame) {
-      Hello hello = Encoding.decode(Hello.class, payload);
+      Hello hello = Encoding.decodeValue(Hello.class, payload);
       return () -> connection.handleHello(hello);
     }
     if (!isEstablished) {
@@ -101,7 +101,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
     return switch (type) {
       case PeerConnection.MESSAGE -> {
-        PeerMessage message = Encoding.decode(PeerMessage.class, payload);
+        PeerMessage message = Encoding.decodeValue(PeerMessage.class, payload);
         yield () -> connection.handleMessage(message);
       }
       case PeerConnection.PING -> connection::handlePing;
@@ -149,7 +149,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
-      loop.runOnLoop(() -> loop.defer(connection::handleWritable));
+      loop.runOnLoop(() -> loop.deferEvent(connection::handleWritable));
     }
   }
 
@@ -160,7 +160,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       rejectConnection(reason.substring(0, Math.min(MAX_REASON_LENGTH, reason.length())));
     } else {
       failed = true;
-      loop.runOnLoop(connection::close);
+      loop.runOnLoop(connection::closeConnection);
     }
   }
 }

@@ -60,10 +60,13 @@ final class PeerConnection {
     this.link = dialedLink;
     this.dialer = dialedLink != null;
     this.decoder = new FrameDecoder(this, loop, channel);
-    this.handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
+    this.handshakeTimeout =
+        loop.scheduleEvent(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::closeConnection);
     channel.eventLoop().execute(this::initializeChannel);
     // Deferred, so that a link never changes state in the middle of one of its own methods.
-    channel.closeFuture().addListener(_ -> loop.runOnLoop(() -> loop.defer(this::handleClose)));
+    channel
+        .closeFuture()
+        .addListener(_ -> loop.runOnLoop(() -> loop.deferEvent(this::handleClose)));
   }
 
   /** Runs on the socket's thread, which may close the socket at any other time. */
@@ -111,7 +114,7 @@ final class PeerConnection {
 
   void writeFrame(byte[] frame) {
     if (isOpen()) {
-      loop.write(channel, Unpooled.wrappedBuffer(frame));
+      loop.writeMessage(channel, Unpooled.wrappedBuffer(frame));
     }
   }
 
@@ -119,13 +122,13 @@ final class PeerConnection {
     helloSent = true;
     Signer signer = transport.getSigner();
     Signature signature =
-        signer.sign(
+        signer.signRecord(
             new Hello.Binding(
                 Hello.VERSION, dialer, transport.getTls().getCertificateHash(), remoteCertificate));
     writeFrame(
         encodeFrame(
             HELLO,
-            Encoding.encode(
+            Encoding.encodeValue(
                 Hello.class, new Hello(Hello.VERSION, signer.getPublicKey(), signature))));
   }
 
@@ -133,9 +136,9 @@ final class PeerConnection {
     handshakeTimeout.cancel(false);
   }
 
-  void close() {
+  void closeConnection() {
     closed = true;
-    Sockets.abort(channel);
+    Sockets.abortConnection(channel);
   }
 
   private void handleClose() {
@@ -216,7 +219,7 @@ final class PeerConnection {
     Hello.Binding binding =
         new Hello.Binding(
             Hello.VERSION, !dialer, remoteCertificate, transport.getTls().getCertificateHash());
-    if (!transport.getVerifier().verify(hello.key(), binding, hello.signature())) {
+    if (!transport.getVerifier().verifySignature(hello.key(), binding, hello.signature())) {
       throw new MalformedException("hello of key=" + hello.key() + " has an invalid signature");
     }
     return claimed;
@@ -225,7 +228,7 @@ final class PeerConnection {
   void rejectConnection(String reason) {
     if (!closed) {
       transport.reportRejection("remote=" + channel.remoteAddress() + " reason=" + reason);
-      close();
+      closeConnection();
     }
   }
 }

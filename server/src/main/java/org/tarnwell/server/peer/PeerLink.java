@@ -72,7 +72,7 @@ final class PeerLink {
   /** Frees the buffered frames, and reports their loss as a reset. */
   void discardBuffers() {
     if (active != null) {
-      active.close();
+      active.closeConnection();
     } else {
       handleLoss();
     }
@@ -104,7 +104,7 @@ final class PeerLink {
       handleLoss();
       return;
     }
-    Sockets.connect(
+    Sockets.openConnection(
         transport.getLoop(),
         transport.getSocketThreads(),
         address,
@@ -120,7 +120,7 @@ final class PeerLink {
       dialing = null;
       activateConnection(connection);
     } else {
-      connection.close();
+      connection.closeConnection();
     }
   }
 
@@ -149,7 +149,7 @@ final class PeerLink {
             TimeUnit.MILLISECONDS,
             () -> {
               if (candidate == connection && competitor != null) {
-                competitor.close();
+                competitor.closeConnection();
               }
             });
   }
@@ -191,7 +191,7 @@ final class PeerLink {
 
   private void activateConnection(PeerConnection connection) {
     if (dialing != null) {
-      dialing.close();
+      dialing.closeConnection();
       dialing = null;
     }
     closeCandidate();
@@ -233,7 +233,7 @@ final class PeerLink {
 
   private void closeCandidate() {
     if (candidate != null) {
-      candidate.close();
+      candidate.closeConnection();
       candidate = null;
     }
   }

@@ -91,8 +91,8 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   /** Returns the bound port. */
-  public int listen(String address) throws IOException {
-    return Sockets.listen(
+  public int startListening(String address) throws IOException {
+    return Sockets.openListener(
         loop,
         socketThreads,
         address,
@@ -106,7 +106,7 @@ public final class PeerTransport implements AutoCloseable {
   private void acceptChannel(EpollSocketChannel channel) {
     // Evicting the oldest, not refusing the newest, keeps idle sockets from locking peers out.
     if (unauthenticated.size() >= MAX_UNAUTHENTICATED_CONNECTIONS) {
-      unauthenticated.removeFirst().close();
+      unauthenticated.removeFirst().closeConnection();
     }
     unauthenticated.add(new PeerConnection(this, channel, null));
   }
@@ -135,15 +135,15 @@ public final class PeerTransport implements AutoCloseable {
 
   /** Consecutive sends of one message instance share its encoding. */
   @SuppressWarnings("ReferenceEquality")
-  public void send(int peer, PeerMessage message) {
+  public void sendMessage(int peer, PeerMessage message) {
     if (peer == ownId) {
-      loop.defer(() -> listener.onPeerMessage(peer, message));
+      loop.deferEvent(() -> listener.onPeerMessage(peer, message));
       return;
     }
     if (message != lastMessage) {
       lastFrame =
           PeerConnection.encodeFrame(
-              PeerConnection.MESSAGE, Encoding.encode(PeerMessage.class, message));
+              PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message));
       lastMessage = message;
     }
     if (lastFrame.length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
@@ -212,7 +212,7 @@ public final class PeerTransport implements AutoCloseable {
 
   void reportReset(int peer) {
     resets++;
-    loop.defer(() -> listener.onPeerReset(peer));
+    loop.deferEvent(() -> listener.onPeerReset(peer));
   }
 
   /** Counts every rejection but logs one a second, because any host can cause them. */

@@ -15,13 +15,13 @@ public final class ConfigFiles {
   private ConfigFiles() {}
 
   public static Signer readSigner(Path keyFile, Hash networkId) throws IOException {
-    return KeyFiles.read(keyFile).createSigner(networkId);
+    return KeyFiles.readKeyFile(keyFile).createSigner(networkId);
   }
 
   /** Throws an exception that names the file and the invalid value. */
   public static <T> T readJson(Class<T> type, Path file) throws IOException {
     try {
-      return Json.read(type, Files.readAllBytes(file));
+      return Json.readValue(type, Files.readAllBytes(file));
     } catch (NoSuchFileException exception) {
       throw new IOException("file=" + file + " does not exist", exception);
     } catch (MalformedException exception) {

@@ -70,7 +70,7 @@ public final class CoreLoop implements AutoCloseable {
       try {
         event.run();
       } catch (Throwable error) {
-        fail(error);
+        reportFailure(error);
       }
       long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;
       if (elapsedMs >= SLOW_EVENT_MS) {
@@ -82,11 +82,11 @@ public final class CoreLoop implements AutoCloseable {
   }
 
   /** Runs event after the deferred events that are already queued. */
-  public void defer(Runnable event) {
+  public void deferEvent(Runnable event) {
     deferred.add(event);
   }
 
-  public Future<?> schedule(long delay, TimeUnit unit, Runnable event) {
+  public Future<?> scheduleEvent(long delay, TimeUnit unit, Runnable event) {
     return eventLoop.schedule(() -> runEvent(event), delay, unit);
   }
 
@@ -94,12 +94,12 @@ public final class CoreLoop implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   public void runAfter(long delay, TimeUnit unit, Runnable event) {
     if (isRunning()) {
-      schedule(delay, unit, event);
+      scheduleEvent(delay, unit, event);
     }
   }
 
   /** Runs event on the loop, unless it has stopped. Thread-safe. */
-  public void post(Runnable event) {
+  public void postEvent(Runnable event) {
     try {
       eventLoop.execute(() -> runEvent(event));
     } catch (RejectedExecutionException exception) {
@@ -114,7 +114,7 @@ public final class CoreLoop implements AutoCloseable {
     if (eventLoop.inEventLoop()) {
       task.run();
     } else {
-      post(task);
+      postEvent(task);
     }
   }
 
@@ -125,18 +125,18 @@ public final class CoreLoop implements AutoCloseable {
 
   /** Queues message; all writes of a turn to one channel share a flush. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-  public void write(Channel channel, Object message) {
+  public void writeMessage(Channel channel, Object message) {
     channel.write(message, channel.voidPromise());
     unflushedChannels.add(channel);
   }
 
-  /** Runs until {@link #stop} or a failure, and returns the failure if there is one. */
+  /** Runs until {@link #stopLoop} or a failure, and returns the failure if there is one. */
   public @Nullable Throwable runUntilStopped() {
     while (isRunning()) {
       try {
         runTurn();
       } catch (Throwable error) {
-        fail(error);
+        reportFailure(error);
       }
     }
     return failure;
@@ -200,17 +200,17 @@ public final class CoreLoop implements AutoCloseable {
   }
 
   /** Thread-safe. No event runs afterwards. */
-  public void stop() {
+  public void stopLoop() {
     stopped = true;
-    post(() -> {});
+    postEvent(() -> {});
   }
 
   /** Stops the loop, and keeps the first error. Thread-safe. */
-  public synchronized void fail(Throwable error) {
+  public synchronized void reportFailure(Throwable error) {
     if (failure == null) {
       failure = error;
     }
-    stop();
+    stopLoop();
   }
 
   /** Closes every socket. */

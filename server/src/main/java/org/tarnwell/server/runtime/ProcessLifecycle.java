@@ -21,7 +21,7 @@ public final class ProcessLifecycle implements AutoCloseable {
   public @Nullable Throwable runLoop(CoreLoop next) {
     loop = next;
     if (terminating) {
-      next.stop();
+      next.stopLoop();
     }
     return next.runUntilStopped();
   }
@@ -39,7 +39,7 @@ public final class ProcessLifecycle implements AutoCloseable {
     terminating = true;
     CoreLoop current = loop;
     if (current != null) {
-      current.stop();
+      current.stopLoop();
     }
     try {
       if (!closed.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

@@ -45,7 +45,7 @@ public final class Sockets {
    * Binds at once; connections are accepted when the loop runs. The initializer runs on the
    * accepted socket's thread. Returns the bound port.
    */
-  public static int listen(
+  public static int openListener(
       CoreLoop loop, EventLoopGroup group, String address, Consumer<EpollSocketChannel> initializer)
       throws IOException {
     InetSocketAddress parsed = parseAddress(address);
@@ -73,7 +73,7 @@ public final class Sockets {
    * Connects without blocking. The initializer receives the channel within the call, before it
    * connects; if the connection fails the channel is closed.
    */
-  public static void connect(
+  public static void openConnection(
       CoreLoop loop,
       EventLoopGroup group,
       InetSocketAddress address,
@@ -94,7 +94,8 @@ public final class Sockets {
     initializer.accept(socket);
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.getHostString());
     if (literal != null) {
-      loop.defer(() -> connectChannel(channel, new InetSocketAddress(literal, address.getPort())));
+      loop.deferEvent(
+          () -> connectChannel(channel, new InetSocketAddress(literal, address.getPort())));
     } else {
       // Name resolution blocks.
       Thread.ofPlatform()
@@ -104,7 +105,7 @@ public final class Sockets {
               () -> {
                 InetSocketAddress resolved =
                     new InetSocketAddress(address.getHostString(), address.getPort());
-                loop.post(() -> connectChannel(channel, resolved));
+                loop.postEvent(() -> connectChannel(channel, resolved));
               });
     }
   }
@@ -120,7 +121,7 @@ public final class Sockets {
   }
 
   /** Closes the socket at once, without waiting for a TLS close alert to be sent. */
-  public static void abort(Channel channel) {
+  public static void abortConnection(Channel channel) {
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first == null) {
       channel.close();

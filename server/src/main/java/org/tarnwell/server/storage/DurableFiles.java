@@ -22,7 +22,7 @@ public final class DurableFiles {
   }
 
   /** Deletes a file or an empty directory, if it exists. */
-  public static void delete(Path path) throws IOException {
+  public static void deletePath(Path path) throws IOException {
     if (Files.deleteIfExists(path)) {
       syncParent(path);
     }

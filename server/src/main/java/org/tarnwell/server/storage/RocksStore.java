@@ -83,7 +83,7 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] getValue(byte[] key) {
     byte[] value = writes.get(key);
     if (value == null && inFlight != null) {
       value = inFlight.writes().get(key);
@@ -99,7 +99,7 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
+  public void putValue(byte[] key, byte[] value) {
     writes.put(key, value);
     bufferedBytes += key.length + value.length + ENTRY_OVERHEAD_BYTES;
     if (bufferedBytes >= WRITE_THRESHOLD_BYTES) {
@@ -119,12 +119,12 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void delete(byte[] key) {
-    put(key, Database.TOMBSTONE);
+  public void deleteKey(byte[] key) {
+    putValue(key, Database.TOMBSTONE);
   }
 
   @Override
-  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+  public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
     List<Row> rows = new ArrayList<>();
     if (limit <= 0 || Arrays.compareUnsigned(fromKey, toKey) >= 0) {
       return rows;
@@ -154,19 +154,19 @@ public final class RocksStore implements Store, AutoCloseable {
     while (rows.size() < limit && !source.isEmpty()) {
       Map.Entry<byte[], byte[]> entry = source.pollFirstEntry();
       if (!Database.isTombstone(entry.getValue())) {
-        rows.add(new Row(Bytes.wrap(entry.getKey()), Bytes.wrap(entry.getValue())));
+        rows.add(new Row(Bytes.wrapArray(entry.getKey()), Bytes.wrapArray(entry.getValue())));
       }
     }
   }
 
   /** Stops the loop even if the state machine catches the exception. */
   private RuntimeException stopLoop(RuntimeException exception) {
-    loop.fail(exception);
+    loop.reportFailure(exception);
     return exception;
   }
 
   /** Runs callback as a later event, in order, once all earlier writes are durable. */
-  public void sync(Runnable callback) {
+  public void syncWrites(Runnable callback) {
     if (writes.isEmpty()
         && callbacks.isEmpty()
         && inFlight != null
@@ -192,15 +192,15 @@ public final class RocksStore implements Store, AutoCloseable {
    * Copies the store, with all earlier writes, to a new directory. callback gets null on success.
    */
   public void createCheckpoint(Path target, Consumer<@Nullable IOException> callback) {
-    sync(
+    syncWrites(
         () ->
             writer.execute(
                 () -> {
                   try {
                     database.createCheckpoint(target);
-                    loop.post(() -> callback.accept(null));
+                    loop.postEvent(() -> callback.accept(null));
                   } catch (IOException exception) {
-                    loop.post(() -> callback.accept(exception));
+                    loop.postEvent(() -> callback.accept(exception));
                   }
                 }));
   }
@@ -225,7 +225,7 @@ public final class RocksStore implements Store, AutoCloseable {
       return;
     }
     if (writes.isEmpty() && !unsyncedInDatabase) {
-      callbacks.forEach(loop::defer);
+      callbacks.forEach(loop::deferEvent);
       callbacks.clear();
       return;
     }
@@ -245,7 +245,7 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       database.writeBatch(batch.writes(), sync);
       batch.written().complete(null);
-      loop.post(
+      loop.postEvent(
           () -> {
             if (inFlight == batch) {
               finishBatch();
@@ -253,7 +253,7 @@ public final class RocksStore implements Store, AutoCloseable {
           });
     } catch (Throwable error) {
       // A retried sync can succeed although the kernel has discarded the data.
-      loop.fail(error);
+      loop.reportFailure(error);
       batch.written().completeExceptionally(error);
     }
   }
@@ -276,7 +276,7 @@ public final class RocksStore implements Store, AutoCloseable {
       if (elapsedNanos >= SLOW_SYNC_NANOS) {
         Log.logWarning("slow_sync", "duration_ms=" + elapsedNanos / 1_000_000);
       }
-      batch.callbacks().forEach(loop::defer);
+      batch.callbacks().forEach(loop::deferEvent);
     }
     requestCommit();
   }

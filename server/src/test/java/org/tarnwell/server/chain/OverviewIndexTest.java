@@ -27,8 +27,8 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 
 class OverviewIndexTest implements ChainReader {
-  private static final Signature SIGNATURE = Signature.wrap(new byte[Signature.LENGTH]);
-  private static final PublicKey KEY = PublicKey.wrap(new byte[PublicKey.LENGTH]);
+  private static final Signature SIGNATURE = Signature.wrapArray(new byte[Signature.LENGTH]);
+  private static final PublicKey KEY = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
 
   private OverviewIndex index = new OverviewIndex();
   private long height;
@@ -39,7 +39,7 @@ class OverviewIndexTest implements ChainReader {
         new SignedAttestation(
             new Attestation(Attestation.Kind.VOTE, new UpdateId(9, 1, 5, Hash.ZERO)), 1, SIGNATURE);
     addBlock(List.of(new Transaction.Equivocation(vote, vote)), List.of(), List.of(), List.of());
-    byte[] snapshot = Encoding.encode(Overview.History.class, index.getHistory());
+    byte[] snapshot = Encoding.encodeValue(Overview.History.class, index.getHistory());
     index = new OverviewIndex();
     index.restoreSnapshot(snapshot);
     addBlock(List.of(createFreeze(0)), List.of(createLedger(1)), List.of(), List.of());

@@ -41,7 +41,7 @@ class SignatureVerifierTest {
           checks,
           passed -> {
             results.add(passed);
-            loop.stop();
+            loop.stopLoop();
           });
       assertThat(results).isEmpty();
       assertThat(verifier.isBacklogged()).isEqualTo(threadCount == 0 && checkCount > 256);

@@ -82,7 +82,7 @@ class PeerTransportTest {
                             new Verifier(Ed25519.SCHEME, NETWORK),
                             this)) {
                   transport = opened;
-                  port = transport.listen("0");
+                  port = transport.startListening("0");
                   LoopThread.rethrowFailure(runLoop.apply(loop));
                 }
               });
@@ -98,7 +98,7 @@ class PeerTransportTest {
     }
 
     void sendMessage(int peer, PeerMessage message) {
-      thread.runOnLoop(() -> transport.send(peer, message));
+      thread.runOnLoop(() -> transport.sendMessage(peer, message));
     }
 
     long getRejections() {
@@ -111,7 +111,7 @@ class PeerTransportTest {
       CompletableFuture<Void> resumed = new CompletableFuture<>();
       transport
           .getLoop()
-          .post(
+          .postEvent(
               () -> {
                 paused.complete(null);
                 resumed.join();
@@ -149,9 +149,9 @@ class PeerTransportTest {
   }
 
   private static PeerMessage createLargeMessage(int bytes) {
-    Signature signature = Signature.wrap(new byte[Signature.LENGTH]);
+    Signature signature = Signature.wrapArray(new byte[Signature.LENGTH]);
     SignedAcceptance item = new SignedAcceptance(new SeatAcceptance(0, 1, 2, Hash.ZERO), signature);
-    int itemCount = bytes / Encoding.encode(SignedAcceptance.class, item).length;
+    int itemCount = bytes / Encoding.encodeValue(SignedAcceptance.class, item).length;
     return new PeerMessage.Accept(0, Collections.nCopies(itemCount, item));
   }
 
@@ -165,8 +165,8 @@ class PeerTransportTest {
       first.addPeer(second.id, "127.0.0.1:" + second.port);
       second.addPeer(first.id, "127.0.0.1:" + first.port);
       for (PeerMessage message : expected) {
-        first.transport.getLoop().post(() -> first.transport.send(second.id, message));
-        second.transport.getLoop().post(() -> second.transport.send(first.id, message));
+        first.transport.getLoop().postEvent(() -> first.transport.sendMessage(second.id, message));
+        second.transport.getLoop().postEvent(() -> second.transport.sendMessage(first.id, message));
       }
       waitUntil(
           "both peers receive everything",
@@ -271,7 +271,7 @@ class PeerTransportTest {
           sender.thread.callOnLoop(
               () -> {
                 for (int count = 0; count < 10 * slowCount; count++) {
-                  sender.transport.send(1 + count % slowCount, large);
+                  sender.transport.sendMessage(1 + count % slowCount, large);
                 }
                 return sender.transport.getBufferedBytes();
               });
@@ -317,7 +317,7 @@ class PeerTransportTest {
     long rejections = server.getRejections();
     client.thread.runOnLoop(
         () ->
-            Sockets.connect(
+            Sockets.openConnection(
                 client.transport.getLoop(),
                 client.transport.getLoop().getEventLoop(),
                 Sockets.parseAddress("" + server.port),
@@ -359,7 +359,7 @@ class PeerTransportTest {
       TestPeer client, int version, Hash recipientCertificate, byte[] suffix) {
     Signer signer = createSigner(client.id);
     Signature signature =
-        signer.sign(
+        signer.signRecord(
             new Hello.Binding(
                 version,
                 true,
@@ -368,7 +368,8 @@ class PeerTransportTest {
     byte[] frame =
         PeerConnection.encodeFrame(
             PeerConnection.HELLO,
-            Encoding.encode(Hello.class, new Hello(version, signer.getPublicKey(), signature)));
+            Encoding.encodeValue(
+                Hello.class, new Hello(version, signer.getPublicKey(), signature)));
     return ByteBuffer.allocate(frame.length + suffix.length).put(frame).put(suffix).array();
   }
 
@@ -383,7 +384,7 @@ class PeerTransportTest {
     waitUntil("the honest peer connects", () -> server.received.size() == 1);
     byte[] message =
         PeerConnection.encodeFrame(
-            PeerConnection.MESSAGE, Encoding.encode(PeerMessage.class, createMessage(9)));
+            PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, createMessage(9)));
     expectClose(faulty, server, _ -> message);
     expectClose(faulty, server, _ -> ByteBuffer.allocate(4).putInt(257).array());
     expectClose(faulty, server, _ -> createHello(faulty, 1, Hash.ZERO, message));

@@ -55,7 +55,7 @@ class RocksStoreTest {
         byte[] key = createKey(index);
         thread.runOnLoop(
             () -> {
-              store.put(key, new byte[valueBytes]);
+              store.putValue(key, new byte[valueBytes]);
               store.syncBlocking();
             });
       }
@@ -65,7 +65,7 @@ class RocksStoreTest {
   private int countRows(Path path) throws Exception {
     try (LoopThread thread = openStore(path)) {
       return thread.callOnLoop(
-          () -> store.scan(createKey(0), createKey(-1), Integer.MAX_VALUE).size());
+          () -> store.scanRange(createKey(0), createKey(-1), Integer.MAX_VALUE).size());
     }
   }
 
@@ -91,29 +91,30 @@ class RocksStoreTest {
               for (int count = random.nextInt(6); count > 0; count--) {
                 byte[] key = {(byte) random.nextInt(256)};
                 if (random.nextInt(3) == 0) {
-                  store.delete(key);
+                  store.deleteKey(key);
                   model.remove(key);
                 } else {
                   byte[] value = new byte[random.nextInt(3)];
                   random.nextBytes(value);
-                  store.put(key, value);
+                  store.putValue(key, value);
                   model.put(key, value);
                 }
               }
               byte[] from = {(byte) random.nextInt(128)};
               byte[] to = {(byte) (128 + random.nextInt(128))};
               int limit = random.nextInt(60);
-              assertThat(store.get(from)).isEqualTo(model.get(from));
-              assertThat(store.scan(from, to, limit))
+              assertThat(store.getValue(from)).isEqualTo(model.get(from));
+              assertThat(store.scanRange(from, to, limit))
                   .isEqualTo(
                       model.subMap(from, to).entrySet().stream()
                           .limit(limit)
                           .map(
                               entry ->
                                   new Store.Row(
-                                      Bytes.wrap(entry.getKey()), Bytes.wrap(entry.getValue())))
+                                      Bytes.wrapArray(entry.getKey()),
+                                      Bytes.wrapArray(entry.getValue())))
                           .toList());
-              store.sync(() -> callbacks.add(index));
+              store.syncWrites(() -> callbacks.add(index));
             });
       }
       Polling.waitUntil("every sync completes", () -> callbacks.size() == 600);
@@ -125,7 +126,7 @@ class RocksStoreTest {
               IntStream.range(0, 256)
                   .forEach(
                       key ->
-                          assertThat(store.get(new byte[] {(byte) key}))
+                          assertThat(store.getValue(new byte[] {(byte) key}))
                               .isEqualTo(model.get(new byte[] {(byte) key}))));
     }
   }
@@ -191,7 +192,7 @@ class RocksStoreTest {
       CompletableFuture<IOException> failure = new CompletableFuture<>();
       thread.runOnLoop(
           () -> {
-            store.put(createKey(1), new byte[1]);
+            store.putValue(createKey(1), new byte[1]);
             store.createCheckpoint(other.resolve("copy"), failure::complete);
           });
       assertThat((Throwable) failure.get()).isNull();

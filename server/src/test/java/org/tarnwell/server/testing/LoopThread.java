@@ -12,7 +12,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 public final class LoopThread implements AutoCloseable {
   /** Sets up, passes each loop to runLoop, and cleans up. */
   public interface Body {
-    void run(Function<CoreLoop, Throwable> runLoop) throws Exception;
+    void runBody(Function<CoreLoop, Throwable> runLoop) throws Exception;
   }
 
   private final CompletableFuture<Void> started = new CompletableFuture<>();
@@ -26,11 +26,11 @@ public final class LoopThread implements AutoCloseable {
         .start(
             () -> {
               try {
-                body.run(
+                body.runBody(
                     next -> {
                       loop = next;
                       if (closing) {
-                        next.stop();
+                        next.stopLoop();
                       }
                       started.complete(null);
                       return next.runUntilStopped();
@@ -53,7 +53,7 @@ public final class LoopThread implements AutoCloseable {
   /** Runs task as an event and returns its result. */
   public <T> T callOnLoop(Callable<T> task) {
     FutureTask<T> future = new FutureTask<>(task);
-    loop.post(future);
+    loop.postEvent(future);
     try {
       return future.get(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (Exception exception) {
@@ -68,7 +68,7 @@ public final class LoopThread implements AutoCloseable {
   @Override
   public void close() throws Exception {
     closing = true;
-    loop.stop();
+    loop.stopLoop();
     finished.get(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 }

@@ -62,32 +62,32 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   public void healAll() {
-    List.copyOf(activeUndos).forEach(this::undo);
+    List.copyOf(activeUndos).forEach(this::undoFault);
   }
 
-  public void crash(int node, double blocks) {
-    inject("crash node=" + node, blocks, sign -> addDowntime(node, sign));
+  public void crashNode(int node, double blocks) {
+    injectFault("crash node=" + node, blocks, sign -> addDowntime(node, sign));
   }
 
   /** Ends node for good. Returns false if the fault model forbids that. */
-  public boolean terminate(int node) {
+  public boolean terminateNode(int node) {
     if (!isOpen() || !model.canTerminate(node)) {
       return false;
     }
-    world.log("fault", "terminate node=" + node);
+    world.logEvent("fault", "terminate node=" + node);
     model.recordTermination(node);
     addDowntime(node, 1);
     return true;
   }
 
-  public void pause(int node, double blocks) {
+  public void pauseNode(int node, double blocks) {
     model.markImpaired(node);
-    inject("pause node=" + node, blocks, world.getNode(node)::addPause);
+    injectFault("pause node=" + node, blocks, world.getNode(node)::addPause);
   }
 
   public void slowDisk(int node, long delayMicros, double blocks) {
     model.markImpaired(node);
-    inject(
+    injectFault(
         "slow_disk node=" + node + " delayMicros=" + delayMicros,
         blocks,
         sign -> world.getNode(node).addSyncDelayMicros(sign * delayMicros));
@@ -98,21 +98,21 @@ public final class FaultInjector implements SimulationObserver {
    */
   public void blockLinks(
       Collection<Integer> senders, Collection<Integer> recipients, double blocks) {
-    inject(
+    injectFault(
         "block " + senders + "->" + recipients,
         blocks,
         sign -> forEachLink(senders, recipients, link -> link.addBlock(sign)));
   }
 
-  public void partition(
+  public void partitionNetwork(
       Collection<Integer> firstSide, Collection<Integer> secondSide, double blocks) {
     blockLinks(firstSide, secondSide, blocks);
     blockLinks(secondSide, firstSide, blocks);
   }
 
   /** Cuts nodes off from all other nodes, the chain and the wallets. */
-  public void isolate(Collection<Integer> nodes, double blocks) {
-    partition(nodes, listEndpointsExcept(nodes), blocks);
+  public void isolateNodes(Collection<Integer> nodes, double blocks) {
+    partitionNetwork(nodes, listEndpointsExcept(nodes), blocks);
   }
 
   public void delayLinks(
@@ -120,7 +120,7 @@ public final class FaultInjector implements SimulationObserver {
       Collection<Integer> recipients,
       long delayMicros,
       double blocks) {
-    inject(
+    injectFault(
         "delay " + senders + "->" + recipients + " delayMicros=" + delayMicros,
         blocks,
         sign -> forEachLink(senders, recipients, link -> link.addDelayMicros(sign * delayMicros)));
@@ -128,7 +128,7 @@ public final class FaultInjector implements SimulationObserver {
 
   public void losePackets(
       Collection<Integer> senders, Collection<Integer> recipients, int percent, double blocks) {
-    inject(
+    injectFault(
         "loss " + senders + "->" + recipients + " percent=" + percent,
         blocks,
         sign -> forEachLink(senders, recipients, link -> link.addLossPercent(sign * percent)));
@@ -138,7 +138,7 @@ public final class FaultInjector implements SimulationObserver {
       String description, SimulatedNetwork.MessageFilter filter, double blocks) {
     world.getNodes().forEach(node -> model.markImpaired(node.getId()));
     List<SimulatedNetwork.MessageFilter> filters = world.getNetwork().getDropFilters();
-    inject(
+    injectFault(
         "drop " + description,
         blocks,
         sign -> {
@@ -164,15 +164,15 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   public void crashChain(double blocks) {
-    inject(
+    injectFault(
         "crash_chain",
         blocks,
         sign -> {
           chainDownCount += sign;
           if (chainDownCount == 0) {
-            world.getChain().start();
+            world.getChain().startChain();
           } else {
-            world.getChain().crash();
+            world.getChain().crashChain();
           }
         });
   }
@@ -204,15 +204,15 @@ public final class FaultInjector implements SimulationObserver {
     return true;
   }
 
-  public void resign(int ledger) {
+  public void resignLedger(int ledger) {
     int operator = world.getChain().getCurrentEpoch(ledger).operator();
-    world.log("fault", "resign node=" + operator + " ledger=" + ledger);
-    world.getNode(operator).post(node -> node.resign(ledger));
+    world.logEvent("fault", "resign node=" + operator + " ledger=" + ledger);
+    world.getNode(operator).postInput(node -> node.resignLedger(ledger));
   }
 
   /** Makes node Byzantine, as a member only on the ledgers that isTarget accepts. */
-  public void corrupt(int node, Collection<Behavior> behaviors, IntPredicate isTarget) {
-    world.log("fault", "corrupt node=" + node + " behaviors=" + behaviors);
+  public void corruptNode(int node, Collection<Behavior> behaviors, IntPredicate isTarget) {
+    world.logEvent("fault", "corrupt node=" + node + " behaviors=" + behaviors);
     model.markByzantine(node);
     world
         .getNode(node)
@@ -253,7 +253,7 @@ public final class FaultInjector implements SimulationObserver {
   /** Makes node exit whenever it wins a lottery. That is a crash, so the node stays honest. */
   public void crashOnWin(int node, boolean afterClaim, double blocks) {
     Behavior behavior = afterClaim ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM;
-    inject(
+    injectFault(
         behavior + " node=" + node,
         blocks,
         sign -> world.getNode(node).setBehavior(behavior, sign > 0));
@@ -278,22 +278,22 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   /** Calls change with 1 now and with -1 when the fault ends. */
-  private void inject(String description, double blocks, IntConsumer change) {
+  private void injectFault(String description, double blocks, IntConsumer change) {
     if (!isOpen()) {
       return;
     }
-    world.log("fault", "%s blocks=%.2f".formatted(description, blocks));
+    world.logEvent("fault", "%s blocks=%.2f".formatted(description, blocks));
     Runnable undo =
         () -> {
-          world.log("heal", description);
+          world.logEvent("heal", description);
           change.accept(-1);
         };
     activeUndos.add(undo);
     change.accept(1);
-    world.getLoop().scheduleAfterBlocks(blocks, () -> undo(undo));
+    world.getLoop().scheduleAfterBlocks(blocks, () -> undoFault(undo));
   }
 
-  private void undo(Runnable undo) {
+  private void undoFault(Runnable undo) {
     if (activeUndos.remove(undo)) {
       lastFaultMicros = world.getLoop().getTimeMicros();
       undo.run();
@@ -304,8 +304,8 @@ public final class FaultInjector implements SimulationObserver {
     if (!isOpen()) {
       return false;
     }
-    world.log("fault", "replace_disk node=" + node + " announced=" + announced);
-    crash(node, blocks);
+    world.logEvent("fault", "replace_disk node=" + node + " announced=" + announced);
+    crashNode(node, blocks);
     model.recordDiskLoss(node, EventLoop.convertBlocksToMicros(blocks));
     world.getNode(node).replaceDisk(disk, announced);
     return true;
@@ -315,17 +315,17 @@ public final class FaultInjector implements SimulationObserver {
     model.markImpaired(node);
     downCounts[node] += count;
     if (downCounts[node] == 0) {
-      world.getNode(node).start();
+      world.getNode(node).startNode();
     } else {
-      world.getNode(node).crash();
+      world.getNode(node).crashNode();
     }
   }
 
   private void restartAfterExit(int node) {
-    world.log("exit", "node=" + node);
-    crash(node, world.getRandom().nextDouble(0.5, 4));
+    world.logEvent("exit", "node=" + node);
+    crashNode(node, world.getRandom().nextDouble(0.5, 4));
     if (downCounts[node] == 0) {
-      world.getLoop().schedule(0, () -> addDowntime(node, 0));
+      world.getLoop().scheduleTask(0, () -> addDowntime(node, 0));
     }
   }
 

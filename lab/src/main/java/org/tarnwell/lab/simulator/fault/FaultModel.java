@@ -113,7 +113,7 @@ public final class FaultModel implements SimulationObserver {
     if (!faults.corrupt.get(node) && !faults.refused.get(node)) {
       if (hasRoom(node, epoch)) {
         faults.corrupt.set(node);
-        charge(node, epoch, true);
+        chargeFault(node, epoch, true);
       } else {
         faults.refused.set(node);
       }
@@ -151,13 +151,13 @@ public final class FaultModel implements SimulationObserver {
 
   void recordTermination(int node) {
     terminatedNodes.set(node);
-    listSeats(node).forEach(epoch -> charge(node, epoch, false));
+    listSeats(node).forEach(epoch -> chargeFault(node, epoch, false));
   }
 
   void recordDiskLoss(int node, long downtimeMicros) {
     diskLostUntilMicros[node] =
         world.getLoop().getTimeMicros() + downtimeMicros + CONFIGURATION_LIFETIME_MICROS;
-    listSeats(node).forEach(epoch -> charge(node, epoch, true));
+    listSeats(node).forEach(epoch -> chargeFault(node, epoch, true));
   }
 
   /**
@@ -191,7 +191,7 @@ public final class FaultModel implements SimulationObserver {
       for (Seat seat : epoch.members()) {
         boolean diskLost = world.getLoop().getTimeMicros() < diskLostUntilMicros[seat.operator()];
         if (epoch.stoppedAt() == 0 && (diskLost || isTerminated(seat.operator()))) {
-          charge(seat.operator(), epoch, diskLost);
+          chargeFault(seat.operator(), epoch, diskLost);
         }
       }
     }
@@ -210,7 +210,7 @@ public final class FaultModel implements SimulationObserver {
     return faulty.get(node) || faulty.cardinality() + 1 < epoch.getThresholds().majority();
   }
 
-  private void charge(int node, EpochRecord epoch, boolean untrusted) {
+  private void chargeFault(int node, EpochRecord epoch, boolean untrusted) {
     EpochFaults faults = getFaults(epoch);
     faults.faulty.set(node);
     faults.untrusted |= untrusted;

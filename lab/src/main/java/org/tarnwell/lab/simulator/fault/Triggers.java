@@ -37,9 +37,9 @@ public final class Triggers implements SimulationObserver {
   @Override
   public void onSend(int sender, int recipient, PeerMessage message) {
     for (int index = messageTriggers.size() - 1; index >= 0; index--) {
-      if (messageTriggers.get(index).filter().matches(sender, recipient, message)) {
+      if (messageTriggers.get(index).filter().matchesMessage(sender, recipient, message)) {
         IntConsumer action = messageTriggers.remove(index).action();
-        loop.schedule(0, () -> action.accept(sender));
+        loop.scheduleTask(0, () -> action.accept(sender));
       }
     }
   }
@@ -48,7 +48,7 @@ public final class Triggers implements SimulationObserver {
   public void onBlock(Block block) {
     for (int index = blockTriggers.size() - 1; index >= 0; index--) {
       if (blockTriggers.get(index).condition().test(block)) {
-        loop.schedule(0, blockTriggers.remove(index).action());
+        loop.scheduleTask(0, blockTriggers.remove(index).action());
       }
     }
   }

@@ -126,7 +126,7 @@ public final class Durability implements SimulationObserver {
       histories.add(new ArrayList<>(List.of(UpdateId.createOrigin(ledger))));
     }
     if (block.height() == 1) {
-      world.getGenesis().updates().forEach(updates -> updates.forEach(this::execute));
+      world.getGenesis().updates().forEach(updates -> updates.forEach(this::executeUpdate));
     }
     block.outcomes().forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
     certifiableUpdates.removeIf(this::isSaved);
@@ -148,7 +148,7 @@ public final class Durability implements SimulationObserver {
   }
 
   private void checkEnd(UpdateId base, String description) {
-    save(base, description);
+    markSaved(base, description);
     List<UpdateId> history = histories.get(base.ledger());
     if (base.height() + 1 < history.size()) {
       UpdateId successor = history.get((int) base.height() + 1);
@@ -164,9 +164,9 @@ public final class Durability implements SimulationObserver {
   private void recordProposal(Update update) {
     if (update != lastProposal) {
       lastProposal = update;
-      Hash hash = Hashing.hash(update.header());
+      Hash hash = Hashing.hashRecord(update.header());
       if (!proposals.containsKey(hash)
-          && Hashing.hash(update.body()).equals(update.header().bodyHash())) {
+          && Hashing.hashRecord(update.body()).equals(update.header().bodyHash())) {
         proposals.put(hash, update);
       }
     }
@@ -178,7 +178,7 @@ public final class Durability implements SimulationObserver {
       EpochRecord epoch = findEpochIfUnsaved(id);
       if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
-        if (checks != null && checks.stream().allMatch(world.getVerifier()::verify)) {
+        if (checks != null && checks.stream().allMatch(world.getVerifier()::verifySignature)) {
           saveCertified(id, epoch);
         }
       }
@@ -191,7 +191,9 @@ public final class Durability implements SimulationObserver {
     Seat seat = epoch == null ? null : epoch.findSeat(signed.signer());
     if (epoch == null
         || seat == null
-        || !world.getVerifier().verify(seat.key(), signed.attestation(), signed.signature())) {
+        || !world
+            .getVerifier()
+            .verifySignature(seat.key(), signed.attestation(), signed.signature())) {
       return;
     }
     BitSet signers = cosigners.computeIfAbsent(signed.attestation(), _ -> new BitSet());
@@ -225,11 +227,11 @@ public final class Durability implements SimulationObserver {
       throw new InvariantViolation(
           NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
     }
-    save(id, "certified update");
+    markSaved(id, "certified update");
   }
 
   /** Appends id and its unsaved ancestors to the ledger's history. */
-  private void save(UpdateId id, String description) {
+  private void markSaved(UpdateId id, String description) {
     List<UpdateId> history = histories.get(id.ledger());
     Deque<Update> unsaved = new ArrayDeque<>();
     Hash hash = id.hash();
@@ -252,25 +254,25 @@ public final class Durability implements SimulationObserver {
       throw new InvariantViolation(
           "NoConflictingCertificates", "%s=%s forks from saved update=%s", description, id, saved);
     }
-    unsaved.forEach(this::execute);
+    unsaved.forEach(this::executeUpdate);
   }
 
   /** Only a Byzantine signer of a delivery's certificate can tag an invalid signature. */
   private boolean isAuthentic(Entry entry, List<SignatureCheck> checks) {
     for (int index = 0; index < checks.size(); index++) {
-      if (!world.getVerifier().verify(checks.get(index))) {
+      if (!world.getVerifier().verifySignature(checks.get(index))) {
         if (!(entry instanceof Entry.Delivery delivery)
             || !model.isByzantine(
                 delivery.proof().header().certificate().signatures().get(index).signer())) {
           return false;
         }
-        world.log("invalid_signature_saved", "source=" + delivery.getSource());
+        world.logEvent("invalid_signature_saved", "source=" + delivery.getSource());
       }
     }
     return true;
   }
 
-  private void execute(Update update) {
+  private void executeUpdate(Update update) {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       List<SignatureCheck> checks = EntryChecks.listChecks(entry, world.getChain().getReader());
@@ -284,7 +286,7 @@ public final class Durability implements SimulationObserver {
     }
     Execution execution;
     try {
-      execution = ledgers.get(ledger).execute(update, world.getChain().getReader());
+      execution = ledgers.get(ledger).executeUpdate(update, world.getChain().getReader());
     } catch (InvalidUpdateException exception) {
       throw new InvariantViolation(
           "SavedUpdatesAreValid",

@@ -48,7 +48,7 @@ public final class LinearHistory implements SavedUpdateListener {
     }
     for (Result result : results) {
       if (result instanceof Result.WalletEntry entry) {
-        append(new Address(ledger, entry.wallet()), entry);
+        appendEntry(new Address(ledger, entry.wallet()), entry);
       }
     }
   }
@@ -84,7 +84,7 @@ public final class LinearHistory implements SavedUpdateListener {
     }
   }
 
-  private void append(Address wallet, Result.WalletEntry entry) {
+  private void appendEntry(Address wallet, Result.WalletEntry entry) {
     List<Result.WalletEntry> history = histories.computeIfAbsent(wallet, _ -> new ArrayList<>());
     Hash expectedPrevious = history.isEmpty() ? Hash.ZERO : history.getLast().computeHash();
     long change = entry.amount() + entry.fee();

@@ -40,7 +40,7 @@ public final class NoSilentLoss implements SavedUpdateListener {
       if (entry instanceof Entry.Submission submission) {
         Request request = submission.request().request();
         RequestKey key = new RequestKey(request.wallet(), request.id());
-        if (!verifier.verify(submission.request().createCheck())) {
+        if (!verifier.verifySignature(submission.request().createCheck())) {
           throw new InvariantViolation(
               NAME, "request=%s was saved without its wallet's signature", request);
         }

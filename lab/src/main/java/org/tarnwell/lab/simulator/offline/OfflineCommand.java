@@ -85,7 +85,7 @@ public final class OfflineCommand implements Callable<Integer> {
     List<SimulatedNode> nodes =
         simulation.getWorld().getNodes().stream().filter(OfflineCommand::hasReplicas).toList();
     long runningBytes = measureHeapBytes();
-    nodes.forEach(node -> simulation.getFaults().crash(node.getId(), 2));
+    nodes.forEach(node -> simulation.getFaults().crashNode(node.getId(), 2));
     simulation.runBlocks(1.5); // Pending timers keep a crashed process reachable.
     long nodeBytes = (runningBytes - measureHeapBytes()) / nodes.size();
     long startNanos = getCpuNanos();

@@ -59,7 +59,7 @@ public final class OfflineWalletScenario {
     world.getRowPool().setCapacity(1 << 12);
     wallets = simulation.getWallets();
     wallet = wallets.getAddress(0, 0);
-    simulation.start();
+    simulation.startSimulation();
     simulation.runBlocks(1.5);
   }
 
@@ -71,13 +71,13 @@ public final class OfflineWalletScenario {
     payWallet();
     simulation
         .getFaults()
-        .corrupt(
+        .corruptNode(
             0, List.of(Behavior.FORGE_TRANSFER, Behavior.STEAL_RESERVES), ledger -> ledger == 0);
     simulation.runUntil("the first takeover", 4, () -> getEpoch().operator() != 0);
     for (int node : List.of(getEpoch().operator(), 1, 2, 3)) {
       payWallet();
       simulation.getModel().markByzantine(node); // Its long absence forfeits its stake.
-      world.getNode(node).crash();
+      world.getNode(node).crashNode();
       simulation.runBlocks(14);
     }
     if (ChainView.listParticipants(getEpoch()).stream()
@@ -123,8 +123,8 @@ public final class OfflineWalletScenario {
           paymentCount,
           expectedBalance);
     }
-    awaitCompletion(wallets.pay(wallet, wallets.getAddress(OPERATOR_COUNT - 1, 0), AMOUNT));
-    awaitCompletion(wallets.withdraw(wallet, AMOUNT));
+    awaitCompletion(wallets.sendPayment(wallet, wallets.getAddress(OPERATOR_COUNT - 1, 0), AMOUNT));
+    awaitCompletion(wallets.withdrawFunds(wallet, AMOUNT));
     simulation.runUntil(
         "the payout", 3, () -> simulation.getAccounts().findPendingTransaction() == null);
     return new Recovery(history.size(), readDurationsMs[0], readDurationsMs[1]);
@@ -132,7 +132,7 @@ public final class OfflineWalletScenario {
 
   private void payWallet() {
     int source = ORIGINAL_NODE_COUNT + paymentCount % (OPERATOR_COUNT - ORIGINAL_NODE_COUNT);
-    awaitCompletion(wallets.pay(wallets.getAddress(source, 0), wallet, AMOUNT));
+    awaitCompletion(wallets.sendPayment(wallets.getAddress(source, 0), wallet, AMOUNT));
     paymentCount++;
   }
 

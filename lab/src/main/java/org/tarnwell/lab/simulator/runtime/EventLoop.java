@@ -42,12 +42,12 @@ public final class EventLoop {
     maxEventsPerBlock = Long.MAX_VALUE;
   }
 
-  public void schedule(long delayMicros, Runnable task) {
+  public void scheduleTask(long delayMicros, Runnable task) {
     events.add(new Event(timeMicros + Math.max(0, delayMicros), scheduledCount++, task));
   }
 
   public void scheduleAfterBlocks(double blocks, Runnable task) {
-    schedule(convertBlocksToMicros(blocks), task);
+    scheduleTask(convertBlocksToMicros(blocks), task);
   }
 
   /** Runs every event that is due within durationMicros. */

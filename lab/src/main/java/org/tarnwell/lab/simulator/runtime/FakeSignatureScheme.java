@@ -22,7 +22,7 @@ public final class FakeSignatureScheme implements SignatureScheme {
 
   @Override
   public KeyPair deriveKeyPair(byte[] seed) {
-    PublicKey key = PublicKey.wrap(Hashing.hashBytes(seed).getArray());
+    PublicKey key = PublicKey.wrapArray(Hashing.hashBytes(seed).getArray());
     return new KeyPair() {
       @Override
       public PublicKey getPublicKey() {
@@ -30,17 +30,17 @@ public final class FakeSignatureScheme implements SignatureScheme {
       }
 
       @Override
-      public Signature sign(byte[] message) {
+      public Signature signMessage(byte[] message) {
         byte[] signature = new byte[Signature.LENGTH];
         System.arraycopy(message, message.length - Hash.LENGTH, signature, 0, Hash.LENGTH);
         System.arraycopy(key.getArray(), 0, signature, Hash.LENGTH, PublicKey.LENGTH);
-        return Signature.wrap(signature);
+        return Signature.wrapArray(signature);
       }
     };
   }
 
   @Override
-  public boolean verify(PublicKey key, byte[] message, Signature signature) {
+  public boolean verifySignature(PublicKey key, byte[] message, Signature signature) {
     checkListener.run();
     byte[] bytes = signature.getArray();
     return Arrays.equals(

@@ -22,7 +22,7 @@ public final class RowPool {
   }
 
   Store.Row internRow(byte[] key, byte[] value) {
-    Store.Row row = new Store.Row(Bytes.wrap(key), Bytes.wrap(value));
+    Store.Row row = new Store.Row(Bytes.wrapArray(key), Bytes.wrapArray(value));
     if (recentRows.length == 0) {
       return row;
     }

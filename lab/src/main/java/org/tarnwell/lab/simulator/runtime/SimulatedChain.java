@@ -32,7 +32,7 @@ public final class SimulatedChain implements ChainReader {
   SimulatedChain(World world) {
     this.world = world;
     signer = world.getGenesis().keys().createChainSigner(FakeSignatureScheme.SCHEME);
-    chain = Chain.create(world.getGenesis().genesis(), signer, world.getVerifier());
+    chain = Chain.createChain(world.getGenesis().genesis(), signer, world.getVerifier());
   }
 
   /** Returns the state machine, whose records stay readable while the process is down. */
@@ -97,7 +97,7 @@ public final class SimulatedChain implements ChainReader {
         : List.of(getCurrentEpoch(ledger), getEpoch(ledger, pendingEpoch));
   }
 
-  public void start() {
+  public void startChain() {
     if (running) {
       return;
     }
@@ -105,25 +105,25 @@ public final class SimulatedChain implements ChainReader {
     if (blocks.isEmpty()) {
       createBlock();
     } else {
-      chain = Chain.restore(snapshot, signer, world.getVerifier());
+      chain = Chain.restoreChain(snapshot, signer, world.getVerifier());
       blocks.subList(snapshotHeight, blocks.size()).forEach(chain::replayBlock);
       world.getNodes().forEach(SimulatedNode::fetchBlocks);
     }
     scheduleBlock(++startCount);
   }
 
-  public void crash() {
+  public void crashChain() {
     running = false;
   }
 
   /** Sends transaction from an endpoint of the network. It is lost if the chain is down. */
-  public void submit(int sender, Transaction transaction) {
+  public void submitTransaction(int sender, Transaction transaction) {
     SimulatedNetwork network = world.getNetwork();
-    network.transmit(
+    network.transmitPacket(
         sender,
         network.getChainEndpoint(),
         () -> {
-          Answer.Problem problem = running ? chain.submit(transaction) : null;
+          Answer.Problem problem = running ? chain.submitTransaction(transaction) : null;
           if (problem != null) {
             String detail = transaction.getClass().getSimpleName() + ": " + problem.detail();
             world
@@ -142,7 +142,7 @@ public final class SimulatedChain implements ChainReader {
   private void scheduleBlock(int expectedStartCount) {
     world
         .getLoop()
-        .schedule(
+        .scheduleTask(
             EventLoop.BLOCK_MICROS,
             () -> {
               if (running && startCount == expectedStartCount) {

@@ -27,12 +27,12 @@ public final class SimulatedDisk implements Store {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] getValue(byte[] key) {
     return rows.findValue(key);
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
+  public void putValue(byte[] key, byte[] value) {
     writtenBytes += key.length + value.length;
     Row row = pool.internRow(key, value);
     byte[] previousValue = rows.replaceValue(row.key().getArray(), row.value().getArray());
@@ -40,12 +40,12 @@ public final class SimulatedDisk implements Store {
   }
 
   @Override
-  public void delete(byte[] key) {
+  public void deleteKey(byte[] key) {
     unsyncedWrites.add(new Undo(currentEvent, key, rows.replaceValue(key, null)));
   }
 
   @Override
-  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+  public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
     return rows.listRows(fromKey, toKey, limit);
   }
 
@@ -80,7 +80,7 @@ public final class SimulatedDisk implements Store {
   }
 
   /** Keeps the unsynced writes of a random number of events, most often of none. */
-  void crash(SplittableRandom random) {
+  void simulatePowerLoss(SplittableRandom random) {
     if (unsyncedWrites.isEmpty()) {
       return;
     }

@@ -15,7 +15,7 @@ public final class SimulatedNetwork {
   /** Selects peer messages. */
   @FunctionalInterface
   public interface MessageFilter {
-    boolean matches(int sender, int recipient, PeerMessage message);
+    boolean matchesMessage(int sender, int recipient, PeerMessage message);
   }
 
   /** The conditions of one direction between two endpoints. Faults add to them and subtract. */
@@ -84,7 +84,7 @@ public final class SimulatedNetwork {
   }
 
   /** Runs arrival after the link's latency. Returns false if the link loses the packet. */
-  public boolean transmit(int sender, int recipient, Runnable arrival) {
+  public boolean transmitPacket(int sender, int recipient, Runnable arrival) {
     Link link = links[sender][recipient];
     SplittableRandom random = world.getRandom();
     if (link.blockCount > 0 || (link.lossPercent > 0 && random.nextInt(100) < link.lossPercent)) {
@@ -94,11 +94,11 @@ public final class SimulatedNetwork {
     long latencyMicros = world.drawLatencyMicros(world.getTopology().linkLatencyMicros());
     link.lastArrivalMicros =
         Math.max(link.lastArrivalMicros, nowMicros + latencyMicros + link.extraDelayMicros);
-    world.getLoop().schedule(link.lastArrivalMicros - nowMicros, arrival);
+    world.getLoop().scheduleTask(link.lastArrivalMicros - nowMicros, arrival);
     return true;
   }
 
-  void send(int sender, int recipient, PeerMessage message) {
+  void sendMessage(int sender, int recipient, PeerMessage message) {
     if (recipient < 0 || recipient >= nodeCount || recipient == sender) {
       throw new InvariantViolation(
           "HostContract", "node=%d sent %s to peer=%d", sender, message.getClass(), recipient);
@@ -124,7 +124,8 @@ public final class SimulatedNetwork {
     boolean sent =
         node.isRunning()
             && !isFiltered(sender, recipient, message)
-            && transmit(sender, recipient, () -> deliver(sender, node, startCount, message));
+            && transmitPacket(
+                sender, recipient, () -> deliverMessage(sender, node, startCount, message));
     if (!sent) {
       scheduleReset(sender, recipient);
     }
@@ -140,7 +141,7 @@ public final class SimulatedNetwork {
     SplittableRandom random = world.getRandom();
     world
         .getLoop()
-        .schedule(
+        .scheduleTask(
             random.nextLong(MIN_RECONNECT_MICROS, MAX_RECONNECT_MICROS),
             () -> {
               link.resetScheduled = false;
@@ -149,29 +150,31 @@ public final class SimulatedNetwork {
                 scheduleReset(sender, recipient);
               }
               if (connected || random.nextInt(8) == 0) {
-                world.getNode(sender).post(events -> events.onPeerReset(recipient));
+                world.getNode(sender).postInput(events -> events.onPeerReset(recipient));
               }
             });
   }
 
   private boolean isFiltered(int sender, int recipient, PeerMessage message) {
     for (MessageFilter filter : dropFilters) {
-      if (filter.matches(sender, recipient, message)) {
+      if (filter.matchesMessage(sender, recipient, message)) {
         return true;
       }
     }
     return false;
   }
 
-  private void deliver(int sender, SimulatedNode recipient, int startCount, PeerMessage message) {
+  private void deliverMessage(
+      int sender, SimulatedNode recipient, int startCount, PeerMessage message) {
     if (recipient.getStartCount() != startCount) {
       return;
     }
     PeerMessage received =
         world.getTopology().encodeMessages()
-            ? Encoding.decode(PeerMessage.class, Encoding.encode(PeerMessage.class, message))
+            ? Encoding.decodeValue(
+                PeerMessage.class, Encoding.encodeValue(PeerMessage.class, message))
             : message;
-    recipient.post(
+    recipient.postInput(
         events -> {
           for (SimulationObserver observer : world.getObservers()) {
             observer.onReceive(sender, recipient.getId(), received);

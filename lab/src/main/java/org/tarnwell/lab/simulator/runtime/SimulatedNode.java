@@ -88,24 +88,24 @@ public final class SimulatedNode {
     return startCount;
   }
 
-  public void start() {
-    start(genesisPresent ? world.getGenesis().listNodeUpdates(id) : List.of());
+  public void startNode() {
+    startNode(genesisPresent ? world.getGenesis().listNodeUpdates(id) : List.of());
   }
 
   /** genesis may leave out ledgers that are already on the disk, but not all of them. */
-  public void start(List<Update> genesis) {
+  public void startNode(List<Update> genesis) {
     if (process != null) {
       return;
     }
     startCount++;
     NodeProcess started = new NodeProcess();
     process = started;
-    started.run(
+    started.runTask(
         () -> {
           started.node.setCollusion(collusion);
-          started.node.start(genesis);
+          started.node.startNode(genesis);
           behaviors.forEach(behavior -> started.node.setBehavior(behavior, true));
-          started.sync(
+          started.syncStore(
               () -> {
                 genesisPresent = false;
                 restoreMarkerPresent = false;
@@ -115,12 +115,12 @@ public final class SimulatedNode {
   }
 
   /** Ends the process as a power loss does. */
-  public void crash() {
+  public void crashNode() {
     if (process == null) {
       return;
     }
     process = null;
-    disk.crash(world.getRandom());
+    disk.simulatePowerLoss(world.getRandom());
     for (int peer = 0; peer < world.getNodes().size(); peer++) {
       if (peer != id) {
         world.getNetwork().scheduleReset(peer, id);
@@ -140,7 +140,7 @@ public final class SimulatedNode {
     pauseCount += count;
     NodeProcess resumed = process;
     while (pauseCount == 0 && resumed != null && !resumed.pausedTasks.isEmpty()) {
-      resumed.run(resumed.pausedTasks.removeFirst());
+      resumed.runTask(resumed.pausedTasks.removeFirst());
     }
   }
 
@@ -164,12 +164,12 @@ public final class SimulatedNode {
     } else {
       behaviors.remove(behavior);
     }
-    post(node -> node.setBehavior(behavior, enabled));
+    postInput(node -> node.setBehavior(behavior, enabled));
   }
 
   public void setCollusion(Collusion newCollusion) {
     collusion = newCollusion;
-    post(node -> node.setCollusion(newCollusion));
+    postInput(node -> node.setCollusion(newCollusion));
   }
 
   /** Sets what runs after a behavior has ended the process. */
@@ -178,10 +178,10 @@ public final class SimulatedNode {
   }
 
   /** Runs input as one event of the current process, if there is one. */
-  public void post(Consumer<ByzantineNode> input) {
+  public void postInput(Consumer<ByzantineNode> input) {
     NodeProcess current = process;
     if (current != null) {
-      current.run(() -> input.accept(current.node));
+      current.runTask(() -> input.accept(current.node));
     }
   }
 
@@ -201,12 +201,12 @@ public final class SimulatedNode {
           current.node.onBlocks(page);
           if (current.node.getChainHeight() < world.getChain().getHeight()) {
             boolean advanced = current.node.getChainHeight() > previousHeight;
-            current.schedule(advanced ? 0 : EventLoop.BLOCK_MICROS / 20, this::fetchBlocks);
+            current.scheduleTask(advanced ? 0 : EventLoop.BLOCK_MICROS / 20, this::fetchBlocks);
           }
         };
     SimulatedNetwork network = world.getNetwork();
-    if (!network.transmit(network.getChainEndpoint(), id, () -> current.run(arrival))) {
-      current.schedule(
+    if (!network.transmitPacket(network.getChainEndpoint(), id, () -> current.runTask(arrival))) {
+      current.scheduleTask(
           EventLoop.BLOCK_MICROS / 10,
           () -> {
             current.fetchingBlocks = false;
@@ -238,7 +238,7 @@ public final class SimulatedNode {
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 
-    void run(Runnable task) {
+    void runTask(Runnable task) {
       if (process != this) {
         return;
       }
@@ -249,7 +249,7 @@ public final class SimulatedNode {
       disk.beginEvent();
       task.run();
       if (exitRequested) {
-        crash();
+        crashNode();
         exitListener.run();
       }
     }
@@ -260,27 +260,27 @@ public final class SimulatedNode {
     }
 
     @Override
-    public void schedule(long delayMicros, Runnable task) {
-      world.getLoop().schedule(delayMicros, () -> run(task));
+    public void scheduleTask(long delayMicros, Runnable task) {
+      world.getLoop().scheduleTask(delayMicros, () -> runTask(task));
     }
 
     @Override
-    public void send(int peer, PeerMessage message) {
+    public void sendMessage(int peer, PeerMessage message) {
       if (!exitRequested) {
-        world.getNetwork().send(id, peer, message);
+        world.getNetwork().sendMessage(id, peer, message);
       }
     }
 
     @Override
-    public void submit(Transaction transaction) {
+    public void submitTransaction(Transaction transaction) {
       if (!exitRequested) {
         world.getObservers().forEach(observer -> observer.onSubmit(id, transaction));
-        world.getChain().submit(id, transaction);
+        world.getChain().submitTransaction(id, transaction);
       }
     }
 
     @Override
-    public void sync(Runnable callback) {
+    public void syncStore(Runnable callback) {
       syncCount++;
       long event = disk.getCurrentEvent();
       long nowMicros = world.getLoop().getTimeMicros();
@@ -289,7 +289,7 @@ public final class SimulatedNode {
       lastSyncMicros +=
           (disk.getWrittenBytes() - syncedBytes) * EventLoop.BLOCK_MICROS / diskBytesPerBlock;
       syncedBytes = disk.getWrittenBytes();
-      schedule(
+      scheduleTask(
           lastSyncMicros - nowMicros,
           () -> {
             disk.syncThrough(event);
@@ -298,12 +298,12 @@ public final class SimulatedNode {
     }
 
     @Override
-    public void verify(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
       BitSet passed = new BitSet(checks.size());
       for (int index = 0; index < checks.size(); index++) {
-        passed.set(index, verifier.verify(checks.get(index)));
+        passed.set(index, verifier.verifySignature(checks.get(index)));
       }
-      schedule(
+      scheduleTask(
           world.drawLatencyMicros(world.getTopology().verifyLatencyMicros()),
           () -> callback.accept(passed));
     }
@@ -314,7 +314,7 @@ public final class SimulatedNode {
     }
 
     @Override
-    public void log(String event, int ledger, String detail) {
+    public void logEvent(String event, int ledger, String detail) {
       world.getObservers().forEach(observer -> observer.onLog(id, event, ledger, detail));
     }
   }

@@ -93,7 +93,10 @@ final class SortedRows {
       merged.entrySet().stream()
           .limit((long) limit - rows.size())
           .forEach(
-              row -> rows.add(new Store.Row(Bytes.wrap(row.getKey()), Bytes.wrap(row.getValue()))));
+              row ->
+                  rows.add(
+                      new Store.Row(
+                          Bytes.wrapArray(row.getKey()), Bytes.wrapArray(row.getValue()))));
       if (rows.size() == limit) {
         break;
       }

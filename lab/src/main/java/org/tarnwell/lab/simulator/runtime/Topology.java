@@ -30,7 +30,7 @@ public record Topology(
   public static final long AMPLE_LIQUIDITY = 1_000_000;
 
   /** Returns a network with three spare operators, a fast network and ample liquidity. */
-  public static Topology create(int quorumSize) {
+  public static Topology createTopology(int quorumSize) {
     return new Topology(
         quorumSize + 4,
         quorumSize,
@@ -44,7 +44,7 @@ public record Topology(
         CommitTuning.DEFAULTS);
   }
 
-  public static Topology draw(SplittableRandom random) {
+  public static Topology drawTopology(SplittableRandom random) {
     int quorumSize = new int[] {3, 3, 5, 5, 5, 7}[random.nextInt(6)];
     return new Topology(
         quorumSize + random.nextInt(3, 5),

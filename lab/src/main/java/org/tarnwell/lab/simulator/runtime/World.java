@@ -49,10 +49,11 @@ public final class World {
     this.topology = topology;
     this.random = random;
     long keySeed = random.nextLong();
-    networkId = ClusterKeys.create(ClusterSpec.create(4, 3).withSeed(keySeed)).networkId();
+    networkId = ClusterKeys.createKeys(ClusterSpec.createSpec(4, 3).withSeed(keySeed)).networkId();
     verifier = new Verifier(FakeSignatureScheme.SCHEME, networkId);
     genesis =
-        ClusterGenesis.create(createSpec(ledgers).withSeed(keySeed), FakeSignatureScheme.SCHEME);
+        ClusterGenesis.createGenesis(
+            createSpec(ledgers).withSeed(keySeed), FakeSignatureScheme.SCHEME);
     network = new SimulatedNetwork(this, topology.operatorCount() + (hasSpareNode ? 1 : 0));
     chain = new SimulatedChain(this);
     for (int id = 0; id < topology.operatorCount(); id++) {
@@ -138,7 +139,7 @@ public final class World {
   }
 
   /** Records an event of the simulator itself in the trace. */
-  public void log(String event, String detail) {
+  public void logEvent(String event, String detail) {
     observers.forEach(observer -> observer.onLog(-1, event, -1, detail));
   }
 
@@ -187,7 +188,7 @@ public final class World {
   }
 
   private ClusterSpec createSpec(List<LedgerSpec> ledgers) {
-    return ClusterSpec.create(ledgers)
+    return ClusterSpec.createSpec(ledgers)
         .withBlockIntervalMs(EventLoop.BLOCK_INTERVAL_MS)
         .withBlockCapacity(topology.blockCapacity())
         .withAccounts(

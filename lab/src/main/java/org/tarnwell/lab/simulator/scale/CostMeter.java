@@ -44,7 +44,7 @@ public final class CostMeter implements SimulationObserver {
   public void onSend(int sender, int recipient, PeerMessage message) {
     if (message != lastMessage) {
       lastMessage = message;
-      lastByteCount = Encoding.encode(PeerMessage.class, message).length;
+      lastByteCount = Encoding.encodeValue(PeerMessage.class, message).length;
     }
     messageCounts[sender]++;
     byteCounts[sender] += lastByteCount;

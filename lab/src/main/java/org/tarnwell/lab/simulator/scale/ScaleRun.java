@@ -146,14 +146,14 @@ public final class ScaleRun {
                 })
             .toList();
     progress.accept("imported the genesis");
-    world.getChain().start();
+    world.getChain().startChain();
     for (SimulatedNode node : world.getNodes()) {
       // A node without any genesis has amnesia, so it imports its smallest ledger itself.
       List<Integer> ledgers = genesis.listHostedLedgers(node.getId());
       ledgers
           .subList(0, ledgers.size() - 1)
           .forEach(ledger -> node.getDisk().addRows(ledgerDisks.get(ledger)));
-      node.start(genesis.updates().get(ledgers.getLast()));
+      node.startNode(genesis.updates().get(ledgers.getLast()));
     }
     world.getLoop().runFor(EventLoop.BLOCK_MICROS / 2);
     progress.accept("started the nodes");
@@ -161,7 +161,7 @@ public final class ScaleRun {
 
   private static List<LedgerSpec> listLedgerSpecs(Workload workload) {
     Workload.NetworkSpec network = workload.network();
-    WalletLayout layout = WalletLayout.create(network);
+    WalletLayout layout = WalletLayout.createLayout(network);
     List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, new Seeds(workload.seed()));
     return IntStream.range(0, network.operators())
         .parallel()

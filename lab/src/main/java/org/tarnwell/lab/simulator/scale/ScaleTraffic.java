@@ -57,7 +57,7 @@ final class ScaleTraffic {
     this.world = world;
     network = workload.network();
     mix = workload.phases().getLast().mix();
-    layout = WalletLayout.create(network);
+    layout = WalletLayout.createLayout(network);
     model = new TrafficModel(workload, layout);
     calls = new WalletCalls(world);
     proofs = new ProofVerifier(world.getChain()::findEpoch, world.getVerifier());
@@ -99,7 +99,8 @@ final class ScaleTraffic {
     nextArrivalMicros += random.nextExponential() * 1e6 * mergeCount / transfersPerS;
     world
         .getLoop()
-        .schedule((long) nextArrivalMicros - world.getLoop().getTimeMicros(), this::handleArrival);
+        .scheduleTask(
+            (long) nextArrivalMicros - world.getLoop().getTimeMicros(), this::handleArrival);
   }
 
   /** Redraws a sender that has run out of funds. */
@@ -134,7 +135,7 @@ final class ScaleTraffic {
             sender.ledger(), parties.sender() - layout.getFirstWallet(sender.ledger()));
     awaitProof(
         sender.ledger(),
-        new Call.Submit(new SignedRequest(request, signer.sign(request))),
+        new Call.Submit(new SignedRequest(request, signer.signRecord(request))),
         debit -> {
           OutcomeChecks.verifyOutcome(proofs, sender, request.id(), debit);
           if (!(debit.proof().result() instanceof Result.WalletEntry entry)) {

@@ -73,9 +73,9 @@ public final class OperatorJoin implements SimulationObserver {
       AccountOrder order = new AccountOrder(signer.getPublicKey(), nonce, instructions.get(nonce));
       world
           .getChain()
-          .submit(
+          .submitTransaction(
               world.getNetwork().getWalletEndpoint(),
-              new Transaction.Order(order, signer.sign(order)));
+              new Transaction.Order(order, signer.signRecord(order)));
     }
     if (paymentCount++ < MAX_PAYMENTS) {
       Address sender = wallets.getAddress(world.getRandom().nextInt(ledger), 0);
@@ -83,7 +83,7 @@ public final class OperatorJoin implements SimulationObserver {
           .getLoop()
           .scheduleAfterBlocks(
               world.getRandom().nextDouble(),
-              () -> wallets.pay(sender, wallets.getAddress(ledger, 0), 1));
+              () -> wallets.sendPayment(sender, wallets.getAddress(ledger, 0), 1));
     }
   }
 

@@ -38,7 +38,7 @@ public final class RandomTraffic {
           .getLoop()
           .scheduleAfterBlocks(
               random.nextDouble(blocks),
-              () -> wallets.pay(drawWallet(ledger), drawWallet(ledger), 1));
+              () -> wallets.sendPayment(drawWallet(ledger), drawWallet(ledger), 1));
     }
   }
 
@@ -47,7 +47,7 @@ public final class RandomTraffic {
     Topology topology = world.getTopology();
     long commitMicros = 4 * topology.linkLatencyMicros() + 3 * topology.syncLatencyMicros();
     for (int count = random.nextInt(2, 8); count > 0; count--) {
-      world.getLoop().schedule(random.nextLong(4 * commitMicros), () -> startOperation(ledger));
+      world.getLoop().scheduleTask(random.nextLong(4 * commitMicros), () -> startOperation(ledger));
     }
   }
 
@@ -55,30 +55,31 @@ public final class RandomTraffic {
     Address wallet = drawWallet(ledger);
     long amount = random.nextLong(1, 1000);
     switch (random.nextInt(20)) {
-      case 0 -> wallets.withdraw(wallet, amount);
-      case 1 -> accounts.deposit(wallet, amount);
+      case 0 -> wallets.withdrawFunds(wallet, amount);
+      case 1 -> accounts.depositFunds(wallet, amount);
       case 2, 3 -> wallets.readBalance(wallet);
       case 4 -> wallets.readHistory(wallet, random.nextInt(1, 5), (_, _) -> {});
-      case 5 -> wallets.pay(wallet, drawWallet(ledger), amount);
+      case 5 -> wallets.sendPayment(wallet, drawWallet(ledger), amount);
       case 6 ->
-          wallets.pay(
+          wallets.sendPayment(
               wallet, wallets.getAddress(drawLedger(), Topology.WALLETS_PER_LEDGER), amount);
       case 7 ->
-          wallets.pay(
+          wallets.sendPayment(
               wallet,
               drawWallet(drawLedger()),
               random.nextLong(1, 3) * Topology.OPENING_BALANCE - amount);
-      case 8, 9 -> wallets.pay(wallet, drawWallet(drawLedger()), amount, random.nextInt(3));
+      case 8, 9 -> wallets.sendPayment(wallet, drawWallet(drawLedger()), amount, random.nextInt(3));
       case 10 -> {
         SignedRequest request =
-            wallets.pay(wallet, drawWallet(drawLedger()), amount).getSignedRequest();
+            wallets.sendPayment(wallet, drawWallet(drawLedger()), amount).getSignedRequest();
         world
             .getLoop()
             .scheduleAfterBlocks(
-                random.nextBoolean() ? 0 : random.nextDouble(4), () -> wallets.submit(request));
+                random.nextBoolean() ? 0 : random.nextDouble(4),
+                () -> wallets.submitRequest(request));
       }
-      case 11, 12, 13, 14 -> wallets.pay(drawWallet(drawLedger()), wallet, amount);
-      default -> wallets.pay(wallet, drawWallet(drawLedger()), amount);
+      case 11, 12, 13, 14 -> wallets.sendPayment(drawWallet(drawLedger()), wallet, amount);
+      default -> wallets.sendPayment(wallet, drawWallet(drawLedger()), amount);
     }
   }
 

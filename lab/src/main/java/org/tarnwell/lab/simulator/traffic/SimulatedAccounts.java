@@ -33,7 +33,7 @@ public final class SimulatedAccounts implements SimulationObserver {
     return signers.get(DEPOSITOR).getPublicKey();
   }
 
-  public void deposit(Address wallet, long amount) {
+  public void depositFunds(Address wallet, long amount) {
     deposits.add(createOrder(DEPOSITOR, deposits.size(), new AccountOrder.Deposit(wallet, amount)));
     submitPending();
   }
@@ -57,7 +57,7 @@ public final class SimulatedAccounts implements SimulationObserver {
 
   void collectWithdrawal(ResultProof proof) {
     unpaidWithdrawals.add(proof);
-    submit(new Transaction.Withdrawal(proof));
+    submitTransaction(new Transaction.Withdrawal(proof));
   }
 
   @Override
@@ -73,11 +73,11 @@ public final class SimulatedAccounts implements SimulationObserver {
   }
 
   private void submitPending() {
-    deposits.subList((int) getNonce(DEPOSITOR), deposits.size()).forEach(this::submit);
-    unpaidWithdrawals.forEach(proof -> submit(new Transaction.Withdrawal(proof)));
+    deposits.subList((int) getNonce(DEPOSITOR), deposits.size()).forEach(this::submitTransaction);
+    unpaidWithdrawals.forEach(proof -> submitTransaction(new Transaction.Withdrawal(proof)));
     if (world.getChain().getHeight() < congestedUntilHeight) {
       for (int account = DEPOSITOR + 1; account < signers.size(); account++) {
-        submit(
+        submitTransaction(
             createOrder(account, getNonce(account), new AccountOrder.Pay(getPayoutAccount(), 1)));
       }
     }
@@ -90,10 +90,10 @@ public final class SimulatedAccounts implements SimulationObserver {
   private Transaction.Order createOrder(
       int account, long nonce, AccountOrder.Instruction instruction) {
     AccountOrder order = new AccountOrder(signers.get(account).getPublicKey(), nonce, instruction);
-    return new Transaction.Order(order, signers.get(account).sign(order));
+    return new Transaction.Order(order, signers.get(account).signRecord(order));
   }
 
-  private void submit(Transaction transaction) {
-    world.getChain().submit(world.getNetwork().getWalletEndpoint(), transaction);
+  private void submitTransaction(Transaction transaction) {
+    world.getChain().submitTransaction(world.getNetwork().getWalletEndpoint(), transaction);
   }
 }

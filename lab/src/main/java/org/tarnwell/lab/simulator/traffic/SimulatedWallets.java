@@ -72,17 +72,18 @@ public final class SimulatedWallets {
     return calls.findPendingCall();
   }
 
-  public SimulatedRequest pay(Address sender, Address recipient, long amount) {
-    return pay(sender, recipient, amount, Limits.MAX_EXPIRY_BLOCKS / 2);
+  public SimulatedRequest sendPayment(Address sender, Address recipient, long amount) {
+    return sendPayment(sender, recipient, amount, Limits.MAX_EXPIRY_BLOCKS / 2);
   }
 
-  public SimulatedRequest pay(Address sender, Address recipient, long amount, int expiryBlocks) {
-    return submit(
+  public SimulatedRequest sendPayment(
+      Address sender, Address recipient, long amount, int expiryBlocks) {
+    return submitRequest(
         signRequest(sender, new Action.Transfer(recipient, amount, MAX_FEE, ""), expiryBlocks));
   }
 
-  public SimulatedRequest withdraw(Address wallet, long amount) {
-    return submit(
+  public SimulatedRequest withdrawFunds(Address wallet, long amount) {
+    return submitRequest(
         signRequest(
             wallet,
             new Action.Withdraw(accounts.getPayoutAccount(), amount),
@@ -92,11 +93,12 @@ public final class SimulatedWallets {
   public SignedRequest signRequest(Address wallet, Action action, int expiryBlocks) {
     Request request =
         new Request(wallet, createId(), world.getChain().getHeight() + expiryBlocks, action);
-    return new SignedRequest(request, Objects.requireNonNull(signers.get(wallet)).sign(request));
+    return new SignedRequest(
+        request, Objects.requireNonNull(signers.get(wallet)).signRecord(request));
   }
 
   /** Sends signedRequest until its outcome is proven. It may have been sent before. */
-  public SimulatedRequest submit(SignedRequest signedRequest) {
+  public SimulatedRequest submitRequest(SignedRequest signedRequest) {
     SimulatedRequest pending = new SimulatedRequest(signedRequest);
     sendRequest(pending);
     return pending;
@@ -207,7 +209,7 @@ public final class SimulatedWallets {
           } else {
             invariants.getNoSilentLoss().checkExpired(request);
             pending.setState(SimulatedRequest.State.EXPIRED);
-            world.log("request_expired", "id=" + request.id());
+            world.logEvent("request_expired", "id=" + request.id());
           }
         });
   }

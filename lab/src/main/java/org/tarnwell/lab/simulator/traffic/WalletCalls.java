@@ -35,7 +35,7 @@ public final class WalletCalls {
   public void startCall(int ledger, Call call, AnswerHandler handler) {
     PendingCall pending = new PendingCall(ledger, call, handler);
     pendingCalls.add(pending);
-    pending.attempt(false);
+    pending.startAttempt(false);
   }
 
   /** Describes a call that has no accepted answer yet, or returns null. */
@@ -60,20 +60,22 @@ public final class WalletCalls {
       this.handler = handler;
     }
 
-    void attempt(boolean escalate) {
+    void startAttempt(boolean escalate) {
       if (!pendingCalls.contains(this)) {
         return;
       }
       for (EpochRecord epoch : world.getChain().listOpenEpochs(ledger)) {
-        send(epoch.operator(), false);
+        sendCall(epoch.operator(), false);
         if (escalate) {
-          epoch.members().forEach(seat -> send(seat.operator(), true));
+          epoch.members().forEach(seat -> sendCall(seat.operator(), true));
         }
       }
-      world.getLoop().schedule(escalate ? RETRY_MICROS : FIRST_RETRY_MICROS, () -> attempt(true));
+      world
+          .getLoop()
+          .scheduleTask(escalate ? RETRY_MICROS : FIRST_RETRY_MICROS, () -> startAttempt(true));
     }
 
-    private void send(int node, boolean escalate) {
+    private void sendCall(int node, boolean escalate) {
       SimulatedNetwork network = world.getNetwork();
       boolean[] answered = {false};
       Consumer<Answer> reply =
@@ -83,18 +85,20 @@ public final class WalletCalls {
                   "HostContract", "node=%d answered call=%s twice", node, call);
             }
             answered[0] = true;
-            network.transmit(node, network.getWalletEndpoint(), () -> receive(node, answer));
+            network.transmitPacket(
+                node, network.getWalletEndpoint(), () -> receiveAnswer(node, answer));
           };
-      network.transmit(
+      network.transmitPacket(
           network.getWalletEndpoint(),
           node,
           () ->
               world
                   .getNode(node)
-                  .post(events -> events.onCall(new LedgerCall(ledger, escalate, call), reply)));
+                  .postInput(
+                      events -> events.onCall(new LedgerCall(ledger, escalate, call), reply)));
     }
 
-    private void receive(int node, Answer answer) {
+    private void receiveAnswer(int node, Answer answer) {
       lastAnswer = answer;
       if (pendingCalls.contains(this) && handler.handleAnswer(node, answer)) {
         pendingCalls.remove(this);
