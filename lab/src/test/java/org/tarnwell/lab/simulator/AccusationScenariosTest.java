@@ -143,6 +143,22 @@ class AccusationScenariosTest {
         .containsOnly(Accusation.Kind.STALL);
   }
 
+  /** A quorum of 3 needs its newcomer's vote, and each newcomer starts its download anew. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void ledgerRecoversWhenEveryNewcomerSyncsSlowly(int syncBlocks) {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.SnapshotChunk
+                && scenario.world.getChain().getHeight()
+                    < scenario.getEpoch().registeredAt() + syncBlocks);
+    scenario.faults.crashNode(3, UNTIL_HEALED);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
+    scenario.finishScenario();
+  }
+
   @Test
   void unstakedOperatorIsSeatedBeforeTheMemberThatStalledTheLedger() {
     Scenario scenario =

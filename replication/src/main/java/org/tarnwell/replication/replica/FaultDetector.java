@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.Accusation;
@@ -28,8 +30,10 @@ final class FaultDetector {
 
   private static final int START_GRACE_BLOCKS = 4;
 
-  /** A new epoch's newcomers get this many more blocks to sync before a stall is declared. */
-  private static final int NEW_EPOCH_GRACE_BLOCKS = 2;
+  /** A new epoch's newcomers get this many blocks to sync before a stall is declared. */
+  private static final int NEW_EPOCH_STALL_BLOCKS = 3;
+
+  private static final int MAX_STALL_DOUBLINGS = 4;
 
   private static final int HANDOVER_BLOCKS = 3;
   private static final int UNHEARD_OPERATOR_BLOCKS = 3;
@@ -149,7 +153,7 @@ final class FaultDetector {
     }
     boolean isStalled =
         isOperatorBlocked
-            && unsavedMicros >= (hasSaved ? 1 : 1 + NEW_EPOCH_GRACE_BLOCKS) * blockMicros
+            && unsavedMicros >= computeStallBlocks() * blockMicros
             && chainHeight > chainHeightAtSave
             && session.members.stream().noneMatch(this::isInStartGrace);
     return isStalled
@@ -157,6 +161,34 @@ final class FaultDetector {
             || (operator != null && operator.amnesia())
         ? Accusation.Kind.STALL
         : null;
+  }
+
+  /**
+   * Returns the stall timeout. A takeover replaces a syncing newcomer by one that starts anew, so
+   * while one syncs, the timeout doubles with each preceding epoch that saved nothing.
+   */
+  private int computeStallBlocks() {
+    if (hasSaved) {
+      return 1;
+    }
+    QuorumProof.Certificate certificate = replica.head.findCertificate();
+    if (certificate == null || session.members.stream().noneMatch(this::isSyncing)) {
+      return NEW_EPOCH_STALL_BLOCKS;
+    }
+    long unsavedEpochCount =
+        IntStream.range(certificate.header().epoch() + 1, session.epoch)
+            .mapToObj(number -> context.chain().findEpoch(replica.id, number))
+            .filter(epoch -> epoch != null && epoch.state() != EpochRecord.State.CANCELLED)
+            .limit(MAX_STALL_DOUBLINGS)
+            .count();
+    return NEW_EPOCH_STALL_BLOCKS << (int) unsavedEpochCount;
+  }
+
+  private boolean isSyncing(int member) {
+    PeerMessage.Status status = session.roster.findRecentStatus(member);
+    return status != null
+        && !status.amnesia()
+        && status.head().height() < session.getCertifiedHeight();
   }
 
   private boolean isInStartGrace(int peer) {
