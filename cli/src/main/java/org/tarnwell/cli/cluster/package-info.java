@@ -1,0 +1,2 @@
+/** Creates a network's keys, genesis and directories, and controls its processes. */
+package org.tarnwell.cli.cluster;

@@ -1,0 +1,2 @@
+/** The scripted payment and takeover of {@code tarnwell demo}. */
+package org.tarnwell.cli.demo;

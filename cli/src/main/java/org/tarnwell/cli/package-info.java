@@ -1,0 +1,2 @@
+/** The entry points of {@code bin/tarnwell} (docs/cli.md), with one package per command group. */
+package org.tarnwell.cli;

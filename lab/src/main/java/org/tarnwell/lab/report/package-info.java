@@ -1,0 +1,2 @@
+/** Collects, merges and formats a run's measurements. */
+package org.tarnwell.lab.report;

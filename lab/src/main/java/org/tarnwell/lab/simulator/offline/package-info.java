@@ -1,0 +1,2 @@
+/** Simulates a wallet that is offline for a month. */
+package org.tarnwell.lab.simulator.offline;

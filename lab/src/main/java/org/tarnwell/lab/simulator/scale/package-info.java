@@ -1,0 +1,2 @@
+/** Counts messages, signature checks and liquidity in large simulated networks. */
+package org.tarnwell.lab.simulator.scale;

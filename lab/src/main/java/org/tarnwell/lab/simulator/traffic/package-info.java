@@ -1,0 +1,2 @@
+/** Simulated wallets, chain accounts and joining operators. */
+package org.tarnwell.lab.simulator.traffic;

@@ -1,0 +1,2 @@
+/** Parses and validates workload files (docs/lab.md). */
+package org.tarnwell.lab.workload;

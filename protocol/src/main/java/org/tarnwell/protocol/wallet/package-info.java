@@ -1,0 +1,2 @@
+/** Addresses, wallet state and signed requests. */
+package org.tarnwell.protocol.wallet;

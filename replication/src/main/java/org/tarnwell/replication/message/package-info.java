@@ -1,0 +1,2 @@
+/** The messages between nodes. */
+package org.tarnwell.replication.message;

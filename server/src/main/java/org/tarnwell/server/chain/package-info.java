@@ -1,0 +1,2 @@
+/** Runs the chain's state machine: block log, HTTP API and web page. */
+package org.tarnwell.server.chain;

@@ -1,0 +1,2 @@
+/** Authenticated, encrypted connections between nodes. */
+package org.tarnwell.server.peer;
