@@ -1,6 +1,6 @@
 # Sourced by the scripts in bin/. Locates a JDK without starting a JVM.
 
-fail() {
+exit_with_error() {
   echo "${0##*/}: $*" >&2
   exit 1
 }
@@ -29,5 +29,5 @@ find_jdk() {
       return
     fi
   fi
-  fail "no JDK 25 found in JAVA_HOME, /usr/lib/jvm or PATH. Install one and set JAVA_HOME to it."
+  exit_with_error "no JDK 25 found in JAVA_HOME, /usr/lib/jvm or PATH. Install one and set JAVA_HOME to it."
 }

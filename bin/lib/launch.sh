@@ -4,7 +4,7 @@ source "$root/bin/lib/jdk.sh"
 # The native libraries (cryptography, storage, TLS) are bundled for one platform.
 require_platform() {
   if [[ $OSTYPE != linux-gnu* || $HOSTTYPE != x86_64 ]]; then
-    fail "platform $OSTYPE/$HOSTTYPE is not supported. Use Linux on x86-64 with glibc."
+    exit_with_error "platform $OSTYPE/$HOSTTYPE is not supported. Use Linux on x86-64 with glibc."
   fi
 }
 
@@ -33,7 +33,7 @@ prepare_build() {
       digest=$(flock --shared "$root/build/lock" cat "$root/build/lib/source-digest")
     fi
   fi
-  [[ -n $digest ]] || fail "$root/build/lib is missing. Unpack the archive again."
+  [[ -n $digest ]] || exit_with_error "$root/build/lib is missing. Unpack the archive again."
   # A process and its children keep using their snapshot while later builds replace build/lib.
   build_directory=$root/build/snapshots/$digest
   [[ -d $build_directory ]] || build_directory=$root/build
