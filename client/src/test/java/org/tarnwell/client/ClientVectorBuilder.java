@@ -10,7 +10,6 @@ import org.tarnwell.client.ClientVectors.RequestCase;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -213,8 +212,7 @@ final class ClientVectorBuilder {
     addInvalidCredit(
         "votes instead of co-signatures",
         replaceHeader(credit, FakeLedger.signHeader(header, Attestation.Kind.VOTE, List.of(2, 3))));
-    List<Integer> members =
-        source.epochs.get(1).members().stream().map(Seat::operator).sorted().toList();
+    List<Integer> members = source.epochs.get(1).listMembers().stream().sorted().toList();
     receipts.add(
         new ReceiptCase(
             "prevotes of all members",

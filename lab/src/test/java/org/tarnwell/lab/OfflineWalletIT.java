@@ -141,7 +141,7 @@ class OfflineWalletIT {
         payWallet(payer, wallet);
       }
       assertThat(epoch.operator()).isGreaterThanOrEqualTo(ORIGINAL_COUNT);
-      assertThat(ChainQueries.listMembers(epoch)).allMatch(member -> member >= ORIGINAL_COUNT);
+      assertThat(epoch.listMembers()).allMatch(member -> member >= ORIGINAL_COUNT);
       return payer.getAddress();
     }
   }

@@ -44,14 +44,8 @@ final class Certificates {
   /** Refuses a certificate that is invalid or void, or that a cancellation could still void. */
   LedgerState requireValid(QuorumProof.Certificate certificate) {
     Header header = certificate.header();
-    EpochRecord epoch = state.requireEpoch(header.ledger(), header.epoch());
+    EpochRecord epoch = state.requireStartedEpoch(header.ledger(), header.epoch());
     LedgerState ledger = state.requireLedger(header.ledger());
-    if (epoch.state() == EpochRecord.State.REGISTERED
-        || epoch.state() == EpochRecord.State.FORMING) {
-      throw new RefusedException(
-          ProblemCode.UNAVAILABLE,
-          "ledger=" + ledger.id + " epoch=" + epoch.epoch() + " is not active yet");
-    }
     UpdateId end =
         epoch.epoch() == ledger.currentEpoch && ledger.outcome != null
             ? ledger.outcome.base()

@@ -2,7 +2,6 @@ package org.tarnwell.settlement;
 
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -12,7 +11,6 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -185,10 +183,7 @@ public final class Chain {
     List<EpochRecord> epochs = found.listOpenEpochs();
     List<OperatorRecord> operators =
         epochs.stream()
-            .flatMap(
-                epoch ->
-                    Stream.concat(
-                        Stream.of(epoch.operator()), epoch.members().stream().map(Seat::operator)))
+            .flatMap(epoch -> epoch.listParticipants().stream())
             .distinct()
             .sorted()
             .map(state.operators::get)

@@ -151,6 +151,17 @@ final class ChainState implements ChainRecords {
     return found;
   }
 
+  /** As requireEpoch, and refuses with a retryable code an epoch that is not active yet. */
+  EpochRecord requireStartedEpoch(int ledger, int epoch) {
+    EpochRecord record = requireEpoch(ledger, epoch);
+    if (record.state() == EpochRecord.State.REGISTERED
+        || record.state() == EpochRecord.State.FORMING) {
+      throw new RefusedException(
+          ProblemCode.UNAVAILABLE, "ledger=" + ledger + " epoch=" + epoch + " is not active yet");
+    }
+    return record;
+  }
+
   OperatorRecord requireOperator(int operator) {
     OperatorRecord found = findOperator(operator);
     if (found == null) {

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
@@ -56,7 +55,7 @@ final class Stakes {
     }
     List<Integer> beneficiaries =
         ledger.reports.isEmpty()
-            ? epoch.members().stream().map(Seat::operator).toList()
+            ? epoch.listMembers()
             : TakeoverRules.listRevealers(ledger.reports);
     // An amount of 0 is held too, because fraud also forfeits the operator's liquidity.
     ledger.heldStakes.add(

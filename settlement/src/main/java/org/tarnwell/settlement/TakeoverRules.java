@@ -12,7 +12,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
@@ -135,8 +134,7 @@ public final class TakeoverRules {
     if (revealers.isEmpty()) {
       // With every reporter convicted, a dead operator could be the only candidate for good.
       List<Integer> absent =
-          epoch.members().stream()
-              .map(Seat::operator)
+          epoch.listMembers().stream()
               .filter(member -> !ranking.contains(member) && !isConvicted(chain, member))
               .toList();
       ranking.addAll(Lottery.shuffleOperators(seed, absent));

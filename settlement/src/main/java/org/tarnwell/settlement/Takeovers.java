@@ -7,7 +7,6 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Configuration;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
@@ -46,14 +45,8 @@ final class Takeovers {
       throw new RefusedException("a freeze needs at least one report");
     }
     Report first = signedReports.getFirst().report();
-    EpochRecord epoch = state.requireEpoch(first.ledger(), first.epoch());
+    EpochRecord epoch = state.requireStartedEpoch(first.ledger(), first.epoch());
     LedgerState ledger = state.requireLedger(first.ledger());
-    if (epoch.state() == EpochRecord.State.REGISTERED
-        || epoch.state() == EpochRecord.State.FORMING) {
-      throw new RefusedException(
-          ProblemCode.UNAVAILABLE,
-          "ledger=" + ledger.id + " epoch=" + epoch.epoch() + " is not active yet");
-    }
     if (epoch.epoch() != ledger.currentEpoch || ledger.outcome != null) {
       return null;
     }
@@ -148,8 +141,7 @@ final class Takeovers {
       return;
     }
     List<Integer> remaining =
-        ledger.getCurrentEpoch().members().stream()
-            .map(Seat::operator)
+        ledger.getCurrentEpoch().listMembers().stream()
             .filter(member -> !isConvicted(member))
             .toList();
     List<Integer> ranking = new ArrayList<>(outcome.ranking());

@@ -191,7 +191,7 @@ final class TestNetwork {
   }
 
   List<Integer> listMembers(int ledger) {
-    return getCurrentEpoch(ledger).members().stream().map(Seat::operator).toList();
+    return getCurrentEpoch(ledger).listMembers();
   }
 
   Header createHeader(int ledger, long height, Totals totals, Hash resultsRoot, int handoverEpoch) {

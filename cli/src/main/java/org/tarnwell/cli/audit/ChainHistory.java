@@ -19,7 +19,6 @@ import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
@@ -82,10 +81,7 @@ final class ChainHistory implements ChainReader {
     int pendingEpoch = Objects.requireNonNull(findLedger(ledger)).pendingEpoch();
     return Stream.of(getCurrentEpoch(ledger), findEpoch(ledger, pendingEpoch))
         .filter(Objects::nonNull)
-        .flatMap(
-            epoch ->
-                Stream.concat(
-                    Stream.of(epoch.operator()), epoch.members().stream().map(Seat::operator)))
+        .flatMap(epoch -> epoch.listParticipants().stream())
         .distinct()
         .map(id -> Objects.requireNonNull(operators.get(id)))
         .toList();

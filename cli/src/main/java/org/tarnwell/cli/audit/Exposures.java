@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.tarnwell.cli.audit.AuditReport.Exposure;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.Thresholds;
 
 /** Compares what each quorum's majority could steal with the stake that its members hold. */
@@ -24,7 +23,7 @@ final class Exposures {
     ledgers = chain.listLedgers();
     for (LedgerRecord ledger : ledgers) {
       EpochRecord epoch = chain.getCurrentEpoch(ledger.id());
-      quorums.add(epoch.members().stream().map(Seat::operator).toList());
+      quorums.add(epoch.listMembers());
       stakes.merge(epoch.operator(), ledger.stake(), Long::sum);
     }
   }

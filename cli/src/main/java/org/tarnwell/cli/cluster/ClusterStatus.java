@@ -42,7 +42,7 @@ record ClusterStatus(
                   epoch.ledger(),
                   epoch.epoch(),
                   epoch.operator(),
-                  ChainQueries.listMembers(epoch),
+                  epoch.listMembers(),
                   epoch.state()));
         }
       } catch (CompletionException _) {

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.tarnwell.client.ChainClient;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.wallet.Address;
 
 /** Blocking reads of the chain's registry. */
@@ -30,10 +29,6 @@ public final class ChainQueries {
 
   public static EpochRecord getCurrentEpoch(ChainFact.Route route) {
     return route.epochs().getFirst();
-  }
-
-  public static List<Integer> listMembers(EpochRecord epoch) {
-    return epoch.members().stream().map(Seat::operator).toList();
   }
 
   /** Returns the wallet that the state machine opens for an epoch's operator. */
@@ -64,7 +59,7 @@ public final class ChainQueries {
         state =
             "ledger=%d has epoch=%d, state=%s, operator=%d and members=%s"
                 .formatted(
-                    ledger, epoch.epoch(), epoch.state(), epoch.operator(), listMembers(epoch));
+                    ledger, epoch.epoch(), epoch.state(), epoch.operator(), epoch.listMembers());
       } catch (CompletionException unreachable) {
         state = Errors.describeError(unreachable);
       }

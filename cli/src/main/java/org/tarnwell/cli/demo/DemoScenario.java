@@ -105,11 +105,7 @@ final class DemoScenario {
             epoch -> epoch.operator() != previous.operator());
     narrator.accept(
         "Members %s froze the ledger, and operator %d won their lottery.\nIt runs epoch %d, with members %s."
-            .formatted(
-                ChainQueries.listMembers(previous),
-                next.operator(),
-                next.epoch(),
-                ChainQueries.listMembers(next)));
+            .formatted(previous.listMembers(), next.operator(), next.epoch(), next.listMembers()));
     Receipt receipt = Objects.requireNonNull(requireCompleted(payment).getReceipt());
     int outageMs = computeElapsedMs(startNs);
     narrator.accept(

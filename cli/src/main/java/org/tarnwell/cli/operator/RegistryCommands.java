@@ -159,9 +159,9 @@ final class RegistryCommands {
       Address wallet = new Address(ledger, signer.getPublicKey());
       client.getBalance(wallet).join();
       return printResult(
-          new Joined(epoch.operator(), ledger, ChainQueries.listMembers(epoch), wallet),
+          new Joined(epoch.operator(), ledger, epoch.listMembers(), wallet),
           "Operator %d runs ledger %d with members %s.\nIts wallet is %s"
-              .formatted(epoch.operator(), ledger, ChainQueries.listMembers(epoch), wallet));
+              .formatted(epoch.operator(), ledger, epoch.listMembers(), wallet));
     }
 
     private void requireFunds(ChainClient chain, PublicKey key) {

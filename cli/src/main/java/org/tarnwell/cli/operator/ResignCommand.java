@@ -32,7 +32,7 @@ final class ResignCommand extends NetworkSubcommand {
             "the handover ends",
             current -> !current.operatorKey().equals(signer.getPublicKey()));
     return printResult(
-        new Resigned(ledger, epoch.epoch(), epoch.operator(), ChainQueries.listMembers(epoch)),
+        new Resigned(ledger, epoch.epoch(), epoch.operator(), epoch.listMembers()),
         "Operator %d now runs ledger %d, in epoch %d. Stop the node only once operator status lists no replica."
             .formatted(epoch.operator(), ledger, epoch.epoch()));
   }

@@ -25,7 +25,6 @@ import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.transport.NettyTransport;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.Entry;
 
 /** Measures whether a ledger's costs grow with its history, on real processes. */
@@ -170,8 +169,7 @@ public final class AgeBenchmark {
     double elapsedS = (System.nanoTime() - startNs) / 1e9;
     cluster.startAll(TIMEOUT);
     boolean isFormerMember =
-        epoch.members().stream()
-            .map(Seat::operator)
+        epoch.listMembers().stream()
             .anyMatch(
                 node -> previous.findSeat(node) == null && hasHeldSeat(node, previous.epoch()));
     return new AgeReport.FirstVote(elapsedS, isFormerMember);

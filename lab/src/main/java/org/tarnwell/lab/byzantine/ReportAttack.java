@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
@@ -154,8 +153,7 @@ final class ReportAttack implements Attack {
             head == FalseHead.ECHOED ? firstSeen.handover() : null,
             accusing ? Verdict.UNRESPONSIVE : Verdict.BLAMELESS,
             null,
-            epoch.members().stream()
-                .map(Seat::operator)
+            epoch.listMembers().stream()
                 .filter(member -> accusing && member != context.getOperatorId())
                 .toList(),
             false,

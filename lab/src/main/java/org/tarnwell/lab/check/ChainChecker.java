@@ -10,7 +10,6 @@ import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
@@ -156,8 +155,7 @@ public final class ChainChecker {
   /** Blames the last fault of the operator, else of a member, that began before the freeze. */
   private long findFaultTimeMs(EpochRecord epoch, long frozenAtMs) {
     long epochStartMs = getTimestampMs(Math.max(1, epoch.registeredAt()));
-    for (List<Integer> suspects :
-        List.of(List.of(epoch.operator()), epoch.members().stream().map(Seat::operator).toList())) {
+    for (List<Integer> suspects : List.of(List.of(epoch.operator()), epoch.listMembers())) {
       Optional<Long> faultAtMs =
           suspects.stream()
               .flatMap(impact::listFaults)

@@ -13,7 +13,6 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.PublicKey;
 
 /** The chain's ledger and epoch records after a prefix of its blocks. */
@@ -64,6 +63,6 @@ public final class ChainState {
   }
 
   public List<Integer> listMembers(int ledger) {
-    return getCurrentEpoch(ledger).members().stream().map(Seat::operator).toList();
+    return getCurrentEpoch(ledger).listMembers();
   }
 }

@@ -86,7 +86,7 @@ final class RandomAttacks {
   }
 
   List<Integer> shuffleMembers(EpochRecord epoch) {
-    List<Integer> members = new ArrayList<>(epoch.members().stream().map(Seat::operator).toList());
+    List<Integer> members = new ArrayList<>(epoch.listMembers());
     Collections.shuffle(members, random);
     return members;
   }

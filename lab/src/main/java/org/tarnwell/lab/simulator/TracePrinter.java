@@ -8,7 +8,6 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Prints faults, node logs and blocks, and optionally the peer messages of one ledger. */
@@ -69,7 +68,7 @@ final class TracePrinter implements SimulationObserver {
                   epoch.epoch(),
                   epoch.state(),
                   epoch.operator(),
-                  epoch.members().stream().map(Seat::operator).toList()));
+                  epoch.listMembers()));
     }
     for (LedgerRecord ledger : block.ledgers()) {
       if (ledger.takeover() != null) {

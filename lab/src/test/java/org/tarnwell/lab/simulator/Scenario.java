@@ -16,7 +16,6 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.update.Attestation;
@@ -68,7 +67,7 @@ final class Scenario {
   }
 
   List<Integer> listMembers() {
-    return getEpoch().members().stream().map(Seat::operator).toList();
+    return getEpoch().listMembers();
   }
 
   UpdateId getSavedHead() {

@@ -1,5 +1,6 @@
 package org.tarnwell.protocol.chain;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
@@ -45,6 +46,19 @@ public record EpochRecord(
 
   public Thresholds getThresholds() {
     return Thresholds.forMemberCount(members.size());
+  }
+
+  /** Returns the members' operator ids, in ascending order. */
+  public List<Integer> listMembers() {
+    return members.stream().map(Seat::operator).toList();
+  }
+
+  /** Returns the operator's id, then the members'. */
+  public List<Integer> listParticipants() {
+    List<Integer> participants = new ArrayList<>(members.size() + 1);
+    participants.add(operator);
+    members.forEach(seat -> participants.add(seat.operator()));
+    return participants;
   }
 
   public @Nullable Seat findSeat(int operatorId) {

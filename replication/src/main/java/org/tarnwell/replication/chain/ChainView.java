@@ -1,6 +1,5 @@
 package org.tarnwell.replication.chain;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -170,14 +169,6 @@ public final class ChainView implements ChainReader {
     return record.pendingEpoch() == 0
         ? List.of(current)
         : List.of(current, Objects.requireNonNull(findEpoch(ledger, record.pendingEpoch())));
-  }
-
-  /** Returns the operator of epoch, then its members. */
-  public static List<Integer> listParticipants(EpochRecord epoch) {
-    List<Integer> participants = new ArrayList<>(epoch.members().size() + 1);
-    participants.add(epoch.operator());
-    epoch.members().forEach(seat -> participants.add(seat.operator()));
-    return participants;
   }
 
   @Override

@@ -21,7 +21,6 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -79,10 +78,7 @@ public final class Replica {
   public void onChainAdvanced() {
     List<EpochRecord> open = context.chain().listOpenEpochs(id);
     participants =
-        open.stream()
-            .flatMap(epoch -> ChainView.listParticipants(epoch).stream())
-            .distinct()
-            .toList();
+        open.stream().flatMap(epoch -> epoch.listParticipants().stream()).distinct().toList();
     for (EpochSession session : List.copyOf(sessions.values())) {
       if (open.stream().noneMatch(epoch -> epoch.epoch() == session.epoch)) {
         session.closeSession();

@@ -15,7 +15,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Fetches the updates that a replica lacks. */
@@ -101,7 +100,7 @@ final class Synchronizer {
     for (int number = current - 1; number >= Math.max(1, oldestEpoch - EPOCH_LOOKBACK); number--) {
       EpochRecord epoch = context.chain().findEpoch(replica.id, number);
       if (epoch != null) {
-        holders.addAll(ChainView.listParticipants(epoch));
+        holders.addAll(epoch.listParticipants());
       }
     }
     holders.remove(context.self());

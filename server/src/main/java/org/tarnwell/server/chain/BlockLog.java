@@ -12,7 +12,6 @@ import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -137,7 +136,7 @@ public final class BlockLog {
               epoch.state(),
               ledger.pendingEpoch() != 0,
               epoch.operator(),
-              epoch.members().stream().map(Seat::operator).toList(),
+              epoch.listMembers(),
               ledger.fee(),
               ledger.stake(),
               ledger.vault().balance()));

@@ -203,8 +203,7 @@ public final class Durability implements SimulationObserver {
     if (signers.cardinality() >= requiredCount) {
       cosigners.remove(signed.attestation());
       saveCertified(id, epoch);
-    } else if (epoch.members().stream()
-            .map(Seat::operator)
+    } else if (epoch.listMembers().stream()
             .filter(member -> signers.get(member) || model.isCorruptSeat(member, epoch))
             .count()
         >= requiredCount) {

@@ -16,7 +16,6 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.CommitTuning;
 
 /**
@@ -80,8 +79,7 @@ public final class OfflineWalletScenario {
       world.getNode(node).crashNode();
       simulation.runBlocks(14);
     }
-    if (ChainView.listParticipants(getEpoch()).stream()
-        .anyMatch(node -> node < ORIGINAL_NODE_COUNT)) {
+    if (getEpoch().listParticipants().stream().anyMatch(node -> node < ORIGINAL_NODE_COUNT)) {
       throw new InvariantViolation(NAME, "epoch=%s still has an original node", getEpoch());
     }
   }
