@@ -10,7 +10,7 @@ format and the memo limit of 128 bytes (the guess was 256). `client.md` now has 
   `schema.md`, and one interpreter per form walks them. A stale table fails the build.
 - **Signatures.** `@noble/curves` verifies with the cofactored equation even with `zip215: false`, so it accepts crafted
   signatures that replicas refuse. The SDK evaluates the documented equation with the library's point operations.
-- **Ids.** `pay` takes no id. With one, a caller could sign it twice, and safety would need a scan of the whole history
+- **Ids.** `sendPayment` takes no id. With one, a caller could sign it twice, and safety would need a scan of the whole history
   before each payment. `preparePayment` and `sendRequest` give idempotence without that.
 - **Event stream.** It uses `Read` and `Watch` calls instead of server-sent events. An idle stream proves nothing, so a
   periodic linearizable read is needed anyway, and that read already follows takeovers and escalates.
@@ -37,3 +37,18 @@ logarithmic. Sorting by status put harmless rotations above ledgers short of hea
 
 A run of the lab's `equivocate` fault with the page open showed the whole fraud timeline, and one artifact: the nodes'
 latency histogram counts immediate refusals, so p50 falls while a ledger is frozen. The plot's caption says so.
+
+## On 400 real operators
+
+The mock network had hidden nothing about rendering: the map appeared in 1.0 to 1.4 s. The slow element was the first
+throughput figure, at 21 s, because a rate needs two samples of every node and the page polled 40 nodes a second. Polling
+100 a second for the first two rounds gives 8.6 to 9.0 s. Extrapolating from the first nodes was not built: ledger sizes
+are skewed and the largest come first, so the figure would start far too high.
+
+## Alert rules
+
+`deploy/alerts.test.yml` passed on its first run. A real Prometheus 2.42 then scraped 40 of the 400 nodes for nine
+minutes at 1,000 transfers/s. Killing an operator raised `TarnwellNodeDown` within 16 s, and `TarnwellAccusation` on a
+member for about 8 s, until the takeover. So a scrape interval far above 5 s can miss an accusation.
+`TarnwellDiskNearlyFull` fired by its projection, and rightly: the 400 nodes shared a disk with 48 GB free, and had
+written 25 GB in half an hour. The other four were inactive whenever they were read, and have fired only on synthetic series.
