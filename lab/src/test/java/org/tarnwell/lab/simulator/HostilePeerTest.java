@@ -130,6 +130,33 @@ final class HostilePeerTest {
   }
 
   @Test
+  void aSnapshotThatNeitherACertificateNorTheChainProvesIsRefused() {
+    // Enough updates for a snapshot past the genesis.
+    simulation.runBlocks(50);
+    int[] tamperedCount = {0};
+    int[] fetchCount = {0};
+    dropMessages(
+        (sender, recipient, message) -> {
+          if (sender == 1 && message instanceof PeerMessage.FetchHistory) {
+            fetchCount[0]++;
+          }
+          if (!(message instanceof PeerMessage.SnapshotChunk chunk)
+              || chunk.manifest().proof() == null) {
+            return false;
+          }
+          tamperedCount[0]++;
+          SnapshotManifest manifest = new SnapshotManifest(chunk.manifest().header(), null, 1);
+          sendMessage(
+              sender, recipient, new PeerMessage.SnapshotChunk(0, manifest, 0, chunk.data()));
+          return true;
+        });
+    assertThat(simulation.getFaults().wipeDisk(1, 0.1)).isTrue();
+    simulation.runBlocks(0.8);
+    assertThat(tamperedCount[0]).isPositive();
+    assertThat(fetchCount[0]).as("backfill requests, which follow an installed snapshot").isZero();
+  }
+
+  @Test
   void aSnapshotWithoutChunksIsRefused() {
     int[] tamperedCount = {0};
     dropMessages(

@@ -260,6 +260,24 @@ class TakeoverScenariosTest {
     }
   }
 
+  /** With 3 members, no certificate covers the base until the newcomer has voted. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void newcomerStartsFromASnapshotOfAnUncertifiedBase(long seed) {
+    Scenario scenario = new Scenario(3, seed);
+    List<PeerMessage.SnapshotChunk> chunks =
+        scenario.recordMessages(PeerMessage.SnapshotChunk.class);
+    scenario.faults.crashNode(1, UNTIL_HEALED);
+    SimulatedRequest request = scenario.payLocally();
+    UpdateId base = scenario.awaitOutcome().base();
+
+    assertThat(scenario.awaitOutcome(request, 5)).isEqualTo(State.COMPLETED);
+    assertThat(chunks.getFirst().manifest().header().computeId()).isEqualTo(base);
+    assertThat(chunks.getFirst().manifest().proof()).isNull();
+    scenario.listMembers().forEach(member -> scenario.faults.crashNode(member, 0.1));
+    scenario.finishScenario();
+  }
+
   /** The certificate reaches the chain, but its update reaches none of the reporters. */
   @Test
   void nobodyClaimsWithoutTheBaseData() {

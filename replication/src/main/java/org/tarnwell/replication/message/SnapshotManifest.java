@@ -7,6 +7,6 @@ import org.tarnwell.protocol.update.HeaderProof;
 /**
  * Describes a snapshot of the state after header.
  *
- * @param proof null for the genesis state, which the chain records as the first epoch's start
+ * @param proof null if the chain records header as the end of the genesis or of an epoch
  */
 public record SnapshotManifest(Header header, @Nullable HeaderProof proof, int chunkCount) {}

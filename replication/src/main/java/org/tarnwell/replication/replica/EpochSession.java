@@ -322,6 +322,11 @@ final class EpochSession {
     if (proposer != null) {
       proposer.onTick();
     }
+    // The next epoch certifies nothing without its newcomer's vote, so until then the base is the
+    // only new state whose snapshot can be proven.
+    if (isMember() && isFrozen() && thresholds.voteThreshold() == members.size()) {
+      replica.snapshotter.snapshotHead();
+    }
     freezer.onTick(isHeartbeat);
     reconfigurer.onTick(isHeartbeat);
     claimant.onTick();

@@ -86,6 +86,7 @@ public final class Replica {
       }
     }
     discardVoidUpdates();
+    snapshotter.commitIfSaved();
     predictedBase.onChainAdvanced();
     UpdateId start = open.getFirst().start();
     if (start != null && head.containsUpdate(start)) {
@@ -139,6 +140,13 @@ public final class Replica {
       return takeover == null || takeover.outcome() == null ? null : takeover.outcome().base();
     }
     return epoch.end();
+  }
+
+  /** Returns whether the chain shows update as the end of the genesis or of an epoch. */
+  boolean isRecordedOnChain(UpdateId update) {
+    EpochRecord epoch = context.chain().findEpoch(id, Math.max(1, update.epoch()));
+    return epoch != null
+        && update.equals(update.epoch() == 0 ? epoch.start() : findFinalUpdate(epoch));
   }
 
   void rollBack(long height) {

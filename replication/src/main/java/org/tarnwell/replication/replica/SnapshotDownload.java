@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.SnapshotReader;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
@@ -183,8 +182,7 @@ final class SnapshotDownload {
       return false;
     }
     if (proof == null) {
-      EpochRecord first = context.chain().findEpoch(replica.id, 1);
-      return first != null && header.computeId().equals(first.start());
+      return replica.isRecordedOnChain(header.computeId());
     }
     return proof.getHeader().equals(header)
         && QuorumChecks.isLinked(proof)

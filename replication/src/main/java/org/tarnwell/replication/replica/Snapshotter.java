@@ -109,6 +109,13 @@ final class Snapshotter {
     return prioritizeSnapshot();
   }
 
+  /** Begins a snapshot unless the head already has one, or another is in progress. */
+  void snapshotHead() {
+    if (pending == null && replayWork > 0) {
+      createSnapshot();
+    }
+  }
+
   /** Speeds up the snapshot in progress. Returns whether there is one, and it is not stuck. */
   boolean prioritizeSnapshot() {
     if (pending == null) {
@@ -154,11 +161,11 @@ final class Snapshotter {
 
   /** Commits the pending snapshot once its header is saved; before that it could be rolled back. */
   void commitIfSaved() {
-    HeaderProof proof =
-        pending == null || pending.writer.hasNextChunk()
-            ? null
-            : replica.head.findHeaderProof(pending.header.height());
-    if (pending != null && proof != null) {
+    if (pending == null || pending.writer.hasNextChunk()) {
+      return;
+    }
+    HeaderProof proof = replica.head.findHeaderProof(pending.header.height());
+    if (proof != null || replica.isRecordedOnChain(pending.header.computeId())) {
       pending.draft.commitSnapshot(pending.header, proof);
       pending = null;
       freshUntilMicros = replica.context.getTimeMicros() + replica.context.getBlockMicros();
