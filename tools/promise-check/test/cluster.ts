@@ -20,7 +20,7 @@ export class ServerProcess {
     this.child = spawn(`${ROOT_DIRECTORY}bin/tarnwell`, [command, "--config", configFile], {
       env: {
         ...process.env,
-        TARNWELL_JAVA_OPTS: "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+        TARNWELL_JAVA_OPTS: "-XX:TieredStopAtLevel=1",
         ...environment,
       },
       stdio: ["ignore", "ignore", "pipe"],
