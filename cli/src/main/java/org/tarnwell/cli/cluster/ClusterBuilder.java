@@ -103,6 +103,7 @@ public final class ClusterBuilder {
                 launch,
                 hostedWalletCounts,
                 largestWalletCount)));
+    FileTrees.syncTree(directory);
     return LocalCluster.openCluster(directory);
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.tarnwell.server.storage.DurableFiles;
 
 /** Operations on directory trees. Symbolic links are not followed. */
 public final class FileTrees {
@@ -17,6 +18,14 @@ public final class FileTrees {
         Files.delete(path);
       }
     }
+  }
+
+  /** Makes root, its name and everything under it survive power loss. */
+  public static void syncTree(Path root) throws IOException {
+    for (Path path : listTree(root)) {
+      DurableFiles.syncPath(path);
+    }
+    DurableFiles.syncParent(root);
   }
 
   /** Hard-links every file under source to the same relative path under target. */

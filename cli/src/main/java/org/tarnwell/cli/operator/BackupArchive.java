@@ -107,9 +107,7 @@ final class BackupArchive {
           archive + " is not an intact backup (" + damaged.getMessage() + "). Nothing was changed.",
           damaged);
     }
-    for (Path path : FileTrees.listTree(root)) {
-      DurableFiles.syncPath(path);
-    }
+    FileTrees.syncTree(root);
     return JsonFiles.readFile(Manifest.class, root.resolve(MANIFEST_FILE), "a backup manifest");
   }
 }

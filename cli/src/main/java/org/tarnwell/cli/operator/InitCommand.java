@@ -16,6 +16,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.NodeConfig;
 import org.tarnwell.server.TlsConfig;
+import org.tarnwell.server.storage.DurableFiles;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -110,6 +111,16 @@ final class InitCommand extends OperatorSubcommand {
     Files.writeString(operator.getNetworkFile(), Json.writeIndented(network));
     operator.writeRegistration(registration);
     Files.writeString(files.getConfigFile(), Json.writeIndented(config));
+    // The directory may hold unrelated files, so it is not synced as a tree.
+    for (Path path :
+        List.of(
+            files.getAdminTokenFile(),
+            operator.getNetworkFile(),
+            files.getConfigFile(),
+            directory)) {
+      DurableFiles.syncPath(path);
+    }
+    DurableFiles.syncParent(directory);
 
     PublicKey account = operator.createSigner().getPublicKey();
     return printResult(

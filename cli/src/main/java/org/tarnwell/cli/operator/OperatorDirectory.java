@@ -13,6 +13,7 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.NodeConfig;
+import org.tarnwell.server.storage.DurableFiles;
 
 /** An operator's directory, and the files that its node configuration names. */
 record OperatorDirectory(ProcessFiles files, NodeConfig config) {
@@ -106,6 +107,7 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
   }
 
   void writeRegistration(Registration registration) throws IOException {
-    Files.writeString(resolvePath(REGISTRATION_FILE), Json.writeIndented(registration));
+    DurableFiles.syncPath(
+        Files.writeString(resolvePath(REGISTRATION_FILE), Json.writeIndented(registration)));
   }
 }

@@ -27,6 +27,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.server.GenesisFiles;
+import org.tarnwell.server.storage.DurableFiles;
 import org.tarnwell.settlement.Genesis;
 import org.tarnwell.settlement.GenesisAccount;
 
@@ -132,10 +133,11 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
       throws IOException {
     Files.createDirectories(directory);
     for (String name : List.of(LocalCluster.NETWORK_FILE, LocalCluster.MANIFEST_FILE)) {
-      Files.copy(
-          cluster.getDirectory().resolve(name),
-          directory.resolve(name),
-          StandardCopyOption.REPLACE_EXISTING);
+      DurableFiles.syncPath(
+          Files.copy(
+              cluster.getDirectory().resolve(name),
+              directory.resolve(name),
+              StandardCopyOption.REPLACE_EXISTING));
     }
     LocalCluster installed = LocalCluster.openCluster(directory);
     for (int index : indexes) {
@@ -145,7 +147,9 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             new ProcessFiles(target.resolveSibling(target.getFileName() + ".partial"));
         FileTrees.deleteTree(partial.directory());
         installProcess(workload, index, partial);
+        FileTrees.syncTree(partial.directory());
         Files.move(partial.directory(), target);
+        DurableFiles.syncParent(target);
       }
     }
     return installed;

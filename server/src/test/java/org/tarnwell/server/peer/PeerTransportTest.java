@@ -247,8 +247,21 @@ class PeerTransportTest {
     }
     resume.complete(null);
     waitUntil("the loss is reported", () -> sender.resets.get() > 0);
-    sender.sendMessage(1, createMessage(1));
-    waitUntil("sending resumes", () -> slow.received.contains(createMessage(1)));
+    // A socket thread can report one reset during the sends, and the link then drop again. Each
+    // dropped message must be followed by a reset, so it is sent again only after one.
+    int[] resetsAtSend = {0};
+    waitUntil(
+        "sending resumes",
+        () -> {
+          sender.thread.runOnLoop(
+              () -> {
+                if (sender.resets.get() > resetsAtSend[0]) {
+                  resetsAtSend[0] = sender.resets.get();
+                  sender.transport.sendMessage(1, createMessage(1));
+                }
+              });
+          return slow.received.contains(createMessage(1));
+        });
     assertThat(slow.received.size()).isLessThan(100);
   }
 
