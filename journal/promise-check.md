@@ -37,9 +37,82 @@ audit.
 | acc9da7 | 84558324 | 22 | 50 | 102,663 | 540 | 13 | 486 |
 | 2cbee2c | 326421757 | 7 | 20 | 34,797 | 143 | 21 | 243 |
 
-Recovery counts from the end of a round's faults until every ledger with wallets saves a read. The recovery of 21 blocks
-was not analysed. Resident memory rose during the longer runs and fell at each restart. Deposed operators rejoin with new
-ledgers, so the replicas per node rise too; these runs cannot separate that from a leak.
+Recovery counts from the end of a round's faults until every ledger with wallets saves a read.
+
+### Slow recoveries
+
+The logs of the 21-block recovery were gone. The same seed on cc51054 took 2 blocks in that round, and 14 in round 17,
+while other work held the machine's load average at 350. Those logs show a cascade:
+
+1. A node with 17 seats was down for a block, and the quorums of 3 among them froze. Three nodes were convicted and others
+   deposed, so few candidates remained.
+2. Each newcomer had held that seat before, and replayed its missing updates, for up to seven ledgers at once.
+3. The new epoch proposed 12 updates and saved none. After 3 blocks it froze, and a majority named the newcomer as not
+   voting. The next newcomer started anew.
+
+A rolled-back disk voids all of a node's seats at once, so this is the likely cause of the 21 blocks too. The simulator
+showed that it is more than a delay: if every sync takes 8 blocks, a quorum of 3 had not recovered after 25.
+
+| Option | Verdict |
+| --- | --- |
+| Always wait 12 blocks for a syncing member, as a rotation does | A lie then costs 12 blocks at the first attempt, and a longer sync still never ends. |
+| Keep a syncing member's seat | A liar keeps it for good. |
+| Double the timeout with each epoch that saved nothing, while a member syncs | Chosen: 3, 6, 12, 24, 48 blocks. The first attempt is unchanged, and the count comes from the chain. |
+
+### Memory
+
+MEMORY
+
+## Separate machines
+
+20 operators, the chain and the checker each had a virtual machine, with one core for each server and 3 s blocks. The
+checker only observes there (`--shared`). Faults came from outside, on a fixed schedule:
+
+- Power loss of one node, of five with slow disks, of the chain, and twice of everything, once during a partition.
+- Partitions of 20 to 30 s: two-way, one-way in each direction, and one-way from the chain.
+- 1 to 2% packet loss with delay, reordering and duplicates throughout; 10% on five nodes; 15% on all.
+- Clock steps of +4 h, -4 h and -24 h; disks of 10 to 40 operations per second; full disks on six nodes and the chain.
+- One wiped, one rolled-back and one corrupted disk; five paused nodes; three operators told to cheat.
+
+| Commit | Seed | Minutes | Requests | Takeovers | Slowest wait, fault included (blocks) | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| cc51054 | 418207733 | 19 | 51,414 | 158 | 11 | 26 transfers missed P2's deadline; every other check and the audit passed. |
+
+**P2 was overstated.** During a partition of 10 operators from the other 10, takeovers gathered each ledger's replicas on
+one side. Ledgers on both sides then saved updates, and the 26 transfers between them stayed open for 4 to 8 blocks. All
+ended in the block of the heal. The promise had no condition on the network, though the fault model allows any partition.
+The simulator could not see this, because it stops the deadline during every network fault.
+
+| Option | Verdict |
+| --- | --- |
+| Relay through the chain or the wallet | Either may be cut off too, so the promise would still need the condition. |
+| Refund after a timeout | Breaks atomicity: the credit may be saved. |
+| State the condition | Chosen. The checker takes a list of partitions, and stops the deadline only for two ledgers whose replicas are wholly on different sides. With that one partition listed, the record passes. |
+
+Other observations:
+
+- Three of the six nodes with a full disk halted with code 70 and restarted normally. The other three, and the chain, did
+  not fail within the 15 to 30 s, presumably because they wrote into log files that were already allocated.
+- One node reported an empty `SYNCED` file after power loss, and recovered from its peers. The lab's `rollback_disk` had
+  copied that store without a sync; `operator restore` does sync.
+
+## Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| 85c19b9, a cheater's payments in the lab's solvency check | **Weaker; replaced.** It accepted a refund without a debit, a second credit of one debit, a debit without a credit, and, once anyone was convicted, spending from an honest operator's wallet. Customers' totals stayed exact. It now counts a convicted operator's withdrawals, and its transfers once and with both sides. `OperatorPaymentsTest` has each case. |
+| 3959910, a reset as the close of an idle connection | As strict. An open connection ends in `SocketTimeoutException`, which is no `SocketException`, and a refused one fails the message check. |
+| The 180 ms bound of scenario 10 | As strict for a stopped member, which is back at 50 ms. The 180 ms remain for a silent member's first payment: the documented 150 ms and one commit. The next 20 must take 50 ms. |
+| `Atomicity`'s deadline, ca9d639 | Justified: a takeover in one transaction is an interruption like any other. The invariant is looser than P2 in two ways that predate it. It counts whole intervals, so it allows just under 4 blocks, and any link or process fault stops it for all ledgers. The black-box check has the first slack but not the second. |
+
+## Review of protocol changes
+
+| Change | Verdict |
+| --- | --- |
+| ecaa2da, absent members in the ranking | Safe. They rank last, the base is fixed before the ranking, and a claim still needs a majority's endorsements. |
+| ecaa2da, censorship timers across epochs | **A fault; fixed.** A new epoch counted as saving for half a block, so an honest operator's timer gained 0.4 blocks in each epoch that saved nothing. After a stall and two such epochs a member accused it (`epochsThatSaveNothingDoNotAddUpToCensorship`, seed 6). The wait for an epoch's first votes is no longer timed. Timing nothing before the first save was the first fix, and was dropped: a censor could then hand over again and again. |
+| c89fa05, full updates | Safe, and bounded, but not by 3 blocks: each other ledger can restart a delivery's timer once, with half an update. A cap would depose an honest operator with that backlog. P2 now states the condition. |
+| Socket threads for peers | No fault found. Events keep their order, a frame behind an invalid hello is dropped on the core loop, and `SslHandler` reads on its own only while it has produced no plaintext. |
 
 ## Faults found by reading the code
 
@@ -83,7 +156,13 @@ entries of wallets that have 10.
 
 - Submissions are one queue for all clients, and an invalid signature costs a verification. The per-address rate is the
   only defence, and its default suits a gateway.
-- A member watches 64 escalations per ledger, first come, first served. A censor could keep those slots busy with its
-  own requests. Not tested.
+- A member watches 64 escalations per ledger and admits 64 per tick, first come, first served. Reads need no key, so a
+  censor can keep the slots full. That also refused cached reads, and with them every proof of expiry, against P5; they
+  now pass. The SDKs do not yet fall back to them. Shares by wallet or address fail because both are cheap, so a real
+  fix must oblige the operator to include escalations up to an update's capacity.
+- Pushed peer messages have no rate limit, and registration is free. Safety holds, since a busy node is a slow one, but
+  an honest operator could be deposed. Not tested. It needs both a time slice per peer and one budget for all unstaked keys.
+- A backfilling operator can apply an id that its wallet signed again. Refusing requests until the backfill ends would
+  turn a takeover into a long outage, and a dishonest operator could still do it, so the client's look-up stays the rule.
 - The peer port evicts the oldest of 512 unauthenticated connections, so a fast flood can delay new links. Established
   links are unaffected.
