@@ -28,21 +28,32 @@ Wrong guesses:
 
 ## Runs
 
-Each had 12 operators and 3 s blocks, on a busy shared machine. None violated a promise. The last two ended with a clean
-audit.
+Each had 12 operators and 3 s blocks, on a busy shared machine. None violated a promise. All but the first ended with a clean
+audit. Seed 242767039 ran with `peer_threads` set to 2.
 
 | Commit | Seed | Minutes | Rounds | Requests | Takeovers | Slowest recovery (blocks) | Largest RSS (MiB) |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 5bc2c6d | 550523835 | 25 | 58 | 67,478 | 620 | 14 | 325 |
 | acc9da7 | 84558324 | 22 | 50 | 102,663 | 540 | 13 | 486 |
 | 2cbee2c | 326421757 | 7 | 20 | 34,797 | 143 | 21 | 243 |
+| cc51054 | 326421757 | 25 | 40 | 67,832 | 313 | 14 | 202 |
+| b2fd8d4 | 729289425 | 28 | 69 | 76,192 | 785 | 13 | 275 |
+| a147ef7 | 242767039 | 20 | 41 | 54,391 | 446 | 17 | 212 |
 
 Recovery counts from the end of a round's faults until every ledger with wallets saves a read.
 
 ### Slow recoveries
 
-The logs of the 21-block recovery were gone. The same seed on cc51054 took 2 blocks in that round, and 14 in round 17,
-while other work held the machine's load average at 350. Those logs show a cascade:
+The logs of the 21-block recovery, a `rollback_disk` round, were gone, and the same seed took 2 blocks in that round.
+Later runs showed two causes, either of which fits it.
+
+**The 12-block report window.** In round 26 of seed 242767039, one member of 5 was rolled back and another killed, and
+recovery took 17 blocks. All five reported within 4 s, and the claim came 13 blocks after the first report. A recovered
+report prevents the immediate close and does not count toward agreement, so one lagging head is enough to select the long
+window. That is the documented rule. Closing after 3 blocks once every member has reported looks safe within the fault
+model, but was not tried.
+
+**Newcomers that sync too slowly.** Round 17 of seed 326421757 took 14 blocks, on a machine that other work overloaded:
 
 1. A node with 17 seats was down for a block, and the quorums of 3 among them froze. Three nodes were convicted and others
    deposed, so few candidates remained.
@@ -50,8 +61,7 @@ while other work held the machine's load average at 350. Those logs show a casca
 3. The new epoch proposed 12 updates and saved none. After 3 blocks it froze, and a majority named the newcomer as not
    voting. The next newcomer started anew.
 
-A rolled-back disk voids all of a node's seats at once, so this is the likely cause of the 21 blocks too. The simulator
-showed that it is more than a delay: if every sync takes 8 blocks, a quorum of 3 had not recovered after 25.
+The simulator showed that this is more than a delay: if every sync takes 8 blocks, a quorum of 3 had not recovered after 25.
 
 | Option | Verdict |
 | --- | --- |
@@ -61,7 +71,22 @@ showed that it is more than a delay: if every sync takes 8 blocks, a quorum of 3
 
 ### Memory
 
-MEMORY
+The rounds restart every process within minutes, so they cannot show a leak. Eight operators therefore ran 19 minutes
+without a restart, through 82,805 requests and 227 takeovers caused by partitions (seed 120588874). `jcmd` gave the live
+heap after a full collection and the JVM's committed memory; "other native" is anonymous RSS less the latter. In MiB:
+
+| Uptime (s) | Node 0: replicas | RSS | Live heap | Other native | Node 6: replicas | RSS | Live heap | Other native |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 | 6 | 127 | 7 | -6 | 6 | 130 | 7 | -5 |
+| 350 | 13 | 166 | 9 | 27 | 1 | 157 | 6 | 17 |
+| 500 | 10 | 170 | 9 | 34 | 16 | 173 | 10 | 35 |
+| 820 | 20 | 177 | 10 | 38 | 19 | 173 | 10 | 36 |
+| 1,140 | 25 | 176 | 10 | 37 | 1 | 176 | 7 | 40 |
+
+No leak shows at this scale. The live heap follows the replicas, at 0.1 to 0.2 MiB each, and returns to 7 MiB when they
+leave. Native memory rises for about 8 minutes, as RocksDB's write buffers and cache would, and then stays at 31 to 40 MiB. A
+leak of under 0.5 MiB a minute would not show. The chain's RSS rose from 109 to 130 MiB without levelling off, and its
+live heap from 5 to 8; it keeps every epoch by design.
 
 ## Separate machines
 
@@ -103,6 +128,7 @@ Other observations:
 | 85c19b9, a cheater's payments in the lab's solvency check | **Weaker; replaced.** It accepted a refund without a debit, a second credit of one debit, a debit without a credit, and, once anyone was convicted, spending from an honest operator's wallet. Customers' totals stayed exact. It now counts a convicted operator's withdrawals, and its transfers once and with both sides. `OperatorPaymentsTest` has each case. |
 | 3959910, a reset as the close of an idle connection | As strict. An open connection ends in `SocketTimeoutException`, which is no `SocketException`, and a refused one fails the message check. |
 | The 180 ms bound of scenario 10 | As strict for a stopped member, which is back at 50 ms. The 180 ms remain for a silent member's first payment: the documented 150 ms and one commit. The next 20 must take 50 ms. |
+| 7691afd, `slowPeerLosesMessagesAndCausesReset` sends again after each reset | As strict as the transport's contract. A message that is dropped without a reset, or a link that never resumes, still times out. |
 | `Atomicity`'s deadline, ca9d639 | Justified: a takeover in one transaction is an interruption like any other. The invariant is looser than P2 in two ways that predate it. It counts whole intervals, so it allows just under 4 blocks, and any link or process fault stops it for all ledgers. The black-box check has the first slack but not the second. |
 
 ## Review of protocol changes
