@@ -15,7 +15,7 @@ The lower bound is 8 blocks. These are single runs on a shared AMD EPYC machine 
 
 **Withdrawals and orders count as aged at once.** At first they too waited 3 blocks. That cost nothing on 8 ledgers, where no block is full, but 400 ledgers at 1,000 transfers/s fill every block with anchors from about the tenth block of traffic. `wallet deposit` and `wallet withdraw` then took 39.8 to 41.4 s in three runs each, against a default timeout of 60 s. With only the chain process replaced, on the same network and under the same load, they took 5.0 to 10.2 s. Spam gains nothing lasting, since it was aged after 3 blocks anyway. Ranking both classes above anchors was not tried: orders are free, so they could take every slot.
 
-**Creditors first, debtors' payments first.** A creditor short of headroom should get the first slot, but its draw needs the debtors' payments. Ordering debtors first would starve it. Draws are therefore paid at the end of the block, and an anchor that can only draw is skipped until the pool holds more than the draws already admitted. Otherwise creditors could fill every block while the pool stays empty.
+**Creditors first, debtors' payments first.** A creditor short of headroom should get the first slot, but its draw needs the debtors' payments. Ordering debtors first would starve it. Draws are therefore paid at the end of the block, and an anchor that can only draw is skipped until the pool holds more than the draws already admitted. Otherwise creditors could fill every block while the pool stays empty. Draws have since become a class of their own, without aging: [reserves-and-netting.md](reserves-and-netting.md#who-gets-the-pool).
 
 **Evidence or claim first.** Evidence must precede a blameless claim, or the cheater keeps its ledger. Always putting it first would make each equivocation cost two transactions. A claim whose verdict is already fraud goes first and convicts, and the evidence takes no slot.
 

@@ -39,10 +39,9 @@ would take hours, so they are missing from the counts. The same holds for the ch
 Merging 200 transfers keeps the value flow. The amount is the sum of 200 draws; 200 times one draw would often exceed
 a wallet's balance.
 
-The worst ledger used its headroom at a nearly constant 0.13% per second until it ran out, so draws hardly helped it.
-The likely cause, not isolated: a credit counts at once at its destination, but becomes its source's debt only when
-acknowledged, and those debts are spread over hundreds of ledgers that share 50 anchors per block. Anchors averaged only
-18 per block in the first 10 blocks. Earlier acknowledgements from a ledger with a fast-growing receivable are untried.
+The first run refunded 3.4% of all transfers. [reserves-and-netting.md](reserves-and-netting.md) has the cause.
+
+The run keeps every update in memory. With an 8 GiB heap it stalled in the collector at block 45; 14 GiB is enough.
 
 ## Censorship timer under full updates
 
