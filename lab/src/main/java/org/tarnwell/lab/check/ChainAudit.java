@@ -8,9 +8,14 @@ import org.tarnwell.protocol.chain.Verdict;
  * What the chain's blocks show about a run.
  *
  * @param height the last block examined
+ * @param handoversAtMs for each completed rotation, the time of the block that ended its old epoch
  */
 public record ChainAudit(
-    long height, List<TakeoverRecord> takeovers, int rotationCount, long honestStakeLost) {
+    long height,
+    List<TakeoverRecord> takeovers,
+    int rotationCount,
+    List<Long> handoversAtMs,
+    long honestStakeLost) {
   /**
    * One freeze whose report window closed.
    *

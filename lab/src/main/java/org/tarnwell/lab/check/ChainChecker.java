@@ -71,6 +71,7 @@ public final class ChainChecker {
     long genesisReserves = sumVaults(state) + blocks.getFirst().poolBalance();
     List<TakeoverRecord> takeovers = new ArrayList<>();
     int rotationCount = 0;
+    List<Long> handoversAtMs = new ArrayList<>();
     long honestStakeLost = 0;
     for (Block block : blocks.subList(1, blocks.size())) {
       if (block.timestampMs() >= startAtMs) {
@@ -84,6 +85,9 @@ public final class ChainChecker {
                     .filter(Transaction.Rotation.class::isInstance)
                     .count();
         honestStakeLost += sumHonestForfeits(block);
+        block.epochs().stream()
+            .filter(epoch -> isHandedOver(epoch, takeovers))
+            .forEach(_ -> handoversAtMs.add(block.timestampMs()));
       }
       state.applyBlock(block);
       // No workload deposits or withdraws, so value may move only between the vaults and the pool.
@@ -99,7 +103,16 @@ public final class ChainChecker {
                 + genesisReserves);
       }
     }
-    return new ChainAudit(blocks.getLast().height(), takeovers, rotationCount, honestStakeLost);
+    return new ChainAudit(
+        blocks.getLast().height(), takeovers, rotationCount, handoversAtMs, honestStakeLost);
+  }
+
+  private static boolean isHandedOver(EpochRecord epoch, List<TakeoverRecord> takeovers) {
+    return epoch.state() == EpochRecord.State.ENDED
+        && takeovers.stream()
+            .noneMatch(
+                takeover ->
+                    takeover.ledger() == epoch.ledger() && takeover.epoch() == epoch.epoch());
   }
 
   private static long sumVaults(ChainState state) {

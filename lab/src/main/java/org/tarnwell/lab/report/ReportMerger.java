@@ -108,6 +108,9 @@ public final class ReportMerger {
         nodeRssMib.isEmpty() ? 0 : roundValue(nodeRssMib.getLast()),
         chain.takeovers().stream().map(this::mergeTakeover).toList(),
         chain.rotationCount(),
+        chain.handoversAtMs().stream()
+            .map(timeMs -> (timeMs - first.startAtMs()) / 1000.0)
+            .toList(),
         chain.honestStakeLost(),
         checked.offlineWalletsRecovered(),
         nodeRssMib.isEmpty() ? 0 : roundValue(nodeRssMib.get(nodeRssMib.size() / 2)),

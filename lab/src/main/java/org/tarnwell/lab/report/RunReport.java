@@ -16,6 +16,7 @@ public record RunReport(
     double maxNodeRssMib,
     List<TakeoverReport> takeovers,
     int rotationCount,
+    List<Double> handoversAtS,
     long honestStakeLost,
     int offlineWalletsRecovered,
     double medianNodeRssMib,
