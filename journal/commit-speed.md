@@ -28,8 +28,25 @@ Then 400 operators at 20,000/s:
 | --- | --- | --- | --- |
 | 7 | Interval 100%; deliveries checked in batches on all cores; peers dialed at start; spare client connections; TCP keepalive | 223 | 483 |
 | 8 | [Delivery tags](delivery-macs.md); cached operator keys; interval 55% plus all queueing delay; fairer core loop | 210 | 322 |
+| 9 | `d92fa53`; the busiest operators on the machines that measured fastest | 204 | 304 |
+| 10 | `a147ef7`, with [socket threads and a parallel collector](#the-busiest-node) on large machines; other machines, assigned by ledger size; one operator on 30 quorums; 60 s | 224 | 456 |
 
-The current figure is in [docs/performance.md](../docs/performance.md).
+Row 10 is worse at the same server CPU per transfer, 6.8 ms. It changes too much to name one cause. The median one-core
+machine was 56% busy in place of 46%, a few lost up to 19% to steal time, and the worst ledger and most unanimity timeouts
+belonged to the same few operators. The assignment also forgot that one wallet receives 6.6% of all credits, so its
+operator had 2 cores, no optimizing compiler, and 80% load. After the 60,000/s phase that ledger was the slowest, and the p99
+was still 9 s after 20 s. The machine budget did not allow a repeat, and ended before that run's history check did: each
+of ten shards reads every history that it touched, about three minutes for a fifth of the wallets.
+
+The current figures are in [docs/performance.md](../docs/performance.md).
+
+## What the remaining gaps consist of
+
+| row | gap | tried against it |
+| --- | --- | --- |
+| Headline, concentration | 140 ms of network; about 65 ms of pacing and processing in the median; a tail from the slowest member of each quorum, since the unanimous path waits for all five | Rows 1 to 10. A shorter interval (row 3) and a quicker fallback both made the tail worse. |
+| No added delay | The pacer spends the freed time on more updates, which takes the median machine from 56% to 68% busy, and then queueing sets the interval. 50 ms needs an update every 10 ms on each of a node's six ledgers, at 1.4 to 1.9 ms each plus as much in the kernel and tunnel: about two cores. | The one-round certificate, which cut packets to a third. Nothing else fits in one core. |
+| 60,000/s | The same machines at 70 to 100%, and a saturated thread on the largest ledger's operator | Socket threads, the parallel collector, delivery tags |
 
 ## What was learned
 
