@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.network.WalletLayout;
@@ -30,6 +31,7 @@ public final class RecordChecker {
   private final Violations violations;
   private final WalletLayout layout;
   private final Sightings sightings;
+  private final LiveBlocks liveBlocks;
   private final BitSet touchedWallets = new BitSet();
 
   /** Linked lists of answered reads: the first row of each wallet, and each row's next; -1 ends. */
@@ -37,11 +39,14 @@ public final class RecordChecker {
 
   private final int[] nextReads;
 
-  public RecordChecker(ClientRecord record, Violations violations) {
+  /** heightsByStartUs maps each block's time on the record's clock to its height. */
+  public RecordChecker(
+      ClientRecord record, NavigableMap<Long, Long> heightsByStartUs, Violations violations) {
     this.record = record;
     this.violations = violations;
     layout = record.wallets().getLayout();
-    sightings = new Sightings(record.transfers().getRowCount(), layout.getLedgerCount());
+    sightings = new Sightings(record.transfers().getRowCount());
+    liveBlocks = new LiveBlocks(record, heightsByStartUs);
     for (int row = 0; row < record.transfers().getRowCount(); row++) {
       Transfer transfer = record.transfers().getTransfer(row);
       touchedWallets.set(transfer.sender());
@@ -131,13 +136,13 @@ public final class RecordChecker {
       long debitHeight = sightings.getChainHeight(EntryType.DEBIT, row);
       long endHeight =
           sightings.getChainHeight(credited ? EntryType.CREDIT : EntryType.REFUND, row);
-      int liveBlocks = 0;
+      int liveCount = 0;
       for (long height = debitHeight; height < endHeight; height++) {
-        liveBlocks =
-            sightings.wasLive(source, height) && sightings.wasLive(destination, height)
-                ? liveBlocks + 1
+        liveCount =
+            liveBlocks.wasLive(source, height) && liveBlocks.wasLive(destination, height)
+                ? liveCount + 1
                 : 0;
-        if (liveBlocks > ATOMICITY_BLOCKS) {
+        if (liveCount > ATOMICITY_BLOCKS) {
           addViolation(
               "P2",
               row,

@@ -4,9 +4,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.tarnwell.protocol.wallet.EntryType;
 
 /**
@@ -17,14 +14,10 @@ final class Sightings {
   /** Indexed by entry type, then by row: the entry's chain height plus 1, or 0 if there is none. */
   private final Map<EntryType, int[]> heights = new EnumMap<>(EntryType.class);
 
-  private final List<Set<Long>> liveHeights;
-
-  Sightings(int rowCount, int ledgerCount) {
+  Sightings(int rowCount) {
     for (EntryType type : List.of(EntryType.DEBIT, EntryType.CREDIT, EntryType.REFUND)) {
       heights.put(type, new int[rowCount]);
     }
-    liveHeights =
-        Stream.<Set<Long>>generate(ConcurrentHashMap::newKeySet).limit(ledgerCount).toList();
   }
 
   void addEntry(EntryType type, int row, long chainHeight) {
@@ -37,16 +30,5 @@ final class Sightings {
 
   long getChainHeight(EntryType type, int row) {
     return Objects.requireNonNull(heights.get(type))[row] - 1L;
-  }
-
-  /** Records that the ledger saved an update at chainHeight, which is what P2 calls live. */
-  void markLive(int ledger, long chainHeight) {
-    if (!wasLive(ledger, chainHeight)) {
-      liveHeights.get(ledger).add(chainHeight);
-    }
-  }
-
-  boolean wasLive(int ledger, long chainHeight) {
-    return liveHeights.get(ledger).contains(chainHeight);
   }
 }

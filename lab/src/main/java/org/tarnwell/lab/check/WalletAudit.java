@@ -70,7 +70,7 @@ public final class WalletAudit {
     balance = entry.balance();
     chainHeight = entry.chainHeight();
     head = entry.computeHash();
-    sightings.markLive(address.ledger(), chainHeight);
+
     matchTransfer(entry);
     checkReads();
   }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,13 +57,18 @@ final class FinalCheck {
   /**
    * client must not have carried the traffic, so that offline wallets start with no cached state.
    */
-  FinalCheck(Workload workload, NetworkClient client, ClientRecord record, Violations violations) {
+  FinalCheck(
+      Workload workload,
+      NetworkClient client,
+      ClientRecord record,
+      NavigableMap<Long, Long> heightsByStartUs,
+      Violations violations) {
     this.workload = workload;
     this.client = client;
     this.record = record;
     this.violations = violations;
     layout = record.wallets().getLayout();
-    checker = new RecordChecker(record, violations);
+    checker = new RecordChecker(record, heightsByStartUs, violations);
   }
 
   /** Finds the ledgers that answer. It is a violation if one within the fault model does not. */

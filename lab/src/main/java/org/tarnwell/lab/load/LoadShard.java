@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
@@ -198,7 +200,14 @@ public final class LoadShard implements AutoCloseable {
     System.err.printf("%6.1f s  checking%n", clock.getTimeS());
     FaultImpact impact =
         new FaultImpact(plan.resolveFaults(clock.getTimeS()), workload.network().blockIntervalMs());
-    FinalCheck check = new FinalCheck(workload, checkClient, record, violations);
+    NavigableMap<Long, Long> heightsByStartUs = new TreeMap<>();
+    observer
+        .listBlocks()
+        .forEach(
+            block ->
+                heightsByStartUs.put(
+                    (block.timestampMs() - clock.getStartAtMs()) * 1000, block.height()));
+    FinalCheck check = new FinalCheck(workload, checkClient, record, heightsByStartUs, violations);
     check.probeLedgers(observer.replayState(), impact);
     check.auditWallets(model, driver::getVerifiedSequence);
     List<LedgerBooks> books = check.closeBooks(observer.replayState(), openingTotals);

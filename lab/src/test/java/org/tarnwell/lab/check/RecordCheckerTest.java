@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,7 @@ import org.tarnwell.protocol.wallet.WalletState;
 class RecordCheckerTest {
   private static final long INITIAL_BALANCE = 1000;
   private static final long FEE = 1;
+  private static final long BLOCK_US = 1000;
   private static final WalletDirectory WALLETS =
       WalletDirectory.deriveKeys(new Seeds(1), new WalletLayout(2, 4, 0));
 
@@ -53,6 +56,7 @@ class RecordCheckerTest {
   private final List<List<Posting>> postings =
       Stream.<List<Posting>>generate(ArrayList::new).limit(4).toList();
   private List<LedgerBooks.Flows> flows;
+  private long nowUs;
 
   RecordCheckerTest() {
     completeTransfer(0, 2, 100, 1, 1);
@@ -176,6 +180,18 @@ class RecordCheckerTest {
     assertViolation("P2", "ended at 5");
   }
 
+  @Test
+  void headersThatWereSavedLateDoNotCountAsLive() {
+    completeTransfer(0, 3, 10, 1, 5);
+    for (long chainHeight = 2; chainHeight <= 4; chainHeight++) {
+      completeTransfer(1, 2, 1, chainHeight, chainHeight);
+      record
+          .transfers()
+          .recordStatus(record.transfers().getRowCount() - 1, Status.COMPLETED, 5 * BLOCK_US);
+    }
+    assertThat(listViolations()).isEmpty();
+  }
+
   private List<Violation> checkSums(long customerBalances, long operatorBalances) {
     LedgerBooks.Holdings start = new LedgerBooks.Holdings(1, 2000, 0, 0);
     Violations violations = new Violations();
@@ -195,13 +211,14 @@ class RecordCheckerTest {
     return record
         .transfers()
         .appendTransfer(
-            new Transfer(kind, 0, sender, receiver, amount, 0),
+            new Transfer(kind, 0, sender, receiver, amount, nowUs),
             postings.get(sender).size(),
             postings.get(receiver).size());
   }
 
   private void completeTransfer(
       int sender, int receiver, long amount, long debitHeight, long creditHeight) {
+    nowUs = debitHeight * BLOCK_US;
     int row = startTransfer(Kind.PAYABLE, sender, receiver, amount);
     postEntry(row, EntryType.DEBIT, debitHeight);
     postEntry(row, EntryType.CREDIT, creditHeight);
@@ -211,7 +228,7 @@ class RecordCheckerTest {
           .transfers()
           .recordEntry(row, side, entry.sequence(), TransferLog.computeDigest(entry.computeHash()));
     }
-    record.transfers().recordStatus(row, Status.COMPLETED, 1);
+    record.transfers().recordStatus(row, Status.COMPLETED, creditHeight * BLOCK_US + 1);
   }
 
   private void postEntry(int row, EntryType type, long chainHeight) {
@@ -275,7 +292,11 @@ class RecordCheckerTest {
 
   private List<Violation> listViolations() {
     Violations violations = new Violations();
-    RecordChecker checker = new RecordChecker(record, violations);
+    NavigableMap<Long, Long> heightsByStartUs = new TreeMap<>();
+    for (long height = 1; height <= 10; height++) {
+      heightsByStartUs.put(height * BLOCK_US, height);
+    }
+    RecordChecker checker = new RecordChecker(record, heightsByStartUs, violations);
     for (int wallet = 0; wallet < postings.size(); wallet++) {
       WalletAudit audit = checker.beginAudit(wallet);
       List<WalletEntry> history = buildHistory(wallet);
