@@ -28,6 +28,7 @@ The node had never run when the simulator was ready, so the simulator had to be 
 | `IntactDisksHaveNoAmnesia`, 2 of 4,000 | With shared signature checks a member prevotes for a forged update, then drops it from its log. After a restart its peers showed it a prevote above its head, which looked like a rolled-back disk. | The epoch's record keeps the signed height when the update is dropped. Trusting any frozen log was rejected: a node can freeze after a rollback and before it detects it. |
 | `Liveness`, seed 1107166 of 101,680 | A blameless takeover's reporters were all convicted, so the ranking held only the operator, which was dead. | Without an unconvicted revealer, the absent members rank last. |
 | `Liveness`, seed 1207161 of 101,680 | The fix above that restarts escalation timers with each epoch was too broad. A censor's accomplice caused one rotation after another, so no timer reached a block. | The timers restart only when the operator changes. |
+| `Liveness`, seed 2045391 of about 55,000 | All five members had lost their own ledgers, and a rotation needed one member to keep. So a member with amnesia stayed, although two staked candidates existed. | A rotation may keep none. |
 
 The false deposition passed every other invariant for 20,000 seeds, because the operator redeemed its stake. It was found
 within a minute of adding a check that no fault-free operator is ever deposed.

@@ -163,7 +163,6 @@ final class Reconfigurer {
             .filter(member -> isEligible(member) && !detector.isDead(member))
             .toList();
     if (operatorStatus == null
-        || retained.isEmpty()
         || (retained.size() >= ledger.quorumSize() && !operatorStatus.resigning())) {
       return null;
     }
