@@ -58,3 +58,12 @@ a stale read, a false answer and a late credit. `ChainCheckerTest` does the same
 - A forged entry that carries another shard's id, in a wallet that this other shard never touched, shows only in the
   ledger sums, and not at all if a second forgery on that ledger cancels it. `tarnwell audit` replays every signature.
 - P2's deadline is not judged for a ledger too idle to save an entry at every chain height.
+
+## What "live" means for P2
+
+The lab first counted a ledger as live at every chain height that one of its entries showed. A run of
+`lottery-stall.json` on a starved machine, with syncs of up to 1.4 s against 2 s blocks, then reported about a thousand late
+credits. The logs showed a majority accusing the ledgers in those reports of a stall: a header carries the height at which
+it was proposed, and those were saved blocks later, in a burst. `LiveBlocks` now requires an operation that began and was
+verified within the block. That run's record was not kept, so the new rule could not be applied to it. Three more
+runs on a busy machine, none as starved, passed.
