@@ -60,10 +60,10 @@ does not shorten the first vote.
 | --- | --- | --- | --- |
 | before, on 8 cores shared with a 400-process network | 5.3 s | 28.7 s | former member |
 | restore by chunk, `CatchUpPolicy` and the faster load below | 5.8 s | 6.7 s | new |
-| and the snapshot of the base | 1.6 s | 2.1 s | new |
+| and the snapshot of the base | 1.6 s, 2.1 s | 2.1 s, 2.7 s | new |
 | the same with 5 operators, which forces a former member | 1.9 s | 5.5 s | former member |
 
-Each row is one run. The former member spends 2.4 s loading its own old state in one event before it learns how far
+Each figure is one run. The former member spends 2.4 s loading its own old state in one event before it learns how far
 behind it is. A rollback reloads in one event too (1.1 to 1.4 s). Loading in slices would need every part of a replica to
 handle a state that is stored but not yet loaded, and was not built.
 
