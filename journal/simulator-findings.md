@@ -29,6 +29,8 @@ The node had never run when the simulator was ready, so the simulator had to be 
 | `Liveness`, seed 1107166 of 101,680 | A blameless takeover's reporters were all convicted, so the ranking held only the operator, which was dead. | Without an unconvicted revealer, the absent members rank last. |
 | `Liveness`, seed 1207161 of 101,680 | The fix above that restarts escalation timers with each epoch was too broad. A censor's accomplice caused one rotation after another, so no timer reached a block. | The timers restart only when the operator changes. |
 | `Liveness`, seed 2045391 of about 55,000 | All five members had lost their own ledgers, and a rotation needed one member to keep. So a member with amnesia stayed, although two staked candidates existed. | A rotation may keep none. |
+| `Liveness`, seed 2071614 of 100,000 | Of a quorum of 3, one reporter died and the other was convicted for acts elsewhere. The live third member was unranked. The two earlier fixes each covered one instance of this. | One rule replaces both: the remaining members are appended once the ranked, unconvicted ones are a minority. |
+| `BoundedWork`, seed 2083766 of 100,000 | No loop. With pacing off, 176 requests and the reads that had waited out an outage each got an update: 923 in 5 s, at a falling rate, with three attestations each. | The check was wrong. Each completed wallet call now exempts three messages of its block; a loop completes no calls, and meets the same limit. |
 
 The false deposition passed every other invariant for 20,000 seeds, because the operator redeemed its stake. It was found
 within a minute of adding a check that no fault-free operator is ever deposed.

@@ -131,14 +131,6 @@ public final class TakeoverRules {
       ranking.add(
           countRetentions(chain, epoch) < MAX_RETENTIONS ? 0 : ranking.size(), epoch.operator());
     }
-    if (revealers.isEmpty()) {
-      // With every reporter convicted, a dead operator could be the only candidate for good.
-      List<Integer> absent =
-          epoch.listMembers().stream()
-              .filter(member -> !ranking.contains(member) && !isConvicted(chain, member))
-              .toList();
-      ranking.addAll(Lottery.shuffleOperators(seed, absent));
-    }
     return new TakeoverOutcome(closedAt, base, verdict, seed, List.copyOf(ranking), retained);
   }
 

@@ -134,16 +134,24 @@ final class Takeovers {
     closeWindow(ledger, TakeoverRules.decideOutcome(state, epoch, reports, base, seed, closedAt));
   }
 
-  /** Ranks the remaining members once every candidate is convicted; runs at a block's end. */
+  /**
+   * Ranks the remaining members once convictions leave only a minority ranked, which may be
+   * entirely dead or Byzantine. Runs at a block's end.
+   */
   void extendExhaustedRanking(LedgerState ledger) {
     TakeoverOutcome outcome = ledger.outcome;
-    if (outcome == null || !outcome.ranking().stream().allMatch(this::isConvicted)) {
+    if (outcome == null) {
       return;
     }
+    EpochRecord epoch = ledger.getCurrentEpoch();
+    List<Integer> unconvicted =
+        epoch.listMembers().stream().filter(member -> !isConvicted(member)).toList();
     List<Integer> remaining =
-        ledger.getCurrentEpoch().listMembers().stream()
-            .filter(member -> !isConvicted(member))
-            .toList();
+        unconvicted.stream().filter(member -> !outcome.ranking().contains(member)).toList();
+    if (remaining.isEmpty()
+        || unconvicted.size() - remaining.size() >= epoch.getThresholds().majority()) {
+      return;
+    }
     List<Integer> ranking = new ArrayList<>(outcome.ranking());
     ranking.addAll(Lottery.shuffleOperators(outcome.seed(), remaining));
     ledger.outcome =
