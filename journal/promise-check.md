@@ -129,6 +129,7 @@ Other observations:
 | 3959910, a reset as the close of an idle connection | As strict. An open connection ends in `SocketTimeoutException`, which is no `SocketException`, and a refused one fails the message check. |
 | The 180 ms bound of scenario 10 | As strict for a stopped member, which is back at 50 ms. The 180 ms remain for a silent member's first payment: the documented 150 ms and one commit. The next 20 must take 50 ms. |
 | 7691afd, `slowPeerLosesMessagesAndCausesReset` sends again after each reset | As strict as the transport's contract. A message that is dropped without a reset, or a link that never resumes, still times out. |
+| 861f33f, `LiveBlocks` in the lab's P2 deadline | The old check was wrong: a header's chain height is when it was proposed. The new one follows P2, with one gap. A ledger whose deliveries are stuck in both directions proves that it is live only by reads, rejections and local transfers, so a workload with none of them would miss it. The default has 10% local transfers, and the black-box checker reads every ledger four times a block. |
 | `Atomicity`'s deadline, ca9d639 | Justified: a takeover in one transaction is an interruption like any other. The invariant is looser than P2 in two ways that predate it. It counts whole intervals, so it allows just under 4 blocks, and any link or process fault stops it for all ledgers. The black-box check has the first slack but not the second. |
 
 ## Review of protocol changes
@@ -138,6 +139,7 @@ Other observations:
 | ecaa2da, absent members in the ranking | Safe. They rank last, the base is fixed before the ranking, and a claim still needs a majority's endorsements. |
 | ecaa2da, censorship timers across epochs | **A fault; fixed.** A new epoch counted as saving for half a block, so an honest operator's timer gained 0.4 blocks in each epoch that saved nothing. After a stall and two such epochs a member accused it (`epochsThatSaveNothingDoNotAddUpToCensorship`, seed 6). The wait for an epoch's first votes is no longer timed. Timing nothing before the first save was the first fix, and was dropped: a censor could then hand over again and again. |
 | c89fa05, full updates | Safe, and bounded, but not by 3 blocks: each other ledger can restart a delivery's timer once, with half an update. A cap would depose an honest operator with that backlog. P2 now states the condition. |
+| 71bef2a, a rotation may keep no member | Safe. The operator then stays, even if it resigns, and the old quorum certifies the handover. |
 | Socket threads for peers | No fault found. Events keep their order, a frame behind an invalid hello is dropped on the core loop, and `SslHandler` reads on its own only while it has produced no plaintext. |
 
 ## Faults found by reading the code
@@ -176,6 +178,8 @@ entries of wallets that have 10.
   registry key, so a relay cannot reuse a hello. Before that, frames are limited to 256 bytes and none reaches the node.
 - **Ed25519.** The code itself refuses small-order and non-canonical keys, and the shared vectors pin the provider's
   handling of `S` and `R`. Nothing uses batch verification, which is where libraries differ most.
+- **Parsers.** A minute of coverage-guided fuzzing each (`JAZZER_FUZZ=1`, `ParserFuzzTest`) found nothing, in 1,282,321
+  binary and 402,652 JSON inputs.
 - **Administration.** A separate listener without CORS, and a constant-time token comparison on each route.
 
 ## Open
