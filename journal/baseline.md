@@ -26,3 +26,68 @@ low rate they are small and many, and the optimizing compiler takes 1 to 3 more 
 A first run that began at 500/s failed after 10 s. The cold JVMs answered slowly, the client opened a connection per
 batch, and the load generator reached its limit of 20,000 file descriptors. With 55 s of warm-up at 100/s and 300/s it
 sustained 1,000/s on 22 cores, 7 of them compiling, and fell behind at 2,000/s.
+
+`hundred.json` later ran three times, alternating with `b2fd8d4`. Phases are `RATE:SECONDS`; cells are p99 in ms and server
+CPU in ms per transfer.
+
+| `baseline`: 100:30 300:25, then 12 s each | 500/s | 750/s |
+| --- | --- | --- |
+| run 1, with 1,000/s and 1,500/s in place of 750/s | no report: out of file descriptors at 1,500/s | |
+| run 2 | 81, 47.5 | 270, 37.8 |
+| run 3 | 80, 47.8 | 238, 38.2 |
+
+The highest measured rate with p99 under 1 s is 750/s, on 28 cores. Run 1 had 447 to 2,077 operations in flight at
+1,000/s, and lost 2.4 cores to other tenants of the host, so the true limit may be near 1,000/s.
+
+| `b2fd8d4`: 500:20 1000:15, then 12 s each | 2,000/s | 3,000/s | 4,000/s | 6,000/s | 8,000/s |
+| --- | --- | --- | --- | --- | --- |
+| run 1 | 168, 6.6 | 176, 5.3 | 237, 4.8 | 318, 3.7 | 749, 3.1 |
+| run 2 | 169, 6.4 | 173, 5.2 | 186, 4.5 | 237, 3.5 | 292, 3.0 |
+| run 3 | 179, 6.7 | 178, 5.4 | 183, 4.4 | 230, 3.5 | 285, 2.9 |
+
+One run of `60fa96f` with 1000:15 3000:15 6000:10 and 12 s per further rate had a p99 of 351 ms at 8,000/s, 1,168 ms at
+10,000/s and 2,585 ms at 12,000/s, and completed 12,808/s at 14,000/s.
+
+## peak.json as 400 processes
+
+`baseline` ran once, at 100/s. After 20 s it had offered 2,008 transfers and had 2,636 operations in flight, and then the
+load generator ran out of file descriptors. It was not repeated. `a147ef7` used the ramp of
+[docs/performance.md](../docs/performance.md#one-machine); cells are as above.
+
+| `a147ef7` | 1,000/s | 2,000/s | 3,000/s | 4,000/s | 5,000/s | 7,000/s | completed/s at 7,000/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| run 1 | 680, 14.7 | 729, 8.5 | 941, 6.6 | 1,000, 5.5 | 1,201, 4.7 | 1,804, 3.7 | 6,748 |
+| run 2 | 736, 14.4 | 802, 8.5 | 895, 6.5 | 921, 5.0 | 1,021, 4.5 | 1,435, 3.6 | 6,749 |
+| run 3 | 680, 14.2 | 753, 8.4 | 907, 6.6 | 951, 5.3 | 1,049, 4.6 | 1,348, 3.7 | 6,774 |
+
+The servers used 25 cores at 7,000/s; the ramp ended before saturation. The largest node had 290 MiB.
+
+## efficiency.json against later versions
+
+Each round ran `baseline`, `7691afd` and PostgreSQL in turn on the same 16 cores, with the commands of
+[docs/performance.md](../docs/performance.md#efficiency). Cells are p99 in ms and server CPU in µs per transfer.
+
+| offered/s | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| 20,000 | 137, 562 | 393, 518 | 107, 540 |
+| 24,000 | 279, 479 | 481, 450 | 150, 471 |
+| 28,000 | 316, 423 | 638, 413 | 159, 414 |
+| 32,000 | 2,347, 421 | 1,466, 385 | 271, 367 |
+| 36,000 | 19,186, 347 | 23,183, 384 | 244, 324 |
+| 40,000 | unbounded, 342 | unbounded, 459 | 612, 307 |
+| 44,000 | unbounded, 324 | unbounded, 371 | 890, 302 |
+| completed/s at 44,000 | 37,270 | 30,360 | 42,775 |
+| `baseline`, completed/s at 28,000 | 8,714 | 7,848 | 6,326 |
+| PostgreSQL/s with 24; 32; 48 clients | 5,430; 5,724; 5,481 | 4,644; 5,197; 5,055 | 5,939; 6,335; 5,557 |
+
+PostgreSQL's rate ranks the rounds in the same order, so part of the spread is the host's. In run 1 the generator itself
+lagged by 338 to 766 ms from 32,000/s to 40,000/s, and took 4 cores; the cause is unknown.
+
+A mistake in this ramp: a cold `baseline` collapses at 10,000/s and never recovers, so those runs do not show its
+capacity. With 1000:8 3000:8 5000:12 10000:10 and then 8 s per rate, its p99 was 187 ms at 15,000/s, 525 ms at 20,000/s and
+1,132 ms at 24,000/s, a little worse than the first table. Only one of three such runs has a report, because they went on
+to [an overload](overload.md#against-the-baseline).
+
+PostgreSQL peaks near 32 clients: one sweep gave 1,771, 2,911, 4,344, 5,220, 4,577 and 4,231/s with 4 to 128. Its clients
+are closed-loop, and its servers use only about 5 of the 16 cores, presumably because the hottest rows stay locked
+across syncs.

@@ -20,3 +20,18 @@ assigned to one of them. A wrong guess: the quadratic copying in `InboundChannel
 in a profile.
 
 The result is in [docs/performance.md](../docs/performance.md#overload).
+
+## Against the baseline
+
+Three alternating runs of `baseline` and `71bef2a`. The latter's figures are in the document above. `baseline` got a
+slower warm-up ([baseline.md](baseline.md)), then three times its own capacity, 72,000/s, for 30 s, then 12,000/s for 20 s.
+
+| `baseline` | outcome |
+| --- | --- |
+| run 1 | Drained about 50 s after the last arrival, and was stopped during the check at 230 s. |
+| run 2 | Still had 29,809 operations in flight 90 s after the last arrival, and was stopped. |
+| run 3 | 5,827/s in the overload, then 1,916/s and 1,843/s; the checker passed. |
+
+An earlier single run of the overload changes had a p99 of 2 s in the phase at 40,000/s. These three had 20 s or more,
+with a maximum of 45 s in the first two, against a median of 0.8 s. So once the network is beyond capacity, a few percent
+of the transfers wait until the overload ends. We did not find out which ones, or whether this is a regression.

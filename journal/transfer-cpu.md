@@ -37,6 +37,15 @@ it, appending to the log and indexes 12%, and the request lookup 6%.
 | 3 verifier threads, huge pages | 42,000 | 30,949 | 403 | Dropped. |
 | Lowest priority for verifier threads, huge pages | 42,000 | 40,462 | 320 | Within the noise, and needs `-XX:ThreadPriorityPolicy=1`. Dropped. |
 
+Later, at `a147ef7`, three sets of flags ran in turn, twice: 60,000/s offered with at most 20,000 in flight, measured for
+18 s after 27 s.
+
+| flags | completed/s | µs | generator cores | verdict |
+| --- | --- | --- | --- | --- |
+| Defaults | 38,724; 43,144 | 313; 292 | 2.4; 2.5 | |
+| Generator: parallel collector, 2 GiB young generation, huge pages, no Netty leak detection | 40,188; 45,367 | 316; 284 | 2.0; 2.1 | 4 to 5% is within the noise, and its pauses would count as latency. Dropped. |
+| Servers: 768 MiB young generation, huge pages, no Netty leak detection | 42,366; 40,459 | 295; 316 | 2.6; 2.5 | No gain. Dropped. |
+
 - **SHA-256.** The JDK's replaces the provider's when C2 runs: debit and credit fell from 7.9 and 5.6 µs to 5.5 and 3.8 µs
   in one pair of `LedgerBenchmark` runs on a busy machine.
 - **Native keys.** Young collections took 100 to 290 ms at saturation. Every imported wallet key waited for the
