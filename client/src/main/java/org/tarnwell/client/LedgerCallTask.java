@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.SubmissionWindow.Feedback;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
@@ -22,6 +23,7 @@ final class LedgerCallTask<T> {
   private final LedgerCaller caller;
   private final LedgerDirectory directory;
   private final Timing timing;
+  private final @Nullable SubmissionWindow window;
   private final Call call;
   private final AnswerHandler<T> handler;
   private final long startNs = System.nanoTime();
@@ -38,6 +40,8 @@ final class LedgerCallTask<T> {
   private boolean waiting;
   private String lastFailure = "no answer";
   private boolean isOperatorOverloaded;
+  private boolean isQueuedForPermit;
+  private SubmissionWindow.@Nullable Permit permit;
   private CoarseTimers.@Nullable Timer timer;
 
   private record Target(String nodeUrl, boolean isMember) {}
@@ -51,6 +55,8 @@ final class LedgerCallTask<T> {
     this.caller = caller;
     this.directory = directory;
     this.timing = caller.getTiming();
+    this.window =
+        call instanceof Call.Submit ? caller.getSubmissionWindow(directory.getLedger()) : null;
     this.call = call;
     this.handler = handler;
     this.deadlineNs = deadlineNs;
@@ -138,7 +144,7 @@ final class LedgerCallTask<T> {
   private synchronized List<Target> selectTargets(LedgerRoute route, long nowNs) {
     List<Target> targets = new ArrayList<>(1);
     Target operator = new Target(directory.getOperatorUrl(route), false);
-    if (nowNs - nextOperatorAttemptNs >= 0 && !outstanding.contains(operator)) {
+    if (nowNs - nextOperatorAttemptNs >= 0 && !outstanding.contains(operator) && acquirePermit()) {
       targets.add(operator);
     }
     if (nowNs - nextEscalationNs >= 0 && !escalated && outstanding.contains(operator)) {
@@ -166,10 +172,44 @@ final class LedgerCallTask<T> {
     }
     outstanding.addAll(targets);
     setTimer(
-        outstanding.contains(operator)
+        outstanding.contains(operator) || isQueuedForPermit
             ? nextEscalationNs
             : Math.min(nextEscalationNs, nextOperatorAttemptNs));
     return targets;
+  }
+
+  /** Returns whether an attempt may go to the operator now. Otherwise the window will call back. */
+  private synchronized boolean acquirePermit() {
+    if (window == null || permit != null) {
+      return true;
+    }
+    // A finished call would never release a permit.
+    if (!isQueuedForPermit && !result.isDone()) {
+      permit = window.acquirePermit(startNs, this::onPermit);
+      isQueuedForPermit = permit == null;
+      if (isQueuedForPermit) {
+        setOperatorOverloaded(true);
+      }
+    }
+    return permit != null;
+  }
+
+  private void onPermit(SubmissionWindow.Permit granted) {
+    synchronized (this) {
+      isQueuedForPermit = false;
+      permit = granted;
+      if (result.isDone()) {
+        releasePermit(Feedback.NONE);
+      }
+    }
+    advanceOrFail();
+  }
+
+  private synchronized void releasePermit(Feedback feedback) {
+    if (window != null && permit != null) {
+      window.releasePermit(permit, feedback);
+      permit = null;
+    }
   }
 
   private void onAnswer(Target target, Answer answer, boolean mayResolveEpoch) {
@@ -183,6 +223,7 @@ final class LedgerCallTask<T> {
         T value = handler.verifyAnswer(answer);
         if (!target.isMember && !(call instanceof Call.Watch)) {
           directory.recordAnswerLatency(System.nanoTime() - startNs);
+          releasePermit(Feedback.ANSWERED);
         }
         result.complete(value);
       }
@@ -221,6 +262,9 @@ final class LedgerCallTask<T> {
       directory.avoidOperator(target.nodeUrl);
     }
     if (!target.isMember) {
+      if (code == ProblemCode.OVERLOADED) {
+        releasePermit(Feedback.OVERLOADED);
+      }
       setOperatorOverloaded(
           code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE);
     }
@@ -254,6 +298,7 @@ final class LedgerCallTask<T> {
     if (target.isMember) {
       return;
     }
+    releasePermit(Feedback.NONE);
     markWaiting();
     nextOperatorAttemptNs =
         nowNs + timing.computeBackoffNs(failureCount++, directory.getWaitingCount());
@@ -288,6 +333,7 @@ final class LedgerCallTask<T> {
   }
 
   private synchronized void releaseResources() {
+    releasePermit(Feedback.NONE);
     if (timer != null) {
       timer.cancelTimer();
     }

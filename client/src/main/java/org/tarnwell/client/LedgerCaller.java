@@ -17,6 +17,7 @@ final class LedgerCaller {
   private final Scheduler scheduler;
   private final Timing timing;
   private final Map<Integer, LedgerDirectory> directories = new ConcurrentHashMap<>();
+  private final Map<Integer, SubmissionWindow> submissionWindows = new ConcurrentHashMap<>();
   private final Map<String, NodeBatcher> directBatchers = new ConcurrentHashMap<>();
 
   /** Watches and escalations stay in flight for long, and must not space out payments. */
@@ -72,6 +73,12 @@ final class LedgerCaller {
         ? directory
         : directories.computeIfAbsent(
             ledger, id -> new LedgerDirectory(id, chain, scheduler, timing));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  SubmissionWindow getSubmissionWindow(int ledger) {
+    return submissionWindows.computeIfAbsent(
+        ledger, _ -> new SubmissionWindow(task -> scheduler.scheduleTask(0, task)));
   }
 
   Scheduler getScheduler() {

@@ -157,6 +157,34 @@ class NetworkClientTest {
     assertThat(network.receivedCalls).noneMatch(LedgerCall::escalate);
   }
 
+  @Test
+  void submissionsThatWaitBehindASilentOperatorEscalate() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    network.behaviors.put(
+        0, _ -> attemptCount.incrementAndGet() == 1 ? createProblem(ProblemCode.OVERLOADED) : null);
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(sendPayments(3 * SubmissionWindow.MIN_LIMIT, Duration.ofMinutes(1)))
+        .containsOnly(Status.COMPLETED);
+  }
+
+  @Test
+  void submissionsThatTimeOutReleaseTheirPermits() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    AtomicInteger attemptCount = new AtomicInteger();
+    network.behaviors.put(
+        0,
+        call ->
+            attemptCount.incrementAndGet() == 1
+                ? createProblem(ProblemCode.OVERLOADED)
+                : network.answerHonestly(call));
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    network.behaviors.put(0, _ -> null);
+    assertThat(sendPayments(3 * SubmissionWindow.MIN_LIMIT, Duration.ofMillis(300)))
+        .containsOnly(Status.UNKNOWN);
+    network.behaviors.remove(0);
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+  }
+
   @ParameterizedTest
   @EnumSource(ProblemCode.class)
   void noProblemFromTheOperatorEndsAPayment(ProblemCode code) {
@@ -363,6 +391,16 @@ class NetworkClientTest {
 
   private SignedRequest signPayment(long expiry) {
     return wallet.signRequest(ID, expiry, new Action.Transfer(RECIPIENT, 5, 1, ""));
+  }
+
+  private List<Status> sendPayments(int count, Duration timeout) {
+    Action action = new Action.Transfer(RECIPIENT, 1, 1, "");
+    List<CompletableFuture<RequestResult>> results =
+        IntStream.range(0, count)
+            .mapToObj(index -> wallet.signRequest(new UUID(2, index), 130, action))
+            .map(request -> client.sendRequest(request, timeout))
+            .toList();
+    return results.stream().map(result -> result.join().status()).toList();
   }
 
   private Stream<SignedRequest> listSubmissions() {

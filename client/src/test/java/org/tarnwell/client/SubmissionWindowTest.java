@@ -1,0 +1,101 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.client.SubmissionWindow.MIN_LIMIT;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.SubmissionWindow.Feedback;
+import org.tarnwell.client.SubmissionWindow.Permit;
+
+class SubmissionWindowTest {
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final SubmissionWindow window = new SubmissionWindow(tasks::add);
+  private final Queue<Permit> permits = new ArrayDeque<>();
+  private final List<Long> grantedStartsNs = new ArrayList<>();
+
+  @Test
+  void queuesNothingBeforeARefusal() {
+    acquirePermits(0, 100_000);
+    assertThat(permits).hasSize(100_000);
+  }
+
+  @Test
+  void refusalsOfOneRoundLowerTheLimitOnce() {
+    acquirePermits(0, 1000);
+    releasePermits(500, Feedback.OVERLOADED);
+    acquirePermits(1000, 1000);
+    assertThat(permits).hasSize(750);
+  }
+
+  @Test
+  void refusedRequestGoesAheadOfNewerOnes() {
+    acquirePermits(0, 1000);
+    releasePermits(1, Feedback.OVERLOADED);
+    acquirePermits(1000, 10);
+    acquirePermits(0, 1);
+    releasePermits(252, Feedback.NONE);
+    assertThat(grantedStartsNs).containsExactly(0L, 1000L, 1001L);
+  }
+
+  @Test
+  void limitStaysAboveItsMinimumAndRecovers() {
+    acquirePermits(0, 10_000);
+    for (int round = 0; round < 20; round++) {
+      acquirePermits(0, 10_000);
+      releasePermits(permits.size(), Feedback.OVERLOADED);
+    }
+    assertThat(permits).hasSize(MIN_LIMIT);
+    releasePermits(8000, Feedback.ANSWERED);
+    assertThat(permits).hasSize(MIN_LIMIT + 1000);
+  }
+
+  @Test
+  void everyWaiterGetsOnePermit() {
+    Random random = new Random(1);
+    int acquiredCount = 0;
+    int releasedCount = 0;
+    for (int step = 0; step < 1000; step++) {
+      int count = random.nextInt(100);
+      acquirePermits(acquiredCount, count);
+      acquiredCount += count;
+      count = Math.min(permits.size(), random.nextInt(100));
+      releasePermits(count, Feedback.values()[random.nextInt(Feedback.values().length)]);
+      releasedCount += count;
+    }
+    for (; !permits.isEmpty(); releasedCount++) {
+      releasePermits(1, Feedback.OVERLOADED);
+    }
+    assertThat(releasedCount).isEqualTo(acquiredCount);
+    assertThat(grantedStartsNs).isNotEmpty().isSorted().doesNotHaveDuplicates();
+  }
+
+  private void acquirePermits(long firstStartNs, int count) {
+    for (int index = 0; index < count; index++) {
+      long startNs = firstStartNs + index;
+      Permit permit =
+          window.acquirePermit(
+              startNs,
+              granted -> {
+                grantedStartsNs.add(startNs);
+                permits.add(granted);
+              });
+      if (permit != null) {
+        permits.add(permit);
+      }
+    }
+  }
+
+  private void releasePermits(int count, Feedback feedback) {
+    for (int index = 0; index < count; index++) {
+      window.releasePermit(permits.remove(), feedback);
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+    }
+  }
+}
