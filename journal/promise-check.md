@@ -188,7 +188,7 @@ entries of wallets that have 10.
   only defence, and its default suits a gateway.
 - A member watches 64 escalations per ledger and admits 64 per tick, first come, first served. Reads need no key, so a
   censor can keep the slots full. That also refused cached reads, and with them every proof of expiry, against P5; they
-  now pass. The SDKs do not yet fall back to them. Shares by wallet or address fail because both are cheap, so a real
+  now pass. Both SDKs use them for that proof. Shares by wallet or address fail because both are cheap, so a real
   fix must oblige the operator to include escalations up to an update's capacity.
 - Pushed peer messages have no rate limit, and registration is free. Safety holds, since a busy node is a slow one, but
   an honest operator could be deposed. Not tested. It needs both a time slice per peer and one budget for all unstaked keys.

@@ -1,5 +1,5 @@
 import { parseAddress } from "./address.js";
-import { hasProblemCode } from "./errors.js";
+import { hasProblemCode, ProblemError } from "./errors.js";
 import { normalizeRecord } from "./json.js";
 import { createRandomId } from "./keys.js";
 import { type CallOptions, type NetworkClient, runWithOptions } from "./network-client.js";
@@ -14,6 +14,7 @@ import {
 } from "./verification.js";
 
 export const MAX_PAGE_ENTRIES = 1000;
+const DEFAULT_PAGE_ENTRIES = 100;
 
 export interface HistoryOptions extends CallOptions {
   /** Returns the entries with a higher sequence. Without it, returns the newest entries. */
@@ -58,26 +59,48 @@ export class WalletReader {
 
   /** Throws ProblemError with code not_found if the wallet is not open. */
   async getHistory(options: HistoryOptions = {}): Promise<HistoryPage> {
-    const { after = NEWEST_ENTRIES, limit = 100 } = options;
+    const { after = NEWEST_ENTRIES, limit = DEFAULT_PAGE_ENTRIES } = options;
     if (after < NEWEST_ENTRIES || limit < 0 || limit > MAX_PAGE_ENTRIES) {
       throw new RangeError(
         `after=${after} must not be negative, and limit=${limit} must be 0 to ${MAX_PAGE_ENTRIES}`,
       );
     }
+    return runWithOptions(options, (signal) => this.#readPage(after, limit, signal));
+  }
+
+  /** Reads linearizably, unless a cached page from at least minChainHeight suffices. */
+  async #readPage(
+    after: bigint,
+    limit: number,
+    signal: AbortSignal,
+    minChainHeight?: bigint,
+  ): Promise<HistoryPage> {
     const { dispatcher, verifier, chain } = this.client;
     const { ledger, publicKey: wallet } = this;
-    const read = normalizeRecord("Call.Read", { wallet, nonce: createRandomId(), after, limit });
-    const { state, header, entries } = await runWithOptions(options, (signal) =>
-      dispatcher.sendUntilVerified(
-        {
-          ledger,
-          call: { kind: "read", ...read },
-          answerKind: "wallet_page",
-          acceptsNotFound: true,
-          verifyAnswer: (page) => verifier.verifyPage(ledger, read, page),
-        },
-        signal,
-      ),
+    const nonce = minChainHeight === undefined ? createRandomId() : undefined;
+    const read = normalizeRecord("Call.Read", { wallet, nonce, after, limit });
+    const verifyAnswer = async (page: Answer_WalletPage) => {
+      await verifier.verifyPage(ledger, read, page);
+      const { chainHeight } = getProvenHeader(page.header);
+      if (chainHeight < (minChainHeight ?? 0n)) {
+        throw new ProblemError(
+          "unavailable",
+          `chainHeight=${chainHeight} is below minChainHeight=${minChainHeight}`,
+        );
+      }
+      if (after !== NEWEST_ENTRIES && nonce === undefined && page.entries.length < limit) {
+        throw new ProblemError("unavailable", `cached page has fewer entries than limit=${limit}`);
+      }
+    };
+    const { state, header, entries } = await dispatcher.sendUntilVerified(
+      {
+        ledger,
+        call: { kind: "read", ...read },
+        answerKind: "wallet_page",
+        acceptsNotFound: true,
+        verifyAnswer,
+      },
+      signal,
     );
     const { chainHeight } = getProvenHeader(header);
     chain.recordHeight(chainHeight);
@@ -125,24 +148,26 @@ export class WalletReader {
 
   /**
    * Searches the whole history, newest first. If it returns no entry, none existed at the returned
-   * chainHeight.
+   * chainHeight. With minChainHeight it uses cached reads, which members answer under a flood too.
    */
   protected async findEntry(
     isMatch: (entry: WalletEntry) => boolean,
     signal: AbortSignal,
+    minChainHeight?: bigint,
   ): Promise<{ entry?: WalletEntry; chainHeight: bigint }> {
-    const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
-    let { entries, chainHeight } = await this.getHistory(options);
+    let { entries, chainHeight } = await this.#readPage(
+      NEWEST_ENTRIES,
+      DEFAULT_PAGE_ENTRIES,
+      signal,
+      minChainHeight,
+    );
     for (;;) {
       const entry = entries.findLast(isMatch);
       const oldest = entries[0];
       if (entry || !oldest || oldest.sequence === 1n) return { entry, chainHeight };
       const limit = Math.min(MAX_PAGE_ENTRIES, Number(oldest.sequence - 1n));
-      ({ entries } = await this.getHistory({
-        ...options,
-        after: oldest.sequence - 1n - BigInt(limit),
-        limit,
-      }));
+      const after = oldest.sequence - 1n - BigInt(limit);
+      ({ entries } = await this.#readPage(after, limit, signal, minChainHeight));
       checkEntryLink(entries.at(-1) as WalletEntry, oldest);
     }
   }
@@ -151,9 +176,14 @@ export class WalletReader {
   protected async findOutcomeEntry(
     id: string,
     signal: AbortSignal,
+    minChainHeight?: bigint,
   ): Promise<{ entry?: WalletEntry; chainHeight?: bigint }> {
     try {
-      return await this.findEntry((entry) => entry.id === id && isOutcomeEntry(entry), signal);
+      return await this.findEntry(
+        (entry) => entry.id === id && isOutcomeEntry(entry),
+        signal,
+        minChainHeight,
+      );
     } catch (error) {
       if (hasProblemCode(error, "not_found")) return {};
       throw error;

@@ -235,7 +235,7 @@ export class Wallet extends WalletReader {
       return new Promise((resolve, reject) => {
         let isCheckDue = true;
         const checkExpiry = async () => {
-          const { entry, chainHeight = 0n } = await this.findOutcomeEntry(id, signal);
+          const { entry, chainHeight = 0n } = await this.findOutcomeEntry(id, signal, expiry + 1n);
           // With an entry, Submit returns its proof, and no further check is needed.
           if (entry) return;
           if (chainHeight > expiry) resolve(undefined);

@@ -202,6 +202,20 @@ test("the members answer when the operator's answers are false, replayed or miss
   }
 });
 
+test("an expiry is proven while the nodes answer only cached reads", async () => {
+  const { request } = await payer.preparePayment({ to: shop.address, amount: 5n });
+  const floodedClient = new NetworkClient(client.network, {
+    fetch: async (url, init) => {
+      const call = `${url}`.endsWith("/v1/batch") && JSON.parse(`${init?.body}`).calls[0].call;
+      return !call || (call.kind === "read" && !call.nonce)
+        ? fetch(url, init)
+        : Response.json({ index: 0, answer: { kind: "problem", code: "overloaded", detail: "" } });
+    },
+  });
+  const signed = signRequest(payerKey, { ...request, expiry: 1n });
+  assert.equal((await new Wallet(floodedClient, payerKey).sendRequest(signed)).status, "expired");
+});
+
 test("a timeout gives the status unknown, and the same bytes complete later", async () => {
   const signed = await payer.preparePayment({ to: shop.address, amount: 9n });
   const offlineClient = new NetworkClient(client.network, {

@@ -9,7 +9,9 @@ import org.tarnwell.protocol.verification.VerificationException;
 @FunctionalInterface
 interface AnswerHandler<T> {
   /**
-   * Returns the call's result, or throws {@link VerificationException}. answer is never a problem.
+   * Returns the call's result. Throws {@link VerificationException} for an invalid answer, and
+   * {@link ClientException} for a valid one that does not suffice, which is retried. answer is
+   * never a problem.
    */
   T verifyAnswer(Answer answer);
 

@@ -36,7 +36,32 @@ final class HistoryReader {
       Address wallet, boolean linearizable, long after, int limit, long deadlineNs) {
     Call.Read read =
         new Call.Read(wallet.key(), linearizable ? UUID.randomUUID() : null, after, limit);
-    AnswerHandler<WalletView> handler = answer -> verifyRead(wallet, read, answer);
+    return startRead(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
+  }
+
+  /**
+   * Returns the newest entries as of any header with chainHeight > expiry. The read is cached, so
+   * members answer it even while a censor keeps their escalation slots full.
+   */
+  CompletableFuture<WalletView> readAfterExpiry(Address wallet, long expiry, long deadlineNs) {
+    Call.Read read = new Call.Read(wallet.key(), null, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES);
+    return startRead(
+        wallet,
+        read,
+        deadlineNs,
+        answer -> {
+          WalletView view = verifyRead(wallet, read, answer);
+          if (view.header().chainHeight() <= expiry) {
+            throw new ClientException(
+                ProblemCode.UNAVAILABLE,
+                "chainHeight=" + view.header().chainHeight() + " is not past expiry=" + expiry);
+          }
+          return view;
+        });
+  }
+
+  private CompletableFuture<WalletView> startRead(
+      Address wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler) {
     return caller.startCall(
         wallet.ledger(),
         read,

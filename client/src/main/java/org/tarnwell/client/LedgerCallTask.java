@@ -236,6 +236,8 @@ final class LedgerCallTask<T> {
       }
       caller.getListener().onInvalidAnswer(target.nodeUrl, call, answer, exception);
       recordFailure(target, "invalid answer: " + exception.getMessage(), true);
+    } catch (ClientException exception) {
+      recordFailure(target, "" + exception.getMessage(), false);
     } catch (RuntimeException exception) {
       result.completeExceptionally(exception);
     }

@@ -3,7 +3,6 @@ package org.tarnwell.client;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,7 @@ final class RequestTracker {
         caller.startCall(
             request.wallet().ledger(), new Call.Submit(signed), deadlineNs, submission);
     submission.expiryProof.whenComplete((_, _) -> saved.cancel(false));
+    saved.whenComplete((_, _) -> submission.finished.complete(true));
     return saved
         .handle(
             (outcome, failure) -> {
@@ -245,6 +245,7 @@ final class RequestTracker {
     private final long deadlineNs;
     private final AtomicBoolean checkingExpiry = new AtomicBoolean();
     private final CompletableFuture<RequestResult> expiryProof = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
     Submission(SignedRequest signed, long deadlineNs) {
       this.signed = signed;
@@ -266,24 +267,19 @@ final class RequestTracker {
       boolean mayBeExpired =
           problem.code() == ProblemCode.EXPIRED || clock.getVerifiedHeight() > request.expiry();
       if (mayBeExpired && checkingExpiry.compareAndSet(false, true)) {
-        scheduler
-            .runBlocking(this::checkExpiry)
-            .whenComplete((isDecided, _) -> checkingExpiry.set(Boolean.TRUE.equals(isDecided)));
+        CompletableFuture<WalletView> read =
+            history.readAfterExpiry(request.wallet(), request.expiry(), deadlineNs);
+        finished.thenRun(() -> read.cancel(false));
+        read.thenCompose(latest -> scheduler.runBlocking(() -> scanHistory(latest)))
+            .whenComplete((_, failure) -> checkingExpiry.set(failure == null));
       }
       return Disposition.RETRY;
     }
 
-    /** Returns whether the history decided. If it has the entry, Submit will fetch its proof. */
-    private boolean checkExpiry() throws InterruptedException {
-      WalletView latest = history.readLatest(request.wallet(), deadlineNs);
-      if (latest.header().chainHeight() <= request.expiry()) {
-        TimeUnit.NANOSECONDS.sleep(caller.getTiming().getEscalationDelayNs());
-        return false;
-      }
-      if (!history.containsRequest(request.wallet(), request.id(), latest, deadlineNs)) {
-        expiryProof.complete(createAbsent(request.id(), request, latest));
-      }
-      return true;
+    /** Returns whether the request expired. If it has an entry, Submit will fetch its proof. */
+    private boolean scanHistory(WalletView latest) throws InterruptedException {
+      return !history.containsRequest(request.wallet(), request.id(), latest, deadlineNs)
+          && expiryProof.complete(createAbsent(request.id(), request, latest));
     }
   }
 }

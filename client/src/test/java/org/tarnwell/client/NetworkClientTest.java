@@ -259,6 +259,24 @@ class NetworkClientTest {
   }
 
   @Test
+  void provesExpiryWhileACensorKeepsTheEscalationSlotsFull() {
+    Answer stale =
+        source.readPage(new Call.Read(SENDER.getPublicKey(), null, Call.Read.LATEST, 64));
+    source.chainHeight = 101;
+    network.behaviors.put(
+        0, call -> isCachedRead(call) ? stale : createProblem(ProblemCode.OVERLOADED));
+    for (int member = 2; member <= 4; member++) {
+      network.behaviors.put(
+          member,
+          call ->
+              isCachedRead(call)
+                  ? network.answerHonestly(call)
+                  : createProblem(ProblemCode.OVERLOADED));
+    }
+    assertThat(client.sendRequest(signPayment(100)).join().status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
   void falseExpiryOfAnOldEntryCompletes() {
     SignedRequest request = signPayment(100);
     source.applyTransfer(request.request(), network.ledgers.get(1));
@@ -401,6 +419,10 @@ class NetworkClientTest {
             .map(request -> client.sendRequest(request, timeout))
             .toList();
     return results.stream().map(result -> result.join().status()).toList();
+  }
+
+  private static boolean isCachedRead(LedgerCall call) {
+    return call.call() instanceof Call.Read read && read.nonce() == null;
   }
 
   private Stream<SignedRequest> listSubmissions() {
