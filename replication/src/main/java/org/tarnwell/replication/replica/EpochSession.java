@@ -194,7 +194,7 @@ final class EpochSession {
       proposer.onChainAdvanced();
     }
     resumeSession();
-    reconfigurer.endorsePlans();
+    reconfigurer.onChainAdvanced();
   }
 
   /** Does whatever a changed precondition may have made possible. */

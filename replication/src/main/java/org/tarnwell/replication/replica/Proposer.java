@@ -46,7 +46,7 @@ final class Proposer {
 
   private static final int MAX_ACKNOWLEDGEMENTS_PER_TICK = 64;
 
-  /** How long a handover waits for the slowest newcomer. Members allow twice as long. */
+  /** How long a handover waits for a newcomer after its {@link RotationDelay}. Members allow 30. */
   private static final int HANDOVER_WAIT_TICKS = 15;
 
   private final EpochSession session;
@@ -214,7 +214,8 @@ final class Proposer {
       // A resigning operator does not hear the newcomers, so it gives them a fixed time.
       return pendingTickCount >= NodeContext.TICKS_PER_BLOCK;
     }
-    return pendingTickCount >= HANDOVER_WAIT_TICKS
+    long delayTicks = RotationDelay.computeDelayMicros(replica) / context.getTickMicros();
+    return pendingTickCount >= delayTicks + HANDOVER_WAIT_TICKS
         || (successor.canAttest()
             && successor.members.stream()
                 .map(successor.roster::findRecentStatus)

@@ -60,12 +60,19 @@ final class Reconfigurer {
   private final Set<Integer> excluded = new HashSet<>();
 
   private final Map<Integer, Configuration> endorsed = new HashMap<>();
+  private final RotationDelay rotationDelay;
   private int nextEpoch;
 
   Reconfigurer(EpochSession session) {
     this.session = session;
     this.replica = session.replica;
     this.context = session.context;
+    rotationDelay = new RotationDelay(replica, this::endorsePlans);
+  }
+
+  void onChainAdvanced() {
+    rotationDelay.onChainAdvanced();
+    endorsePlans();
   }
 
   void onTick(boolean isHeartbeat) {
@@ -164,6 +171,10 @@ final class Reconfigurer {
             .toList();
     if (operatorStatus == null
         || (retained.size() >= ledger.quorumSize() && !operatorStatus.resigning())) {
+      return null;
+    }
+    // Only the first invitations wait, so a new block does not interrupt a draw.
+    if (invitedAtMicros.isEmpty() && rotationDelay.deferStep()) {
       return null;
     }
     Hash seed = session.getRecord().drawSeed();

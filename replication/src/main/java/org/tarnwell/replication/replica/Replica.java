@@ -105,7 +105,7 @@ public final class Replica {
     }
     ingest.drainCandidates();
     synchronizer.fetchIfBehindChain();
-    download.startIfStateless();
+    download.onChainAdvanced();
     anchorer.onChainAdvanced();
     inbound.onChainAdvanced();
   }

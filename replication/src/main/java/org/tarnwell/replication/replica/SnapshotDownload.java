@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.SnapshotReader;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
@@ -33,6 +34,7 @@ final class SnapshotDownload {
   private final Replica replica;
   private final NodeContext context;
   private final CatchUpPolicy policy = new CatchUpPolicy();
+  private final RotationDelay rotationDelay;
   private @Nullable Transfer transfer;
   private int peer = -1;
   private int peerIndex;
@@ -48,6 +50,7 @@ final class SnapshotDownload {
   SnapshotDownload(Replica replica) {
     this.replica = replica;
     this.context = replica.context;
+    rotationDelay = new RotationDelay(replica, this::startIfStateless);
   }
 
   private boolean isNeeded() {
@@ -69,10 +72,24 @@ final class SnapshotDownload {
     return transfer != null;
   }
 
-  void startIfStateless() {
-    if (peer < 0 && replica.head.findLedger() == null) {
+  void onChainAdvanced() {
+    rotationDelay.onChainAdvanced();
+    startIfStateless();
+  }
+
+  private void startIfStateless() {
+    if (peer < 0 && replica.head.findLedger() == null && !replica.isClosed() && !deferStart()) {
       switchPeer();
     }
+  }
+
+  /** Defers a newcomer's first request if the operator stays, and so waits with its handover. */
+  private boolean deferStart() {
+    List<EpochRecord> open = context.chain().listOpenEpochs(replica.id);
+    return attemptCount == 0
+        && !Replica.isParticipant(open.getFirst(), context.self())
+        && open.getFirst().operator() == open.getLast().operator()
+        && rotationDelay.deferStep();
   }
 
   void onTick() {
@@ -80,8 +97,11 @@ final class SnapshotDownload {
       stopDownload();
       attemptCount = 0;
       chunkLimit = INITIAL_CHUNK_LIMIT;
-    } else if (peer < 0
-        || ++idleTickCount >= (transfer == null ? 2 : ATTEMPTS_PER_PEER)
+    } else if (peer < 0) {
+      if (!deferStart()) {
+        switchPeer();
+      }
+    } else if (++idleTickCount >= (transfer == null ? 2 : ATTEMPTS_PER_PEER)
         || ++peerTickCount
             > chunkLimit / MIN_CHUNKS_PER_TICK + restoreMicros / context.getTickMicros()) {
       switchPeer();

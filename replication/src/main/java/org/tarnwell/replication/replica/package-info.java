@@ -26,7 +26,7 @@
  *       Escalations} run the timers, and {@code FraudMonitor} handles evidence.
  *   <li>Takeover and rotation: {@code Freezer} reports, {@code Reconfigurer} draws and endorses the
  *       next quorum, and {@code Claimant} submits it, with {@code PredictedBase} if its log is on
- *       another fork.
+ *       another fork. {@code RotationDelay} staggers the rotations of different ledgers.
  *   <li>Catching up: {@code Synchronizer} fetches updates, {@code SnapshotDownload} a state, and
  *       {@code Backfill} older history. {@code PeerRequests} answers those requests from {@code
  *       Archive}.
