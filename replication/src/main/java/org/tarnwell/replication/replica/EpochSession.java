@@ -290,11 +290,13 @@ final class EpochSession {
       replica.outbound.tags.addTags(signed, attest.tags());
       collector.addAttestation(signed);
       // A member that is stuck will soon name those that have not voted, so they vote at once.
+      // A convicted one could keep the ledger on the locked path until its seat is rotated.
       if (signed.attestation().kind() == Attestation.Kind.VOTE
           && voter != null
           && !voter.needsVote(update.height())
           && update.height() > getCertifiedHeight()
-          && update.height() <= replica.head.getHeight() + UpdateIngest.WINDOW) {
+          && update.height() <= replica.head.getHeight() + UpdateIngest.WINDOW
+          && !context.duties().isConvicted(peer)) {
         voter.requestLock(update.height());
       }
     }
