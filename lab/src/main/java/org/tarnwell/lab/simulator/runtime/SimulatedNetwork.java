@@ -2,8 +2,11 @@ package org.tarnwell.lab.simulator.runtime;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -27,6 +30,9 @@ public final class SimulatedNetwork {
     private boolean resetScheduled;
     private long countedInterval;
     private int messageCount;
+
+    /** Allocated on first use, because a large network has millions of links and no limit. */
+    private @Nullable Map<Integer, Integer> countsByLedger;
 
     public void addBlock(int count) {
       blockCount += count;
@@ -57,8 +63,8 @@ public final class SimulatedNetwork {
   private final Link[][] links;
   private final List<MessageFilter> dropFilters = new ArrayList<>();
   private long callInterval;
-  private int completedCallCount;
-  private int maxLinkMessagesPerBlock = MAX_LINK_MESSAGES_PER_BLOCK;
+  private final Map<Integer, Integer> callCountsByLedger = new HashMap<>();
+  private boolean hasMessageLimit = true;
 
   SimulatedNetwork(World world, int nodeCount) {
     this.world = world;
@@ -70,7 +76,7 @@ public final class SimulatedNetwork {
   }
 
   void removeMessageLimit() {
-    maxLinkMessagesPerBlock = Integer.MAX_VALUE;
+    hasMessageLimit = false;
   }
 
   public int getChainEndpoint() {
@@ -110,12 +116,8 @@ public final class SimulatedNetwork {
       throw new InvariantViolation(
           "HostContract", "node=%d sent %s to peer=%d", sender, message.getClass(), recipient);
     }
-    long interval = world.getLoop().getTimeMicros() / EventLoop.BLOCK_MICROS;
     Link link = links[sender][recipient];
-    link.messageCount = link.countedInterval == interval ? link.messageCount + 1 : 1;
-    link.countedInterval = interval;
-    int explainedCount = callInterval == interval ? MESSAGES_PER_CALL * completedCallCount : 0;
-    if (link.messageCount - explainedCount > maxLinkMessagesPerBlock) {
+    if (hasMessageLimit && !countMessage(link, message.ledger())) {
       throw new InvariantViolation(
           "BoundedWork",
           "node=%d sent more than %d messages to peer=%d in one block interval, the last being %s",
@@ -191,10 +193,40 @@ public final class SimulatedNetwork {
         });
   }
 
-  /** Exempts the messages that a finished wallet call explains from this interval's limit. */
-  public void countCompletedCall() {
+  /**
+   * Exempts the messages of ledger that a finished wallet call explains from this interval's limit.
+   */
+  public void countCompletedCall(int ledger) {
+    updateInterval();
+    callCountsByLedger.merge(ledger, 1, Integer::sum);
+  }
+
+  /** Counts a message of ledger, and returns whether link is still within its limit. */
+  private boolean countMessage(Link link, int ledger) {
+    updateInterval();
+    if (link.countsByLedger == null || link.countedInterval != callInterval) {
+      link.countsByLedger = new HashMap<>();
+      link.countedInterval = callInterval;
+      link.messageCount = 0;
+    }
+    link.countsByLedger.merge(ledger, 1, Integer::sum);
+    return ++link.messageCount <= MAX_LINK_MESSAGES_PER_BLOCK
+        || link.countsByLedger.entrySet().stream()
+                .mapToInt(entry -> countUnexplained(entry.getKey(), entry.getValue()))
+                .sum()
+            <= MAX_LINK_MESSAGES_PER_BLOCK;
+  }
+
+  private int countUnexplained(int ledger, int messageCount) {
+    return Math.max(
+        0, messageCount - MESSAGES_PER_CALL * callCountsByLedger.getOrDefault(ledger, 0));
+  }
+
+  private void updateInterval() {
     long interval = world.getLoop().getTimeMicros() / EventLoop.BLOCK_MICROS;
-    completedCallCount = callInterval == interval ? completedCallCount + 1 : 1;
-    callInterval = interval;
+    if (interval != callInterval) {
+      callInterval = interval;
+      callCountsByLedger.clear();
+    }
   }
 }

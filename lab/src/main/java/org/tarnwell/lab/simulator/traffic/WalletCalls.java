@@ -102,7 +102,7 @@ public final class WalletCalls {
       lastAnswer = answer;
       if (pendingCalls.contains(this) && handler.handleAnswer(node, answer)) {
         pendingCalls.remove(this);
-        world.getNetwork().countCompletedCall();
+        world.getNetwork().countCompletedCall(ledger);
       }
     }
   }
