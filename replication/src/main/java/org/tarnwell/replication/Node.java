@@ -1,6 +1,7 @@
 package org.tarnwell.replication;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -152,6 +153,9 @@ public final class Node implements NodeEvents {
         signed.block().operators().forEach(host::updatePeer);
         duties.recordStakeEvents(signed.block());
         changed.addAll(signed.block().epochs());
+      } else if (signed.block().height() > chain.getHeight()) {
+        // Otherwise one message could cost a signature check for each forged block in it.
+        break;
       }
     }
     return changed;
@@ -163,16 +167,21 @@ public final class Node implements NodeEvents {
     if (current == null) {
       return;
     }
+    BitSet participants = new BitSet();
     for (LedgerRecord ledger : chain.listLedgers()) {
-      boolean isParticipant =
-          chain.listOpenEpochs(ledger.id()).stream()
-              .anyMatch(epoch -> Replica.isParticipant(epoch, current.self()));
+      boolean isParticipant = false;
+      for (EpochRecord epoch : chain.listOpenEpochs(ledger.id())) {
+        participants.set(epoch.operator());
+        epoch.members().forEach(seat -> participants.set(seat.operator()));
+        isParticipant |= Replica.isParticipant(epoch, current.self());
+      }
       if (isParticipant) {
         replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
       } else if (replicas.containsKey(ledger.id())) {
         replicas.remove(ledger.id()).closeReplica();
       }
     }
+    host.updateParticipants(participants);
     for (Replica replica : replicas.values()) {
       changed.forEach(replica::onEpochChanged);
     }

@@ -177,6 +177,11 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
+    public void updateParticipants(BitSet participants) {
+      host.updateParticipants(participants);
+    }
+
+    @Override
     public void logEvent(String event, int ledger, String detail) {
       host.logEvent(event, ledger, detail);
     }

@@ -88,6 +88,11 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
+  public void updateParticipants(BitSet participants) {
+    host.updateParticipants(participants);
+  }
+
+  @Override
   public void logEvent(String event, int ledger, String detail) {
     host.logEvent(event, ledger, detail);
   }

@@ -19,6 +19,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Verdict;
@@ -154,6 +155,33 @@ final class HostilePeerTest {
     simulation.runBlocks(0.8);
     assertThat(tamperedCount[0]).isPositive();
     assertThat(fetchCount[0]).as("backfill requests, which follow an installed snapshot").isZero();
+  }
+
+  /** Otherwise one message could cost a signature check for each of 200,000 forged blocks. */
+  @Test
+  void relayedBlocksAfterAForgedOneAreIgnored() {
+    World world = simulation.getWorld();
+    FaultInjector faults = simulation.getFaults();
+    long height = world.getNode(1).findStatus().chainHeight();
+    int[] tamperedCount = {0};
+    world.getNetwork().getLink(world.getNetwork().getChainEndpoint(), 1).addBlock(1);
+    faults.dropMessages(
+        "scripted",
+        (sender, recipient, message) -> {
+          if (recipient != 1 || !(message instanceof PeerMessage.Blocks relayed)) {
+            return false;
+          }
+          tamperedCount[0]++;
+          Signature invalid = Signature.wrapArray(new byte[Signature.LENGTH]);
+          List<SignedBlock> blocks = new ArrayList<>(relayed.blocks());
+          blocks.addFirst(new SignedBlock(blocks.getFirst().block(), invalid));
+          sendMessage(sender, recipient, new PeerMessage.Blocks(-1, blocks));
+          return true;
+        },
+        WHOLE_TEST_BLOCKS);
+    simulation.runBlocks(1.5);
+    assertThat(tamperedCount[0]).isPositive();
+    assertThat(world.getNode(1).findStatus().chainHeight()).isEqualTo(height);
   }
 
   @Test

@@ -39,6 +39,12 @@ public interface NodeHost {
   /** Announces a registry row: every known one at start, then each change. */
   void updatePeer(OperatorRecord operator);
 
+  /**
+   * Announces, after each block, the ids of the operators and members of all open epochs. The host
+   * may delay the messages of any other peer.
+   */
+  void updateParticipants(BitSet participants);
+
   /** Records a notable event, as a name in snake_case and key=value details. */
   void logEvent(String event, int ledger, String detail);
 }

@@ -200,6 +200,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
+  public void updateParticipants(BitSet participants) {
+    transport.updateParticipants(participants);
+  }
+
+  @Override
   public void logEvent(String event, int ledger, String detail) {
     Log.logLedgerEvent(event, ledger, detail);
   }

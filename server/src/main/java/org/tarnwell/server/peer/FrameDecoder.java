@@ -70,7 +70,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
         byte type = input.skipBytes(Integer.BYTES).readByte();
         byte[] payload = new byte[length - 1];
         input.readBytes(payload);
-        enqueueEvent(decodeFrame(type, payload, isEstablished), length + FRAME_OVERHEAD_BYTES);
+        Runnable event =
+            isEstablished && connection.isThrottled()
+                ? () -> decodeAndHandleFrame(type, payload)
+                : decodeFrame(type, payload, isEstablished);
+        enqueueEvent(event, length + FRAME_OVERHEAD_BYTES, isEstablished);
         hasFirstFrame = true;
       }
     } catch (MalformedException exception) {
@@ -91,6 +95,18 @@ final class FrameDecoder extends ByteToMessageDecoder {
     discardSomeReadBytes();
   }
 
+  /** Runs on the core loop, so that the {@link PeerThrottle} is charged for the decoding too. */
+  private void decodeAndHandleFrame(byte type, byte[] payload) {
+    Runnable event;
+    try {
+      event = decodeEstablishedFrame(type, payload);
+    } catch (RuntimeException exception) {
+      connection.rejectConnection(String.valueOf(exception.getMessage()));
+      return;
+    }
+    event.run();
+  }
+
   private Runnable decodeFrame(byte type, byte[] payload, boolean isEstablished) {
     if (type == PeerConnection.HELLO && !hasFirstFrame) {
       Hello hello = Encoding.decodeValue(Hello.class, payload);
@@ -99,6 +115,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (!isEstablished) {
       throw new MalformedException("frame type=" + type + " precedes authentication");
     }
+    return decodeEstablishedFrame(type, payload);
+  }
+
+  private Runnable decodeEstablishedFrame(byte type, byte[] payload) {
     return switch (type) {
       case PeerConnection.MESSAGE -> {
         PeerMessage message = Encoding.decodeValue(PeerMessage.class, payload);
@@ -110,20 +130,28 @@ final class FrameDecoder extends ByteToMessageDecoder {
     };
   }
 
-  private void enqueueEvent(Runnable event, int bytes) {
+  private void enqueueEvent(Runnable event, int bytes, boolean isEstablished) {
     queuedBytes.addAndGet(bytes);
     loop.runOnLoop(
         () -> {
-          int remainingBytes = queuedBytes.addAndGet(-bytes);
-          if (!connection.isClosed()) {
-            event.run();
-            connection.countTraffic(bytes);
+          if (isEstablished) {
+            connection.submitEvent(() -> runEvent(event, bytes));
+          } else {
+            runEvent(event, bytes);
           }
-          if (remainingBytes <= MAX_QUEUED_BYTES && remainingBytes + bytes > MAX_QUEUED_BYTES) {
-            channel.eventLoop().execute(this::updateReading);
-          }
+          connection.countTraffic(bytes);
         });
     updateReading();
+  }
+
+  private void runEvent(Runnable event, int bytes) {
+    int remainingBytes = queuedBytes.addAndGet(-bytes);
+    if (!connection.isClosed()) {
+      event.run();
+    }
+    if (remainingBytes <= MAX_QUEUED_BYTES && remainingBytes + bytes > MAX_QUEUED_BYTES) {
+      channel.eventLoop().execute(this::updateReading);
+    }
   }
 
   private void updateReading() {

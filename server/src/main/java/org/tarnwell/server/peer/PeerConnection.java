@@ -99,6 +99,15 @@ final class PeerConnection {
     return helloSent;
   }
 
+  /** Thread-safe once the hello is sent. */
+  boolean isThrottled() {
+    return link != null && link.isThrottled();
+  }
+
+  void submitEvent(Runnable event) {
+    transport.getThrottle().submitEvent(this, event);
+  }
+
   boolean isWritable() {
     return channel.isWritable();
   }
@@ -144,6 +153,7 @@ final class PeerConnection {
   private void handleClose() {
     handshakeTimeout.cancel(false);
     transport.removeUnauthenticated(this);
+    transport.getThrottle().discardEvents(this);
     if (link != null) {
       link.handleClose(this);
     }

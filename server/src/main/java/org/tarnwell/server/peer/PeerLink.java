@@ -32,6 +32,7 @@ final class PeerLink {
   private long queuedBytes;
   private int backoffMs = MIN_BACKOFF_MS;
   private boolean backingOff;
+  private volatile boolean throttled;
 
   /** While set, later messages are dropped too, until the reset is reported. */
   private boolean dropping;
@@ -47,6 +48,15 @@ final class PeerLink {
 
   boolean isConnected() {
     return active != null;
+  }
+
+  /** Thread-safe. */
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  void setThrottled(boolean throttled) {
+    this.throttled = throttled;
   }
 
   void setOperator(OperatorRecord operator) {

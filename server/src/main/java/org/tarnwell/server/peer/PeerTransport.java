@@ -5,6 +5,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,11 @@ public final class PeerTransport implements AutoCloseable {
   /** The traffic after which the total is checked, and thus the most by which it can overshoot. */
   static final long BUFFER_CHECK_INTERVAL_BYTES = 4 << 20;
 
+  /** Throttled links go first, so that their number cannot get a participant's link reset. */
+  private static final Comparator<PeerLink> RESET_ORDER =
+      Comparator.comparing((PeerLink link) -> link.isThrottled() && link.getBufferedBytes() > 0)
+          .thenComparingLong(PeerLink::getBufferedBytes);
+
   private static final long REJECTION_LOG_INTERVAL_NANOS = 1_000_000_000;
 
   /** Receives the transport's events, each as an event of the core loop. */
@@ -57,6 +63,7 @@ public final class PeerTransport implements AutoCloseable {
   private final Verifier verifier;
   private final Listener listener;
   private final MeshDialer meshDialer;
+  private final PeerThrottle throttle;
   private final PeerTls tls = new PeerTls();
   private final Map<Integer, PeerLink> linksById = new HashMap<>();
   private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
@@ -88,6 +95,7 @@ public final class PeerTransport implements AutoCloseable {
     this.verifier = verifier;
     this.listener = listener;
     this.meshDialer = new MeshDialer(loop);
+    this.throttle = new PeerThrottle(loop);
   }
 
   /** Returns the bound port. */
@@ -119,6 +127,14 @@ public final class PeerTransport implements AutoCloseable {
       link.setOperator(operator);
       linksByKey.put(operator.key(), link);
     }
+  }
+
+  /** Throttles every known peer whose id is not in participants, and no other. */
+  public void updateParticipants(BitSet participants) {
+    linksById
+        .values()
+        .forEach(link -> link.setThrottled(link.getId() < 0 || !participants.get(link.getId())));
+    loop.deferEvent(throttle::releaseEvents);
   }
 
   /** Connects to a registered operator in the background, before any message needs it. */
@@ -171,8 +187,7 @@ public final class PeerTransport implements AutoCloseable {
     }
     uncheckedBytes = 0;
     while (getBufferedBytes() > MAX_BUFFERED_BYTES) {
-      PeerLink largest =
-          Collections.max(linksById.values(), Comparator.comparingLong(PeerLink::getBufferedBytes));
+      PeerLink largest = Collections.max(linksById.values(), RESET_ORDER);
       reportRejection(
           "peer="
               + largest.getId()
@@ -239,6 +254,10 @@ public final class PeerTransport implements AutoCloseable {
 
   CoreLoop getLoop() {
     return loop;
+  }
+
+  PeerThrottle getThrottle() {
+    return throttle;
   }
 
   PeerTls getTls() {

@@ -13,13 +13,14 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -61,7 +62,8 @@ class PeerTransportTest {
 
   private final class TestPeer implements PeerTransport.Listener {
     final int id;
-    final List<PeerMessage> received = new CopyOnWriteArrayList<>();
+    final List<PeerMessage> received = Collections.synchronizedList(new ArrayList<>());
+    final Map<Integer, List<PeerMessage>> receivedBySender = new ConcurrentHashMap<>();
     final Set<Integer> senders = ConcurrentHashMap.newKeySet();
     final AtomicInteger resets = new AtomicInteger();
     final LoopThread thread;
@@ -101,6 +103,12 @@ class PeerTransportTest {
       thread.runOnLoop(() -> transport.sendMessage(peer, message));
     }
 
+    void setParticipants(int... ids) {
+      BitSet participants = new BitSet();
+      IntStream.of(ids).forEach(participants::set);
+      thread.runOnLoop(() -> transport.updateParticipants(participants));
+    }
+
     long getRejections() {
       return thread.callOnLoop(() -> transport.getStatistics().rejections());
     }
@@ -122,8 +130,15 @@ class PeerTransportTest {
 
     @Override
     public void onPeerMessage(int peer, PeerMessage message) {
+      receivedBySender
+          .computeIfAbsent(peer, _ -> Collections.synchronizedList(new ArrayList<>()))
+          .add(message);
       senders.add(peer);
       received.add(message);
+    }
+
+    int getCount(TestPeer sender) {
+      return receivedBySender.get(sender.id).size();
     }
 
     @Override
@@ -304,6 +319,67 @@ class PeerTransportTest {
             return slow.received.contains(createMessage(1));
           });
     }
+  }
+
+  @Test
+  void peersWithoutALedgerShareOneBudgetUntilTheyTakePart() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    List<TestPeer> throttled = List.of(new TestPeer(1), new TestPeer(2), new TestPeer(3));
+    TestPeer participant = new TestPeer(4);
+    int messageCount = 20_000;
+    for (TestPeer peer : peers.subList(1, peers.size())) {
+      introducePeers(hub, peer);
+      peer.sendMessage(0, createMessage(0));
+    }
+    waitUntil("the peers connect", () -> hub.senders.size() == 4);
+    hub.setParticipants(0, participant.id);
+    long startNanos = System.nanoTime();
+    for (TestPeer peer : peers.subList(1, peers.size())) {
+      peer.thread.runOnLoop(
+          () -> {
+            for (int index = 1; index < messageCount; index++) {
+              peer.transport.sendMessage(0, createMessage(index));
+            }
+          });
+    }
+    waitUntil("the participant is served", () -> hub.getCount(participant) == messageCount);
+    waitUntil(
+        "each throttled peer is served",
+        () -> throttled.stream().allMatch(peer -> hub.getCount(peer) > 10));
+    int throttledCount = throttled.stream().mapToInt(peer -> hub.getCount(peer) - 1).sum();
+    long creditNanos = System.nanoTime() - startNanos + PeerThrottle.MAX_CREDIT_NANOS;
+    assertThat((long) throttledCount)
+        .isLessThanOrEqualTo(
+            1 + creditNanos / (PeerThrottle.DELAY_FACTOR * PeerThrottle.MIN_COST_NANOS));
+    // The rest would take 120 s within the budget.
+    hub.setParticipants(0, 1, 2, 3, 4);
+    waitUntil(
+        "the waiting messages arrive",
+        () -> throttled.stream().allMatch(peer -> hub.getCount(peer) == messageCount));
+    List<PeerMessage> expected =
+        IntStream.range(0, messageCount).mapToObj(PeerTransportTest::createMessage).toList();
+    assertThat(hub.receivedBySender.values()).allMatch(expected::equals);
+  }
+
+  @Test
+  void throttledPeerCanSendLargeFramesButNoMalformedOnes() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer honest = new TestPeer(1);
+    TestPeer faulty = new TestPeer(2);
+    introducePeers(hub, honest);
+    introducePeers(hub, faulty);
+    hub.setParticipants(0);
+    PeerMessage large = createLargeMessage(4 << 20);
+    honest.sendMessage(0, large);
+    waitUntil("the message arrives", () -> hub.received.contains(large));
+    faulty.sendMessage(0, createMessage(0));
+    waitUntil("the faulty peer connects", () -> hub.senders.contains(faulty.id));
+    byte[] malformed = PeerConnection.encodeFrame(PeerConnection.MESSAGE, new byte[3]);
+    faulty.thread.runOnLoop(
+        () -> faulty.transport.findLink(createSigner(0).getPublicKey()).sendFrame(malformed));
+    waitUntil("the faulty peer is reset", () -> faulty.resets.get() == 1);
+    assertThat(hub.getRejections()).isEqualTo(1);
+    assertThat(honest.resets.get()).isZero();
   }
 
   @Test

@@ -314,6 +314,11 @@ public final class SimulatedNode {
     }
 
     @Override
+    public void updateParticipants(BitSet participants) {
+      // Simulated messages take no processor time, so no peer is throttled.
+    }
+
+    @Override
     public void logEvent(String event, int ledger, String detail) {
       world.getObservers().forEach(observer -> observer.onLog(id, event, ledger, detail));
     }

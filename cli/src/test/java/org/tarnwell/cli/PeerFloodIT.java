@@ -1,0 +1,173 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SeatAcceptance;
+import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.server.peer.PeerTransport;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/** Keys without stake send invalid signatures to the operator of ledger 0. */
+class PeerFloodIT {
+  private static final int KEY_COUNT = 32;
+  private static final int FLOOD_BLOCKS = 8;
+  private static final int MESSAGES_PER_BURST = 100;
+  private static final int BURST_INTERVAL_MS = 20;
+
+  private static final PeerTransport.Listener IGNORING_LISTENER =
+      new PeerTransport.Listener() {
+        @Override
+        public void onPeerMessage(int peer, PeerMessage message) {}
+
+        @Override
+        public void onPeerReset(int peer) {}
+      };
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private volatile boolean stopping;
+
+  @Test
+  void floodFromUnstakedKeysDeposesNobody() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(3000));
+        NetworkClient client = cluster.openClient();
+        PaymentLoad load = new PaymentLoad(cluster);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      List<Signer> signers = registerKeys(cluster, client);
+      ChainFact.Route route = client.getChain().getRoute(0).join();
+      PeerMessage message = createForgedAcceptances(signers.getFirst(), route.ledger().nextEpoch());
+      Verifier verifier = new Verifier(Ed25519.SCHEME, client.getNetwork().networkId());
+      Future<Integer> flood =
+          executor.submit(() -> runFlood(signers, verifier, route.operators().getFirst(), message));
+      try {
+        for (int index = 1; index <= FLOOD_BLOCKS; index++) {
+          client.getChain().getBlocks(route.chainHeight() + index, true).join();
+        }
+      } finally {
+        stopping = true;
+      }
+      assertThat(flood.get()).as("keys that connected").isEqualTo(KEY_COUNT);
+      assertThat(TestCluster.listBlocks(client))
+          .flatMap(Block::stakeEvents)
+          .noneMatch(event -> event.kind() == StakeEvent.Kind.SEIZED);
+      assertThat(client.getChain().getRoute(0).join().ledger().currentEpoch()).isEqualTo(1);
+      load.verifyHistories();
+    }
+  }
+
+  /** Registration needs a nonzero balance. The funded keys double with each block. */
+  private static List<Signer> registerKeys(TestCluster cluster, NetworkClient client)
+      throws Exception {
+    Hash network = client.getNetwork().networkId();
+    List<Signer> signers =
+        Stream.generate(() -> new Signer(Ed25519.SCHEME, network, KeyFiles.generateSeed()))
+            .limit(KEY_COUNT)
+            .toList();
+    cluster
+        .runCluster("fund", "--account", signers.getFirst().getPublicKey(), "--amount", KEY_COUNT)
+        .requireSuccess();
+    for (int fundedCount = 1; fundedCount < KEY_COUNT; fundedCount *= 2) {
+      int offset = fundedCount;
+      sendOrders(
+          client,
+          signers.subList(0, fundedCount),
+          index ->
+              new AccountOrder.Pay(
+                  signers.get(offset + index).getPublicKey(), KEY_COUNT / (2 * offset)));
+    }
+    sendOrders(
+        client,
+        signers,
+        _ -> new AccountOrder.RegisterOperator("127.0.0.1:1", "http://127.0.0.1:1"));
+    return signers;
+  }
+
+  private static void sendOrders(
+      NetworkClient client,
+      List<Signer> signers,
+      IntFunction<AccountOrder.Instruction> createOrder) {
+    IntStream.range(0, signers.size())
+        .mapToObj(
+            index ->
+                client
+                    .getChain()
+                    .sendOrder(signers.get(index), createOrder.apply(index), TestCluster.TIMEOUT))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** Each acceptance costs its recipient one failed signature check. */
+  private static PeerMessage createForgedAcceptances(Signer signer, int epoch) {
+    SeatAcceptance acceptance = new SeatAcceptance(0, epoch, 1, Hash.ZERO);
+    return new PeerMessage.Accept(
+        0, Collections.nCopies(7, new SignedAcceptance(acceptance, signer.signRecord(acceptance))));
+  }
+
+  /** Keeps each key's connection full until stopping, and returns how many keys ever connected. */
+  private int runFlood(
+      List<Signer> signers, Verifier verifier, OperatorRecord target, PeerMessage message)
+      throws IOException {
+    Set<PeerTransport> connected = new HashSet<>();
+    try (CoreLoop loop = new CoreLoop()) {
+      for (Signer signer : signers) {
+        PeerTransport transport = new PeerTransport(loop, 0, signer, verifier, IGNORING_LISTENER);
+        transport.updatePeer(target);
+        repeatUntilStopping(
+            loop,
+            () -> {
+              for (int index = 0; index < MESSAGES_PER_BURST; index++) {
+                transport.sendMessage(target.id(), message);
+              }
+              if (transport.getStatistics().connectedPeers() > 0) {
+                connected.add(transport);
+              }
+            });
+      }
+      assertThat(loop.runUntilStopped()).isNull();
+    }
+    return connected.size();
+  }
+
+  private void repeatUntilStopping(CoreLoop loop, Runnable task) {
+    if (stopping) {
+      loop.stopLoop();
+    } else {
+      task.run();
+      loop.runAfter(
+          BURST_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> repeatUntilStopping(loop, task));
+    }
+  }
+}
