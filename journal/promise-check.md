@@ -131,6 +131,8 @@ Other observations:
 | 7691afd, `slowPeerLosesMessagesAndCausesReset` sends again after each reset | As strict as the transport's contract. A message that is dropped without a reset, or a link that never resumes, still times out. |
 | 861f33f, `LiveBlocks` in the lab's P2 deadline | The old check was wrong: a header's chain height is when it was proposed. The new one follows P2, with one gap. A ledger whose deliveries are stuck in both directions proves that it is live only by reads, rejections and local transfers, so a workload with none of them would miss it. The default has 10% local transfers, and the black-box checker reads every ledger four times a block. |
 | `Atomicity`'s deadline, ca9d639 | Justified: a takeover in one transaction is an interruption like any other. The invariant is looser than P2 in two ways that predate it. It counts whole intervals, so it allows just under 4 blocks, and any link or process fault stops it for all ledgers. The black-box check has the first slack but not the second. |
+| 6a7caed, the allowance in `BoundedWork` | **Weaker than its reason needs; narrowed.** The old limit was wrong for a finite backlog, and an endless loop still fails. But each completed call exempted three messages on every link, whatever their ledger, so one ledger's traffic could hide another's excess. A call now exempts only messages of its own ledger. Seed 2083766 passes that, and `SimulatedNetworkTest` pins both limits; no test had shown that the check can fail. |
+| b1b45d9, the tests' collector flag | No limit, timing or workload changed. |
 
 ## Review of protocol changes
 
@@ -141,6 +143,12 @@ Other observations:
 | c89fa05, full updates | Safe, and bounded, but not by 3 blocks: each other ledger can restart a delivery's timer once, with half an update. A cap would depose an honest operator with that backlog. P2 now states the condition. |
 | 71bef2a, a rotation may keep no member | Safe. The operator then stays, even if it resigns, and the old quorum certifies the handover. |
 | Socket threads for peers | No fault found. Events keep their order, a frame behind an invalid hello is dropped on the core loop, and `SslHandler` reads on its own only while it has produced no plaintext. |
+| 6a7caed, extending the ranking | Safe. It only appends, so no turn moves, the base is already fixed, and a claim still needs a majority's endorsements. Reporters are a majority, so only convictions trigger it. A late extension opens the new ranks' turns at once, and a stake waiver that had begun can end for up to one block per new rank: a delay only. Its one test was a seed, which any timing change redirects; `appendsAbsentMembersOnceAConvictionLeavesAMinorityRanked` now tests the rule itself. |
+| e031768, a snapshot proven by the chain | Safe. The header must be the chain's recorded end or base of its own epoch, which never changes, and the restored state must match that header's root. |
+| 87ec2c0, 7691afd's syncs | The first changes no behavior, and the second only adds syncs. |
+| e5bd236, staggered rotations | Safe: only timing changes. The handover waits at most 15 ticks and half a block, within the 30 that members allow. |
+| 1d86259, a convicted member's vote | Safe. It removes one trigger of the locked path; the operator's request and the member's own timer remain. |
+| 85022d9, expiry from a cached read | Safe. Chain heights never decrease along the saved history, so any saved header past the expiry excludes a later entry, however old the read is. |
 
 ## Faults found by reading the code
 
@@ -167,6 +175,27 @@ Options for sharing a limit:
 Charging a read by its `limit` would also have bounded the burst of pages, but it throttles audits, which ask for 1,000
 entries of wallets that have 10.
 
+### A flood of peer messages
+
+Registration needs one minor unit and no stake. In `PeerFloodIT`, 32 such keys keep their connections to one operator full
+of forged seat acceptances, at seven signature checks a message. The chain seized that operator's stake and reassigned its
+ledger within the 8 blocks of the flood. With the fix the ledger keeps its first epoch.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse unstaked keys | A deposed operator or a former member may hold the only copy of old history, and a new node needs its peers. |
+| A budget per key | Keys are free. |
+| One budget in bytes or messages | A message's cost ranges from under a microsecond to seven signature checks, or 2 MiB read from disk. |
+| Exempt only staked keys | A deposed operator keeps its seats until they rotate, and a claim may have its stake waived. Both must not be slowed. |
+| One budget in measured time, for all keys outside every open epoch | Chosen: a tenth of the core loop, round-robin, and at least 200 µs a message for the work that it defers. Waiting frames pause their socket. They are decoded within the budget, and their links are reset first when buffers are full. |
+
+- One message could still take seconds, because each forged block in `Blocks` cost a signature check, and a frame holds
+  about 200,000. Relayed blocks are now ignored after the first that fails.
+- Decoding one 32 MB frame took 14 to 183 ms of CPU, for the two shapes tried. That stall remains, once per ten times its length.
+- A participant's message costs one more closure and a volatile read. Receiving tiny messages on loopback took 176, 183,
+  165 and 151 ns of the core thread before, and alternately 207, 192, 165 and 179 ns after, on a busy machine. At 7 messages a
+  transfer that is about 0.1 µs of 300 or more. End-to-end throughput was not compared.
+
 ## Read and found correct
 
 - **RocksDB.** A synced write covers all earlier log files. Log recycling is compatible with point-in-time recovery. That
@@ -190,8 +219,10 @@ entries of wallets that have 10.
   censor can keep the slots full. That also refused cached reads, and with them every proof of expiry, against P5; they
   now pass. Both SDKs use them for that proof. Shares by wallet or address fail because both are cheap, so a real
   fix must oblige the operator to include escalations up to an update's capacity.
-- Pushed peer messages have no rate limit, and registration is free. Safety holds, since a busy node is a slow one, but
-  an honest operator could be deposed. Not tested. It needs both a time slice per peer and one budget for all unstaked keys.
+- Pushed messages from an operator or member of any ledger have no rate limit, and a flood forfeits no stake. Safety holds,
+  since a busy node is a slow one, but an honest operator could be deposed. It needs a time slice per peer on the commit path.
+- During a flood of unstaked keys, a former member's history arrives at its share of their budget.
+- TLS handshakes and the decryption of a throttled peer's bytes are in no budget. Not tested.
 - A backfilling operator can apply an id that its wallet signed again. Refusing requests until the backfill ends would
   turn a takeover into a long outage, and a dishonest operator could still do it, so the client's look-up stays the rule.
 - The peer port evicts the oldest of 512 unauthenticated connections, so a fast flood can delay new links. Established

@@ -221,6 +221,24 @@ class TakeoverTest {
   }
 
   @Test
+  void appendsAbsentMembersOnceAConvictionLeavesAMinorityRanked() {
+    network.commitTransactions(
+        new Transaction.Freeze(network.createReports(0, 3, Verdict.UNRESPONSIVE)));
+    network.countBlocksUntilClose(0);
+    network.createBlock();
+    List<Integer> reporters = network.getOutcome(0).ranking();
+    assertThat(reporters).containsExactlyInAnyOrder(1, 2, 3);
+
+    network.commitTransactions(network.createEquivocation(0, 1, 1, Attestation.Kind.VOTE));
+    network.createBlock();
+    List<Integer> ranking = network.getOutcome(0).ranking();
+    assertThat(ranking.subList(0, 3)).isEqualTo(reporters);
+    assertThat(ranking.subList(3, ranking.size())).containsExactlyInAnyOrder(4, 5);
+    network.commitTransactions(network.createClaim(0, 3));
+    assertThat(network.getCurrentEpoch(0).operator()).isEqualTo(ranking.get(3));
+  }
+
+  @Test
   void convictsTheSignersOfAnUpdateThatReportsFoundInvalid() {
     UpdateId invalid = network.createHeader(0, 1).computeId();
     Transaction evidence =
