@@ -72,6 +72,7 @@ public final class LoadCommand implements Callable<Integer> {
     String[] parts = shardText.split("/", -1);
     Shard shard = new Shard(run, Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
     SharedFiles shared = SharedFiles.openFiles(workload, sharedDirectory);
+    Path reportFile = outputDirectory.resolve(shard.index() + ReportFiles.SHARD_SUFFIX);
     ShardReport report;
     try (ChainObserver observer = ChainObserver.startObserver(shared.cluster().getNetwork());
         LoadShard load =
@@ -79,9 +80,13 @@ public final class LoadCommand implements Callable<Integer> {
       load.readOpeningState();
       RunClock clock = new RunClock(startAtMs);
       clock.requireBeforeStart();
-      report = load.runLoad(new FaultPlan(workload, startAtMs, observer::listBlocks), clock);
+      System.err.printf("%6.1f s  ready%n", clock.getTimeS());
+      report =
+          load.runLoad(
+              new FaultPlan(workload, startAtMs, observer::listBlocks),
+              clock,
+              unchecked -> publishUncheckedReport(reportFile, unchecked));
     }
-    Path reportFile = outputDirectory.resolve(shard.index() + ReportFiles.SHARD_SUFFIX);
     ReportFiles.writePartialReport(reportFile, report);
     output.printResult(
         report,
@@ -91,5 +96,15 @@ public final class LoadCommand implements Callable<Integer> {
             + reportFile
             + "\n");
     return report.violations().isEmpty() ? 0 : 1;
+  }
+
+  /** Keeps the measurements of a run whose check is interrupted. */
+  private static void publishUncheckedReport(Path reportFile, ShardReport report) {
+    System.err.print(ReportText.formatShardPhases(report));
+    try {
+      ReportFiles.writePartialReport(reportFile, report);
+    } catch (IOException exception) {
+      System.err.println("cannot write the unchecked report " + reportFile + ": " + exception);
+    }
   }
 }

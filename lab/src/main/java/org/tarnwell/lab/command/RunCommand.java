@@ -116,7 +116,7 @@ public final class RunCommand implements Callable<Integer> {
       Tasks.runAll(
           List.of(
               () -> host.runSchedule(plan, clock),
-              () -> shardReport.set(shard.runLoad(plan, clock))));
+              () -> shardReport.set(shard.runLoad(plan, clock, _ -> {}))));
       return new ReportMerger(List.of(shardReport.get()), List.of(host.createReport(clock)))
           .mergeReports();
     }

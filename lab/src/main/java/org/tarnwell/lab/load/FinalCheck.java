@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.lab.check.LedgerBooks;
@@ -28,7 +29,6 @@ import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -53,6 +53,7 @@ final class FinalCheck {
   private final LongAdder entryCount = new LongAdder();
   private final AtomicInteger recoveredCount = new AtomicInteger();
   private final long startNs = System.nanoTime();
+  private volatile int selectedCount;
 
   /**
    * client must not have carried the traffic, so that offline wallets start with no cached state.
@@ -78,7 +79,9 @@ final class FinalCheck {
     QuerySweep.runQueries(
         IntStream.range(0, layout.getLedgerCount()),
         ledger -> {
-          CompletableFuture<LedgerTotals> answer = LedgerTotals.readTotals(client, state, ledger);
+          // closeBooks replaces these totals, so they need no operator's history.
+          CompletableFuture<LedgerTotals> answer =
+              LedgerTotals.readTotals(client, state, ledger, _ -> false);
           return (beyondRecovery.test(ledger)
                   ? answer.orTimeout(graceMs, TimeUnit.MILLISECONDS)
                   : answer)
@@ -105,29 +108,29 @@ final class FinalCheck {
         .limit(UNTOUCHED_SAMPLE_SIZE)
         .forEachOrdered(selected::set);
     IntStream.range(0, layout.getWalletCount()).filter(ownOffline).forEach(selected::set);
-    // Long histories go first because their pages are sequential; the random order spreads the
-    // rest.
-    IntPredicate paged =
-        wallet -> knownSequences.applyAsInt(wallet) > Limits.MAX_HISTORY_PAGE_ENTRIES;
-    QuerySweep.runQueries(
-        IntStream.concat(
-                Arrays.stream(order).filter(paged), Arrays.stream(order).filter(paged.negate()))
-            .filter(wallet -> selected.get(wallet) && isAvailable(wallet)),
-        wallet ->
-            ownOffline.test(wallet)
-                ? recoverWallet(wallet, seeds)
-                : auditPages(record.wallets().getAddress(wallet), checker.beginAudit(wallet)),
-        (wallet, failure) -> reportUnavailable(layout.getLedger(wallet), failure));
+    selectedCount = selected.cardinality();
+    new WalletSweep(layout, workload.network().blockIntervalMs())
+        .runJobs(
+            wallet -> selected.get(wallet) && isAvailable(wallet),
+            // Other shards have added entries that this one has not seen.
+            wallet ->
+                createAuditJob(
+                    wallet,
+                    ownOffline.test(wallet),
+                    knownSequences.applyAsInt(wallet) + record.shard().count()),
+            this::reportUnavailable);
   }
 
   /** Checks the transfers, and returns each available ledger's books. Call it after the audits. */
   List<LedgerBooks> closeBooks(ChainState state, Map<Integer, LedgerTotals> openingTotals)
       throws InterruptedException {
     List<LedgerBooks.Flows> flows = checker.checkTransfers(this::isAvailable);
+    Predicate<Address> needsHistory =
+        LedgerTotals.findCheaterParties(client, state, totals::containsKey);
     QuerySweep.runQueries(
         IntStream.range(0, layout.getLedgerCount()).filter(totals::containsKey),
         ledger ->
-            LedgerTotals.readTotals(client, state, ledger)
+            LedgerTotals.readTotals(client, state, ledger, needsHistory)
                 .thenAccept(result -> totals.put(ledger, result)),
         this::reportUnavailable);
     List<LedgerBooks> books = new ArrayList<>();
@@ -162,31 +165,44 @@ final class FinalCheck {
         Duration.ofNanos(System.nanoTime() - startNs).toMillis() / 1000.0);
   }
 
+  /** Thread-safe. */
+  String describeProgress() {
+    return "%d of %d ledgers answer; %d of %d wallets and %d entries audited; %d violations"
+        .formatted(
+            totals.size(),
+            layout.getLedgerCount(),
+            walletCount.sum(),
+            selectedCount,
+            entryCount.sum(),
+            violations.listViolations().size());
+  }
+
   private boolean isAvailable(int wallet) {
     return totals.containsKey(layout.getLedger(wallet));
   }
 
-  /** Uses only what the wallet's key file holds: its secret seed and its ledger. */
-  private CompletableFuture<?> recoverWallet(int wallet, Seeds seeds) {
-    Address address =
-        client.getWallet(layout.getLedger(wallet), seeds.deriveWalletSeed(wallet)).getAddress();
-    return auditPages(address, checker.beginAudit(wallet))
-        .thenAccept(consistent -> recoveredCount.addAndGet(consistent ? 1 : 0));
+  private HistoryJob createAuditJob(int wallet, boolean isRecovery, long expectedSequence) {
+    Address address = isRecovery ? recoverAddress(wallet) : record.wallets().getAddress(wallet);
+    WalletAudit audit = checker.beginAudit(wallet);
+    return new HistoryJob(
+        after -> client.getHistory(address, after, HistoryJob.PAGE_ENTRIES),
+        expectedSequence,
+        page -> {
+          page.entries().forEach(audit::addEntry);
+          entryCount.add(page.entries().size());
+          if (HistoryJob.isLastPage(page)) {
+            walletCount.increment();
+            if (audit.finishAudit(page.state()) && isRecovery) {
+              recoveredCount.incrementAndGet();
+            }
+          }
+        });
   }
 
-  private CompletableFuture<Boolean> auditPages(Address address, WalletAudit audit) {
-    return client
-        .getHistory(address, audit.getSequence(), Limits.MAX_HISTORY_PAGE_ENTRIES)
-        .thenCompose(
-            view -> {
-              view.entries().forEach(audit::addEntry);
-              entryCount.add(view.entries().size());
-              if (view.hasMore() && !view.entries().isEmpty()) {
-                return auditPages(address, audit);
-              }
-              walletCount.increment();
-              return CompletableFuture.completedFuture(audit.finishAudit(view.state()));
-            });
+  /** Uses only what the wallet's key file holds: its secret seed and its ledger. */
+  private Address recoverAddress(int wallet) {
+    byte[] seed = new Seeds(workload.seed()).deriveWalletSeed(wallet);
+    return client.getWallet(layout.getLedger(wallet), seed).getAddress();
   }
 
   private void reportUnavailable(int ledger, Throwable failure) {

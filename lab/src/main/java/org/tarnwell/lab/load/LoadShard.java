@@ -10,8 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +34,6 @@ import org.tarnwell.lab.fault.FaultPlan;
 import org.tarnwell.lab.fault.FaultState;
 import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.network.ChainObserver;
-import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ChainState;
@@ -48,6 +53,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.wallet.Address;
 
 /** One load generator: sends its share of the traffic, drains, and checks its own record. */
 public final class LoadShard implements AutoCloseable {
@@ -60,6 +66,22 @@ public final class LoadShard implements AutoCloseable {
 
   private static final Duration MIN_QUERY_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_INTERVAL_S = 5;
+
+  /** The drained traffic's part of a report. */
+  private record Traffic(
+      RunClock clock,
+      WalletDriver driver,
+      List<ArrivalGenerator> generators,
+      List<Double> phaseCpuS,
+      Map<String, Long> errorCounts) {}
+
+  /** The final check's part of a report. */
+  private record Verdict(
+      List<Violation> violations,
+      List<LedgerBooks> books,
+      List<Integer> unavailableLedgers,
+      ChainAudit chain,
+      ShardReport.CheckCounts counts) {}
 
   private final Workload workload;
   private final SharedFiles shared;
@@ -143,26 +165,24 @@ public final class LoadShard implements AutoCloseable {
     checkClient.prefetchRoutes().join();
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     ChainState state = observer.replayState();
+    Predicate<Address> needsHistory =
+        LedgerTotals.findCheaterParties(trafficClient, state, _ -> true);
     QuerySweep.runQueries(
         IntStream.range(0, layout.getLedgerCount()),
         ledger ->
-            LedgerTotals.readTotals(trafficClient, state, ledger)
+            LedgerTotals.readTotals(trafficClient, state, ledger, needsHistory)
                 .thenAccept(totals -> openingTotals.put(ledger, totals)),
         (_, failure) -> firstFailure.compareAndSet(null, failure));
     if (record.shard().run() > 0) {
-      QuerySweep.runQueries(
-          Arrays.stream(
-                  new Seeds(workload.seed()).createPermutation("opening", layout.getWalletCount()))
-              .filter(
-                  wallet ->
-                      record.shard().ownsWallet(wallet)
-                          && !model.isOffline(wallet)
-                          && firstFailure.get() == null),
-          wallet ->
-              trafficClient
-                  .getBalance(shared.wallets().getAddress(wallet))
-                  .thenAccept(view -> balances.addAmount(wallet, view.getBalance())),
-          (_, failure) -> firstFailure.compareAndSet(null, failure));
+      new WalletSweep(layout, workload.network().blockIntervalMs())
+          .runJobs(
+              wallet ->
+                  record.shard().ownsWallet(wallet)
+                      && !model.isOffline(wallet)
+                      && firstFailure.get() == null,
+              wallet ->
+                  _ -> new WalletSweep.Step(WalletSweep.READ_COST, readOpeningBalance(wallet)),
+              (_, failure) -> firstFailure.compareAndSet(null, failure));
     }
     if (firstFailure.get() != null) {
       throw new IOException(
@@ -170,8 +190,20 @@ public final class LoadShard implements AutoCloseable {
     }
   }
 
-  /** Returns after the traffic, the fault schedule, the drain and the check. */
-  public ShardReport runLoad(FaultPlan plan, RunClock clock) throws InterruptedException {
+  private CompletableFuture<Boolean> readOpeningBalance(int wallet) {
+    return trafficClient
+        .getBalance(shared.wallets().getAddress(wallet))
+        .thenAccept(view -> balances.addAmount(wallet, view.getBalance()))
+        .thenApply(_ -> true);
+  }
+
+  /**
+   * Returns after the traffic, the fault schedule, the drain and the check.
+   *
+   * @param onDrained gets a report before the check, with the violation {@link Violation#UNCHECKED}
+   */
+  public ShardReport runLoad(FaultPlan plan, RunClock clock, Consumer<ShardReport> onDrained)
+      throws InterruptedException {
     WalletDriver driver =
         new WalletDriver(trafficClient, record, workload, balances, violations, clock, maxInFlight);
     List<ArrivalGenerator> generators =
@@ -194,12 +226,39 @@ public final class LoadShard implements AutoCloseable {
         printProgress(clock, driver);
       }
     }
-    Map<String, Long> errorCounts = driver.getErrorCounts();
+    Traffic traffic =
+        new Traffic(
+            clock,
+            driver,
+            generators,
+            Arrays.stream(phaseCpuS).boxed().toList(),
+            driver.getErrorCounts());
     trafficClient.close();
 
-    System.err.printf("%6.1f s  checking%n", clock.getTimeS());
     FaultImpact impact =
         new FaultImpact(plan.resolveFaults(clock.getTimeS()), workload.network().blockIntervalMs());
+    List<Violation> uncheckedViolations = new ArrayList<>(violations.listViolations());
+    uncheckedViolations.add(
+        new Violation(
+            Violation.UNCHECKED,
+            "shard " + record.shard().index() + " has not finished its final check"));
+    onDrained.accept(
+        createReport(
+            traffic,
+            impact,
+            new Verdict(
+                uncheckedViolations,
+                List.of(),
+                List.of(),
+                new ChainChecker(
+                        observer.listBlocks(), impact, clock.getStartAtMs(), new Violations())
+                    .auditBlocks(),
+                new ShardReport.CheckCounts(0, 0, 0, 0, 0))));
+    return createReport(traffic, impact, checkRecord(driver, impact, clock));
+  }
+
+  private Verdict checkRecord(WalletDriver driver, FaultImpact impact, RunClock clock)
+      throws InterruptedException {
     NavigableMap<Long, Long> heightsByStartUs = new TreeMap<>();
     observer
         .listBlocks()
@@ -208,15 +267,33 @@ public final class LoadShard implements AutoCloseable {
                 heightsByStartUs.put(
                     (block.timestampMs() - clock.getStartAtMs()) * 1000, block.height()));
     FinalCheck check = new FinalCheck(workload, checkClient, record, heightsByStartUs, violations);
-    check.probeLedgers(observer.replayState(), impact);
-    check.auditWallets(model, driver::getVerifiedSequence);
-    List<LedgerBooks> books = check.closeBooks(observer.replayState(), openingTotals);
-    ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleAtFixedRate(
+              () ->
+                  System.err.printf(
+                      "%6.1f s  checking: %s%n", clock.getTimeS(), check.describeProgress()),
+              0,
+              PROGRESS_INTERVAL_S,
+              TimeUnit.SECONDS);
+      check.probeLedgers(observer.replayState(), impact);
+      check.auditWallets(model, driver::getVerifiedSequence);
+      List<LedgerBooks> books = check.closeBooks(observer.replayState(), openingTotals);
+      ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
+      return new Verdict(
+          violations.listViolations(),
+          books,
+          check.listUnavailableLedgers(),
+          chainAudit,
+          check.getCounts());
+    }
+  }
 
+  private ShardReport createReport(Traffic traffic, FaultImpact impact, Verdict verdict) {
     BitSet affectedLedgers = impact.listAffectedLedgers(observer.replayState());
     SampleCollector collector = new SampleCollector(record);
     List<ShardReport.PhaseSamples> phases =
-        IntStream.range(0, phaseCpuS.length)
+        IntStream.range(0, workload.phases().size())
             .mapToObj(
                 index ->
                     collector.collectPhase(
@@ -224,26 +301,26 @@ public final class LoadShard implements AutoCloseable {
                         workload.phases().get(index),
                         affectedLedgers,
                         Latencies.mergeAll(
-                            generators.stream()
+                            traffic.generators().stream()
                                 .map(generator -> generator.getSendLag(index).encodeLatencies())),
-                        phaseCpuS[index]))
+                        traffic.phaseCpuS().get(index)))
             .toList();
     return new ShardReport(
         ShardReport.VERSION,
         workload.name(),
         record.shard(),
-        clock.getStartAtMs(),
+        traffic.clock().getStartAtMs(),
         workload.network().blockIntervalMs(),
-        violations.listViolations(),
+        verdict.violations(),
         collector.countStatuses(),
         phases,
         collector.collectTimeline(workload.getDurationS()),
-        books,
-        check.listUnavailableLedgers(),
-        chainAudit,
-        driver.listEpochServices(),
-        check.getCounts(),
-        errorCounts);
+        verdict.books(),
+        verdict.unavailableLedgers(),
+        verdict.chain(),
+        traffic.driver().listEpochServices(),
+        verdict.counts(),
+        traffic.errorCounts());
   }
 
   private ChainAudit checkChain(FaultImpact impact, RunClock clock, List<Header> headers)

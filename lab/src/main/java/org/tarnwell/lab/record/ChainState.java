@@ -37,10 +37,6 @@ public final class ChainState {
     block.epochs().forEach(epoch -> epochs.put(new EpochKey(epoch.ledger(), epoch.epoch()), epoch));
   }
 
-  public boolean hasConviction() {
-    return !convictedKeys.isEmpty();
-  }
-
   public boolean isConvicted(PublicKey operatorKey) {
     return convictedKeys.contains(operatorKey);
   }

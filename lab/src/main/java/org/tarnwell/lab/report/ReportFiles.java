@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.JsonNode;
@@ -27,9 +28,11 @@ public final class ReportFiles {
 
   public static void writePartialReport(Path file, Record report) throws IOException {
     Files.createDirectories(file.toAbsolutePath().getParent());
-    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(temporaryFile))) {
       MAPPER.writeValue(output, report);
     }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   public static <T> T readPartialReport(Path file, Class<T> type, int expectedVersion)

@@ -176,39 +176,9 @@ public final class ReportMerger {
   }
 
   private PhaseReport mergePhase(int index) {
-    List<PhaseSamples> parts = shards.stream().map(shard -> shard.phases().get(index)).toList();
-    double durationS = parts.getFirst().durationS();
-    Latencies all = Latencies.mergeAll(parts.stream().map(PhaseSamples::all));
-    Latencies unaffected = Latencies.mergeAll(parts.stream().map(PhaseSamples::unaffected));
-    List<Double> ledgerP99Ms =
-        IntStream.range(0, parts.getFirst().byLedger().size())
-            .mapToObj(
-                ledger ->
-                    Latencies.mergeAll(parts.stream().map(part -> part.byLedger().get(ledger))))
-            .map(
-                latencies ->
-                    Objects.requireNonNullElse(
-                        latencies.getQuantileMs(0.99), Double.POSITIVE_INFINITY))
-            .toList();
-    double worstP99Ms = ledgerP99Ms.isEmpty() ? 0 : Collections.max(ledgerP99Ms);
-    return new PhaseReport(
-        parts.getFirst().warmup(),
-        roundValue(parts.stream().mapToLong(PhaseSamples::completedCount).sum() / durationS),
-        all.getFiniteFraction(),
-        all.getQuantileMs(0.5),
-        all.getQuantileMs(0.99),
-        all.getQuantileMs(0.999),
-        all.getQuantileMs(1),
-        Double.isInfinite(worstP99Ms) ? null : worstP99Ms,
-        unaffected.getQuantileMs(0.99),
-        unaffected.getQuantileMs(1),
-        Latencies.mergeAll(parts.stream().map(PhaseSamples::reads)).getQuantileMs(0.99),
-        ledgerP99Ms.indexOf(worstP99Ms),
-        Latencies.mergeAll(parts.stream().map(PhaseSamples::sendLag)).getQuantileMs(0.99),
-        roundValue(parts.stream().mapToDouble(PhaseSamples::generatorCpuS).sum() / durationS),
-        roundValue(
-            processes.stream().mapToDouble(usage -> usage.phaseCpuS().get(index)).sum()
-                / durationS));
+    return PhaseMerger.mergePhase(
+        shards.stream().map(shard -> shard.phases().get(index)).toList(),
+        processes.stream().mapToDouble(usage -> usage.phaseCpuS().get(index)).sum());
   }
 
   private SecondReport mergeSecond(int second) {
@@ -269,7 +239,7 @@ public final class ReportMerger {
     return timedPhases.stream().mapToDouble(usage.phaseCpuS()::get).sum();
   }
 
-  private static double roundValue(double value) {
+  static double roundValue(double value) {
     return Math.round(value * 100) / 100.0;
   }
 }

@@ -24,26 +24,7 @@ public final class ReportText {
                 counts.expired(),
                 counts.unresolved(),
                 counts.notSent()));
-    lines.add(
-        "phase   completed/s  success   p50 ms   p99 ms p99.9 ms   max ms  unaffected p99  read p99  lag p99  server cores  load cores");
-    for (RunReport.PhaseReport phase : report.phases()) {
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "%-7s %11.0f %8.5f %8s %8s %8s %8s %15s %9s %8s %13.2f %11.2f",
-              phase.warmup() ? "warmup" : "timed",
-              phase.completedPerS(),
-              phase.successFraction(),
-              formatNumber(phase.p50Ms()),
-              formatNumber(phase.p99Ms()),
-              formatNumber(phase.p999Ms()),
-              formatNumber(phase.maxMs()),
-              formatNumber(phase.unaffectedP99Ms()),
-              formatNumber(phase.readP99Ms()),
-              formatNumber(phase.generatorLagP99Ms()),
-              phase.serverCores(),
-              phase.generatorCores()));
-    }
+    lines.addAll(formatPhases(report.phases()));
     if (report.measuredProcessCount() > 0) {
       lines.add(
           "CPU per transfer: %s us in %d servers, %s us in the load generator; node RSS: median %s MiB, maximum %s MiB"
@@ -86,6 +67,42 @@ public final class ReportText {
             ? "PASS: no promise was violated"
             : formatViolations(report.violations()) + "FAIL");
     return String.join("\n", lines) + "\n";
+  }
+
+  /** Formats one shard's own latencies. It has no server figures, so those are 0. */
+  public static String formatShardPhases(ShardReport report) {
+    return String.join(
+            "\n",
+            formatPhases(
+                report.phases().stream()
+                    .map(phase -> PhaseMerger.mergePhase(List.of(phase), 0))
+                    .toList()))
+        + "\n";
+  }
+
+  private static List<String> formatPhases(List<RunReport.PhaseReport> phases) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "phase   completed/s  success   p50 ms   p99 ms p99.9 ms   max ms  unaffected p99  read p99  lag p99  server cores  load cores");
+    for (RunReport.PhaseReport phase : phases) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%-7s %11.0f %8.5f %8s %8s %8s %8s %15s %9s %8s %13.2f %11.2f",
+              phase.warmup() ? "warmup" : "timed",
+              phase.completedPerS(),
+              phase.successFraction(),
+              formatNumber(phase.p50Ms()),
+              formatNumber(phase.p99Ms()),
+              formatNumber(phase.p999Ms()),
+              formatNumber(phase.maxMs()),
+              formatNumber(phase.unaffectedP99Ms()),
+              formatNumber(phase.readP99Ms()),
+              formatNumber(phase.generatorLagP99Ms()),
+              phase.serverCores(),
+              phase.generatorCores()));
+    }
+    return lines;
   }
 
   public static String formatViolations(List<Violation> violations) {

@@ -1,0 +1,121 @@
+package org.tarnwell.lab.load;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.tarnwell.lab.network.WalletLayout;
+import org.tarnwell.lab.record.Tasks;
+
+/**
+ * Reads many wallets in bursts per ledger, so that hundreds of reads share one update, one
+ * certificate check and one HTTP request. A ledger has one burst outstanding, whose size follows
+ * its latency, so a slow node gets less work. See journal/final-check.md.
+ */
+final class WalletSweep {
+  /** Costs are in history entries. This is the cost of a read that returns none. */
+  static final int READ_COST = 16;
+
+  private static final int MIN_BURST_COST = 1024;
+
+  /** The answers stay below the 4 MiB at which a node refuses a slow reader. */
+  private static final int MAX_BURST_COST = 16_384;
+
+  private static final int MAX_CONCURRENT_LEDGERS = 128;
+
+  /** A quarter of the time after which the SDK escalates a read to the members. */
+  private static final int TARGET_BURSTS_PER_BLOCK = 20;
+
+  /** The reads of one wallet, which may span several bursts. */
+  interface Job {
+    /** Starts at least one read, and no more after their cost has reached costBudget. */
+    Step startStep(int costBudget);
+  }
+
+  /** finished completes with false if the job needs another step. */
+  record Step(int cost, CompletableFuture<Boolean> finished) {}
+
+  private record StartedJob(Job job, Step step) {}
+
+  private final WalletLayout layout;
+  private final long targetLatencyNs;
+
+  WalletSweep(WalletLayout layout, int blockIntervalMs) {
+    this.layout = layout;
+    targetLatencyNs = Duration.ofMillis(blockIntervalMs).toNanos() / TARGET_BURSTS_PER_BLOCK;
+  }
+
+  /**
+   * Runs a job for each selected wallet. A failure skips the rest of its ledger, whose index is
+   * passed to onFailure. The arguments are called from several threads.
+   */
+  void runJobs(
+      IntPredicate isSelected,
+      IntFunction<Job> jobFactory,
+      BiConsumer<Integer, Throwable> onFailure)
+      throws InterruptedException {
+    AtomicInteger nextLedger = new AtomicInteger();
+    Tasks.Step worker =
+        () -> {
+          for (int ledger = nextLedger.getAndIncrement();
+              ledger < layout.getLedgerCount();
+              ledger = nextLedger.getAndIncrement()) {
+            try {
+              runBursts(
+                  IntStream.range(layout.getFirstWallet(ledger), layout.getFirstWallet(ledger + 1))
+                      .filter(isSelected)
+                      .iterator(),
+                  jobFactory);
+            } catch (ExecutionException exception) {
+              onFailure.accept(ledger, Objects.requireNonNullElse(exception.getCause(), exception));
+            }
+          }
+        };
+    Tasks.runAll(
+        Collections.nCopies(Math.min(MAX_CONCURRENT_LEDGERS, layout.getLedgerCount()), worker));
+  }
+
+  private void runBursts(PrimitiveIterator.OfInt wallets, IntFunction<Job> jobFactory)
+      throws ExecutionException, InterruptedException {
+    Deque<Job> unfinished = new ArrayDeque<>();
+    int costBudget = MIN_BURST_COST;
+    while (wallets.hasNext() || !unfinished.isEmpty()) {
+      long startNs = System.nanoTime();
+      List<StartedJob> burst = new ArrayList<>();
+      int cost = 0;
+      while (cost < costBudget && (wallets.hasNext() || !unfinished.isEmpty())) {
+        Job job = unfinished.isEmpty() ? jobFactory.apply(wallets.nextInt()) : unfinished.remove();
+        Step step = job.startStep(costBudget - cost);
+        burst.add(new StartedJob(job, step));
+        cost += step.cost();
+      }
+      CompletableFuture.allOf(
+              burst.stream()
+                  .map(started -> started.step().finished())
+                  .toArray(CompletableFuture[]::new))
+          .get();
+      for (StartedJob started : burst) {
+        if (!started.step().finished().get()) {
+          unfinished.add(started.job());
+        }
+      }
+      long latencyNs = Math.max(1, System.nanoTime() - startNs);
+      costBudget =
+          Math.clamp(
+              Math.min(2L * costBudget, costBudget * targetLatencyNs / latencyNs),
+              MIN_BURST_COST,
+              MAX_BURST_COST);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.tarnwell.lab.report;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.tarnwell.lab.report.RunReport.PhaseReport;
+import org.tarnwell.lab.report.ShardReport.PhaseSamples;
+
+/** Computes a phase's figures from the samples of one or more shards. */
+final class PhaseMerger {
+  private PhaseMerger() {}
+
+  static PhaseReport mergePhase(List<PhaseSamples> parts, double serverCpuS) {
+    double durationS = parts.getFirst().durationS();
+    Latencies all = Latencies.mergeAll(parts.stream().map(PhaseSamples::all));
+    Latencies unaffected = Latencies.mergeAll(parts.stream().map(PhaseSamples::unaffected));
+    List<Double> ledgerP99Ms =
+        IntStream.range(0, parts.getFirst().byLedger().size())
+            .mapToObj(
+                ledger ->
+                    Latencies.mergeAll(parts.stream().map(part -> part.byLedger().get(ledger))))
+            .map(
+                latencies ->
+                    Objects.requireNonNullElse(
+                        latencies.getQuantileMs(0.99), Double.POSITIVE_INFINITY))
+            .toList();
+    double worstP99Ms = ledgerP99Ms.isEmpty() ? 0 : Collections.max(ledgerP99Ms);
+    return new PhaseReport(
+        parts.getFirst().warmup(),
+        ReportMerger.roundValue(
+            parts.stream().mapToLong(PhaseSamples::completedCount).sum() / durationS),
+        all.getFiniteFraction(),
+        all.getQuantileMs(0.5),
+        all.getQuantileMs(0.99),
+        all.getQuantileMs(0.999),
+        all.getQuantileMs(1),
+        Double.isInfinite(worstP99Ms) ? null : worstP99Ms,
+        unaffected.getQuantileMs(0.99),
+        unaffected.getQuantileMs(1),
+        Latencies.mergeAll(parts.stream().map(PhaseSamples::reads)).getQuantileMs(0.99),
+        ledgerP99Ms.indexOf(worstP99Ms),
+        Latencies.mergeAll(parts.stream().map(PhaseSamples::sendLag)).getQuantileMs(0.99),
+        ReportMerger.roundValue(
+            parts.stream().mapToDouble(PhaseSamples::generatorCpuS).sum() / durationS),
+        ReportMerger.roundValue(serverCpuS / durationS));
+  }
+}
