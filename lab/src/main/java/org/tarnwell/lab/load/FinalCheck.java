@@ -13,20 +13,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.WalletView;
 import org.tarnwell.lab.check.LedgerBooks;
 import org.tarnwell.lab.check.RecordChecker;
 import org.tarnwell.lab.check.Violations;
 import org.tarnwell.lab.check.WalletAudit;
 import org.tarnwell.lab.fault.FaultImpact;
+import org.tarnwell.lab.load.WalletSweep.Pacing;
 import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
+import org.tarnwell.lab.record.Tasks;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.protocol.update.Header;
@@ -36,11 +40,15 @@ import org.tarnwell.protocol.wallet.Address;
 final class FinalCheck {
   private static final int UNTOUCHED_SAMPLE_SIZE = 10_000;
 
+  /** A shorter history costs the operator little more than the read that follows the members'. */
+  private static final int MIN_MEMBER_READ_ENTRIES = 3;
+
   /** How long a ledger that is beyond recovery is waited for. */
   private static final int GRACE_BLOCKS = 3;
 
   private final Workload workload;
   private final NetworkClient client;
+  private final MemberPageReader members;
   private final ClientRecord record;
   private final Violations violations;
   private final WalletLayout layout;
@@ -61,11 +69,13 @@ final class FinalCheck {
   FinalCheck(
       Workload workload,
       NetworkClient client,
+      MemberPageReader members,
       ClientRecord record,
       NavigableMap<Long, Long> heightsByStartUs,
       Violations violations) {
     this.workload = workload;
     this.client = client;
+    this.members = members;
     this.record = record;
     this.violations = violations;
     layout = record.wallets().getLayout();
@@ -109,15 +119,48 @@ final class FinalCheck {
         .forEachOrdered(selected::set);
     IntStream.range(0, layout.getWalletCount()).filter(ownOffline).forEach(selected::set);
     selectedCount = selected.cardinality();
-    new WalletSweep(layout, workload.network().blockIntervalMs())
+    // The owner reads as a wallet does, so the operator must serve each shard's own histories.
+    IntPredicate usesMembers =
+        wallet ->
+            knownSequences.applyAsInt(wallet) >= MIN_MEMBER_READ_ENTRIES
+                && !record.shard().ownsWallet(wallet);
+    // Other shards have added entries that this one has not seen.
+    IntUnaryOperator expectedSequences =
+        wallet -> knownSequences.applyAsInt(wallet) + record.shard().count();
+    IntPredicate isSelected = wallet -> selected.get(wallet) && isAvailable(wallet);
+    Map<Integer, WalletAudit> begunAudits = new ConcurrentHashMap<>();
+    IntFunction<WalletAudit> sharedAudits =
+        wallet -> begunAudits.computeIfAbsent(wallet, checker::beginAudit);
+    Tasks.runAll(
+        List.of(
+            () ->
+                createSweep(Pacing.MEMBERS)
+                    .runJobs(
+                        isSelected.and(usesMembers),
+                        wallet ->
+                            createMemberJob(
+                                wallet,
+                                sharedAudits.apply(wallet),
+                                expectedSequences.applyAsInt(wallet)),
+                        (_, _) -> {}),
+            () ->
+                createSweep(Pacing.OPERATOR)
+                    .runJobs(
+                        isSelected.and(usesMembers.negate()),
+                        wallet ->
+                            createFinalJob(
+                                wallet,
+                                checker.beginAudit(wallet),
+                                expectedSequences.applyAsInt(wallet),
+                                ownOffline.test(wallet)),
+                        this::reportUnavailable)));
+    // Members may be stale or fail, so every audit ends with linearizable reads of the remainder.
+    createSweep(Pacing.OPERATOR)
         .runJobs(
-            wallet -> selected.get(wallet) && isAvailable(wallet),
-            // Other shards have added entries that this one has not seen.
+            isSelected.and(usesMembers),
             wallet ->
-                createAuditJob(
-                    wallet,
-                    ownOffline.test(wallet),
-                    knownSequences.applyAsInt(wallet) + record.shard().count()),
+                createFinalJob(
+                    wallet, sharedAudits.apply(wallet), knownSequences.applyAsInt(wallet), false),
             this::reportUnavailable);
   }
 
@@ -167,13 +210,14 @@ final class FinalCheck {
 
   /** Thread-safe. */
   String describeProgress() {
-    return "%d of %d ledgers answer; %d of %d wallets and %d entries audited; %d violations"
+    return "%d of %d ledgers answer; %d of %d wallets and %d entries audited; %d members failed; %d violations"
         .formatted(
             totals.size(),
             layout.getLedgerCount(),
             walletCount.sum(),
             selectedCount,
             entryCount.sum(),
+            members.countFailedMembers(),
             violations.listViolations().size());
   }
 
@@ -181,15 +225,28 @@ final class FinalCheck {
     return totals.containsKey(layout.getLedger(wallet));
   }
 
-  private HistoryJob createAuditJob(int wallet, boolean isRecovery, long expectedSequence) {
+  private WalletSweep createSweep(Pacing pacing) {
+    return new WalletSweep(layout, workload.network().blockIntervalMs(), pacing);
+  }
+
+  private HistoryJob createMemberJob(int wallet, WalletAudit audit, long expectedSequence) {
+    Address address = record.wallets().getAddress(wallet);
+    return new HistoryJob(
+        after -> members.readPage(address, after),
+        0,
+        expectedSequence,
+        page -> auditPage(audit, page));
+  }
+
+  private HistoryJob createFinalJob(
+      int wallet, WalletAudit audit, long expectedSequence, boolean isRecovery) {
     Address address = isRecovery ? recoverAddress(wallet) : record.wallets().getAddress(wallet);
-    WalletAudit audit = checker.beginAudit(wallet);
     return new HistoryJob(
         after -> client.getHistory(address, after, HistoryJob.PAGE_ENTRIES),
+        audit.getSequence(),
         expectedSequence,
         page -> {
-          page.entries().forEach(audit::addEntry);
-          entryCount.add(page.entries().size());
+          auditPage(audit, page);
           if (HistoryJob.isLastPage(page)) {
             walletCount.increment();
             if (audit.finishAudit(page.state()) && isRecovery) {
@@ -197,6 +254,11 @@ final class FinalCheck {
             }
           }
         });
+  }
+
+  private void auditPage(WalletAudit audit, WalletView page) {
+    page.entries().forEach(audit::addEntry);
+    entryCount.add(page.entries().size());
   }
 
   /** Uses only what the wallet's key file holds: its secret seed and its ledger. */

@@ -6,7 +6,7 @@ import java.util.function.LongFunction;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
 
-/** Fetches one wallet's whole history, several pages at a time, and delivers them in order. */
+/** Fetches the rest of a wallet's history, several pages at a time, and delivers them in order. */
 final class HistoryJob implements WalletSweep.Job {
   static final int PAGE_ENTRIES = Limits.MAX_HISTORY_PAGE_ENTRIES;
 
@@ -20,15 +20,18 @@ final class HistoryJob implements WalletSweep.Job {
   /**
    * Starts no read.
    *
-   * @param pageReader reads up to PAGE_ENTRIES entries past a sequence
+   * @param pageReader returns a verified page of PAGE_ENTRIES past a sequence, or fewer at the end
+   * @param cursor the sequence after which the first page starts
    * @param expectedSequence an estimate of the history's length, which affects only the speed
    * @param pageConsumer gets consecutive pages, through the first for which {@link #isLastPage}
    */
   HistoryJob(
       LongFunction<CompletableFuture<WalletView>> pageReader,
+      long cursor,
       long expectedSequence,
       Consumer<WalletView> pageConsumer) {
     this.pageReader = pageReader;
+    this.cursor = cursor;
     this.expectedSequence = expectedSequence;
     this.pageConsumer = pageConsumer;
   }
@@ -44,7 +47,6 @@ final class HistoryJob implements WalletSweep.Job {
     int cost = 0;
     CompletableFuture<Boolean> finished = CompletableFuture.completedFuture(false);
     do {
-      // The SDK accepts only a full page before the last, so the next page's cursor is known.
       finished =
           finished.thenCombine(
               pageReader.apply(after), (isFinished, page) -> isFinished || deliverPage(page));

@@ -46,13 +46,17 @@ import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.report.Latencies;
 import org.tarnwell.lab.report.SampleCollector;
 import org.tarnwell.lab.report.ShardReport;
+import org.tarnwell.lab.transport.BatchCaller;
 import org.tarnwell.lab.transport.NettyTransport;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.lab.workload.Workload.Phase;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.wallet.Address;
 
 /** One load generator: sends its share of the traffic, drains, and checks its own record. */
@@ -95,6 +99,7 @@ public final class LoadShard implements AutoCloseable {
   private final int threadCount;
   private final ChainFaultTransport transport;
   private final NetworkClient trafficClient;
+  private final NettyTransport checkTransport;
   private final NetworkClient checkClient;
 
   public LoadShard(
@@ -138,10 +143,8 @@ public final class LoadShard implements AutoCloseable {
                     MIN_QUERY_TIMEOUT,
                     Duration.ofMillis((long) DRAIN_BLOCKS * network.blockIntervalMs()))));
     trafficClient = new NetworkClient(descriptor, options.withTransport(transport));
-    checkClient =
-        new NetworkClient(
-            descriptor,
-            options.withTransport(new NettyTransport(Math.min(coreCount, 8), Duration.ZERO)));
+    checkTransport = new NettyTransport(Math.min(coreCount, 8), Duration.ZERO);
+    checkClient = new NetworkClient(descriptor, options.withTransport(checkTransport));
   }
 
   static double getDrainEndS(Workload workload) {
@@ -174,7 +177,7 @@ public final class LoadShard implements AutoCloseable {
                 .thenAccept(totals -> openingTotals.put(ledger, totals)),
         (_, failure) -> firstFailure.compareAndSet(null, failure));
     if (record.shard().run() > 0) {
-      new WalletSweep(layout, workload.network().blockIntervalMs())
+      new WalletSweep(layout, workload.network().blockIntervalMs(), WalletSweep.Pacing.OPERATOR)
           .runJobs(
               wallet ->
                   record.shard().ownsWallet(wallet)
@@ -266,7 +269,14 @@ public final class LoadShard implements AutoCloseable {
             block ->
                 heightsByStartUs.put(
                     (block.timestampMs() - clock.getStartAtMs()) * 1000, block.height()));
-    FinalCheck check = new FinalCheck(workload, checkClient, record, heightsByStartUs, violations);
+    FinalCheck check =
+        new FinalCheck(
+            workload,
+            checkClient,
+            createMemberReader(impact),
+            record,
+            heightsByStartUs,
+            violations);
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
           timer.scheduleAtFixedRate(
@@ -287,6 +297,20 @@ public final class LoadShard implements AutoCloseable {
           chainAudit,
           check.getCounts());
     }
+  }
+
+  private MemberPageReader createMemberReader(FaultImpact impact) {
+    ChainState state = observer.replayState();
+    Duration timeout = Duration.ofMillis(workload.network().blockIntervalMs());
+    return new MemberPageReader(
+        new BatchCaller(checkTransport, timeout)::sendCall,
+        new ProofVerifier(
+            state::findEpoch, new Verifier(Ed25519.SCHEME, checkClient.getNetwork().networkId())),
+        ledger ->
+            state.listMembers(ledger).stream()
+                .filter(member -> !impact.hasLastingFault(member))
+                .map(member -> shared.cluster().getNode(member).getUrl())
+                .toList());
   }
 
   private ShardReport createReport(Traffic traffic, FaultImpact impact, Verdict verdict) {

@@ -1,6 +1,5 @@
 package org.tarnwell.lab.load;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,15 +26,29 @@ final class WalletSweep {
   /** Costs are in history entries. This is the cost of a read that returns none. */
   static final int READ_COST = 16;
 
-  private static final int MIN_BURST_COST = 1024;
-
-  /** The answers stay below the 4 MiB at which a node refuses a slow reader. */
-  private static final int MAX_BURST_COST = 16_384;
-
   private static final int MAX_CONCURRENT_LEDGERS = 128;
 
-  /** A quarter of the time after which the SDK escalates a read to the members. */
-  private static final int TARGET_BURSTS_PER_BLOCK = 20;
+  /**
+   * The bounds of a burst's cost, and the latency that it aims at. The answers of one node stay
+   * below the 4 MiB at which it refuses a slow reader.
+   */
+  enum Pacing {
+    /** The target is a quarter of the time after which the SDK escalates a read. */
+    OPERATOR(1024, 16_384, 0.05),
+
+    /** A member answers when it next gets a certificate, which takes up to 0.1 blocks. */
+    MEMBERS(8192, 32_768, 0.25);
+
+    private final int minCost;
+    private final int maxCost;
+    private final double targetBlocks;
+
+    Pacing(int minCost, int maxCost, double targetBlocks) {
+      this.minCost = minCost;
+      this.maxCost = maxCost;
+      this.targetBlocks = targetBlocks;
+    }
+  }
 
   /** The reads of one wallet, which may span several bursts. */
   interface Job {
@@ -49,11 +62,13 @@ final class WalletSweep {
   private record StartedJob(Job job, Step step) {}
 
   private final WalletLayout layout;
+  private final Pacing pacing;
   private final long targetLatencyNs;
 
-  WalletSweep(WalletLayout layout, int blockIntervalMs) {
+  WalletSweep(WalletLayout layout, int blockIntervalMs, Pacing pacing) {
     this.layout = layout;
-    targetLatencyNs = Duration.ofMillis(blockIntervalMs).toNanos() / TARGET_BURSTS_PER_BLOCK;
+    this.pacing = pacing;
+    targetLatencyNs = Math.round(blockIntervalMs * 1e6 * pacing.targetBlocks);
   }
 
   /**
@@ -89,7 +104,7 @@ final class WalletSweep {
   private void runBursts(PrimitiveIterator.OfInt wallets, IntFunction<Job> jobFactory)
       throws ExecutionException, InterruptedException {
     Deque<Job> unfinished = new ArrayDeque<>();
-    int costBudget = MIN_BURST_COST;
+    int costBudget = pacing.minCost;
     while (wallets.hasNext() || !unfinished.isEmpty()) {
       long startNs = System.nanoTime();
       List<StartedJob> burst = new ArrayList<>();
@@ -114,8 +129,8 @@ final class WalletSweep {
       costBudget =
           Math.clamp(
               Math.min(2L * costBudget, costBudget * targetLatencyNs / latencyNs),
-              MIN_BURST_COST,
-              MAX_BURST_COST);
+              pacing.minCost,
+              pacing.maxCost);
     }
   }
 }

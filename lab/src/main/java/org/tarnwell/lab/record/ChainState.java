@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -51,6 +52,10 @@ public final class ChainState {
 
   public LedgerRecord getLedger(int ledger) {
     return Objects.requireNonNull(ledgers.get(ledger), () -> "no block lists ledger=" + ledger);
+  }
+
+  public @Nullable EpochRecord findEpoch(int ledger, int epoch) {
+    return epochs.get(new EpochKey(ledger, epoch));
   }
 
   public EpochRecord getCurrentEpoch(int ledger) {
