@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ClusterAddresses;
+import org.tarnwell.lab.load.OperatorLoads;
+import org.tarnwell.lab.network.Placement;
 import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.lab.workload.WorkloadParser;
@@ -40,6 +42,12 @@ public final class PrepareCommand implements Callable<Integer> {
   private @Nullable Path hostsFile;
 
   @Option(
+      names = "--by-load",
+      description =
+          "The --hosts are in descending order of capacity, and get the operators in descending order of expected load.")
+  private boolean byLoad;
+
+  @Option(
       names = "--first-port",
       paramLabel = "PORT",
       defaultValue = "20000",
@@ -59,7 +67,10 @@ public final class PrepareCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Workload workload = WorkloadParser.readFile(file);
     int operatorCount = workload.network().operators();
-    ClusterAddresses addresses = null;
+    if (byLoad && hostsFile == null) {
+      throw new IllegalArgumentException("--by-load requires --hosts");
+    }
+    Placement placement = null;
     if (hostsFile != null) {
       List<String> hosts =
           Files.readAllLines(hostsFile).stream()
@@ -75,10 +86,13 @@ public final class PrepareCommand implements Callable<Integer> {
                 + operatorCount
                 + " and then the chain");
       }
-      addresses =
-          ClusterAddresses.assignPorts(hosts.getLast(), hosts.subList(0, operatorCount), firstPort);
+      placement = Placement.assignOperators(hosts, OperatorLoads.estimateCores(workload), byLoad);
     }
+    ClusterAddresses addresses = placement == null ? null : placement.assignPorts(firstPort);
     SharedFiles.createFiles(workload, sharedDirectory, addresses, jvmFlags).deleteGenesisUpdates();
+    if (placement != null) {
+      placement.writeTable(sharedDirectory);
+    }
     output.printResult(
         Map.of("shared", sharedDirectory.toString()),
         "Copy " + sharedDirectory + " to every machine.\n");

@@ -1,0 +1,41 @@
+package org.tarnwell.lab.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlacementTest {
+  private static final List<String> HOSTS = List.of("large", "medium", "small", "other");
+  private static final double[] CORES = {0.5, 0.25, 2};
+
+  private static List<String> listOperatorHosts(Placement placement) {
+    return placement.assignPorts(1000).nodes().stream()
+        .map(node -> node.api().split(":", -1)[0])
+        .toList();
+  }
+
+  @Test
+  void givesFirstHostTheBusiestOperator(@TempDir Path directory) throws IOException {
+    Placement placement = Placement.assignOperators(HOSTS, CORES, true);
+    assertThat(listOperatorHosts(placement)).containsExactly("medium", "small", "large");
+    placement.writeTable(directory);
+    assertThat(Files.readAllLines(directory.resolve(Placement.TABLE_FILE)))
+        .containsExactly(
+            "host\tprocess\texpected_cores",
+            "large\t2\t2.000",
+            "medium\t0\t0.500",
+            "small\t1\t0.250",
+            "other\tchain\t-");
+  }
+
+  @Test
+  void keepsIndexOrderWithoutByLoad() {
+    assertThat(listOperatorHosts(Placement.assignOperators(HOSTS, CORES, false)))
+        .containsExactly("large", "medium", "small");
+  }
+}
