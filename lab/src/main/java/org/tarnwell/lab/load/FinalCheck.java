@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -30,7 +30,6 @@ import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
-import org.tarnwell.lab.record.Tasks;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.protocol.update.Header;
@@ -40,15 +39,12 @@ import org.tarnwell.protocol.wallet.Address;
 final class FinalCheck {
   private static final int UNTOUCHED_SAMPLE_SIZE = 10_000;
 
-  /** A shorter history costs the operator little more than the read that follows the members'. */
-  private static final int MIN_MEMBER_READ_ENTRIES = 3;
-
   /** How long a ledger that is beyond recovery is waited for. */
   private static final int GRACE_BLOCKS = 3;
 
   private final Workload workload;
   private final NetworkClient client;
-  private final MemberPageReader members;
+  private final ReplicaPageReader replicas;
   private final ClientRecord record;
   private final Violations violations;
   private final WalletLayout layout;
@@ -57,7 +53,8 @@ final class FinalCheck {
   /** The newest totals of each ledger that has answered every query. */
   private final Map<Integer, LedgerTotals> totals = new ConcurrentHashMap<>();
 
-  private final LongAdder walletCount = new LongAdder();
+  private final Map<Integer, WalletAudit> openAudits = new ConcurrentHashMap<>();
+  private final Set<Integer> finishedWallets = ConcurrentHashMap.newKeySet();
   private final LongAdder entryCount = new LongAdder();
   private final AtomicInteger recoveredCount = new AtomicInteger();
   private final long startNs = System.nanoTime();
@@ -69,13 +66,13 @@ final class FinalCheck {
   FinalCheck(
       Workload workload,
       NetworkClient client,
-      MemberPageReader members,
+      ReplicaPageReader replicas,
       ClientRecord record,
       NavigableMap<Long, Long> heightsByStartUs,
       Violations violations) {
     this.workload = workload;
     this.client = client;
-    this.members = members;
+    this.replicas = replicas;
     this.record = record;
     this.violations = violations;
     layout = record.wallets().getLayout();
@@ -119,48 +116,22 @@ final class FinalCheck {
         .forEachOrdered(selected::set);
     IntStream.range(0, layout.getWalletCount()).filter(ownOffline).forEach(selected::set);
     selectedCount = selected.cardinality();
-    // The owner reads as a wallet does, so the operator must serve each shard's own histories.
-    IntPredicate usesMembers =
-        wallet ->
-            knownSequences.applyAsInt(wallet) >= MIN_MEMBER_READ_ENTRIES
-                && !record.shard().ownsWallet(wallet);
     // Other shards have added entries that this one has not seen.
     IntUnaryOperator expectedSequences =
         wallet -> knownSequences.applyAsInt(wallet) + record.shard().count();
-    IntPredicate isSelected = wallet -> selected.get(wallet) && isAvailable(wallet);
-    Map<Integer, WalletAudit> begunAudits = new ConcurrentHashMap<>();
-    IntFunction<WalletAudit> sharedAudits =
-        wallet -> begunAudits.computeIfAbsent(wallet, checker::beginAudit);
-    Tasks.runAll(
-        List.of(
-            () ->
-                createSweep(Pacing.MEMBERS)
-                    .runJobs(
-                        isSelected.and(usesMembers),
-                        wallet ->
-                            createMemberJob(
-                                wallet,
-                                sharedAudits.apply(wallet),
-                                expectedSequences.applyAsInt(wallet)),
-                        (_, _) -> {}),
-            () ->
-                createSweep(Pacing.OPERATOR)
-                    .runJobs(
-                        isSelected.and(usesMembers.negate()),
-                        wallet ->
-                            createFinalJob(
-                                wallet,
-                                checker.beginAudit(wallet),
-                                expectedSequences.applyAsInt(wallet),
-                                ownOffline.test(wallet)),
-                        this::reportUnavailable)));
-    // Members may be stale or fail, so every audit ends with linearizable reads of the remainder.
+    createSweep(Pacing.REPLICAS)
+        .runJobs(
+            wallet -> selected.get(wallet) && isAvailable(wallet) && !ownOffline.test(wallet),
+            wallet -> createReplicaJob(wallet, expectedSequences.applyAsInt(wallet)),
+            (_, _) -> {});
+    // Offline wallets, and whatever stale or failed replicas have left, are read through the SDK.
     createSweep(Pacing.OPERATOR)
         .runJobs(
-            isSelected.and(usesMembers),
             wallet ->
-                createFinalJob(
-                    wallet, sharedAudits.apply(wallet), knownSequences.applyAsInt(wallet), false),
+                selected.get(wallet) && isAvailable(wallet) && !finishedWallets.contains(wallet),
+            wallet ->
+                createLinearizableJob(
+                    wallet, expectedSequences.applyAsInt(wallet), ownOffline.test(wallet)),
             this::reportUnavailable);
   }
 
@@ -201,7 +172,7 @@ final class FinalCheck {
 
   CheckCounts getCounts() {
     return new CheckCounts(
-        walletCount.sum(),
+        finishedWallets.size(),
         entryCount.sum(),
         record.reads().getRowCount(),
         recoveredCount.get(),
@@ -210,14 +181,14 @@ final class FinalCheck {
 
   /** Thread-safe. */
   String describeProgress() {
-    return "%d of %d ledgers answer; %d of %d wallets and %d entries audited; %d members failed; %d violations"
+    return "%d of %d ledgers answer; %d of %d wallets and %d entries audited; %d replicas failed; %d violations"
         .formatted(
             totals.size(),
             layout.getLedgerCount(),
-            walletCount.sum(),
+            finishedWallets.size(),
             selectedCount,
             entryCount.sum(),
-            members.countFailedMembers(),
+            replicas.countFailedReplicas(),
             violations.listViolations().size());
   }
 
@@ -229,29 +200,41 @@ final class FinalCheck {
     return new WalletSweep(layout, workload.network().blockIntervalMs(), pacing);
   }
 
-  private HistoryJob createMemberJob(int wallet, WalletAudit audit, long expectedSequence) {
+  private HistoryJob createReplicaJob(int wallet, long expectedSequence) {
     Address address = record.wallets().getAddress(wallet);
+    Header probed = Objects.requireNonNull(totals.get(address.ledger())).header();
+    WalletAudit audit = openAudits.computeIfAbsent(wallet, checker::beginAudit);
     return new HistoryJob(
-        after -> members.readPage(address, after),
+        after -> replicas.readPage(address, after),
         0,
         expectedSequence,
-        page -> auditPage(audit, page));
+        page -> {
+          auditPage(audit, page);
+          if (HistoryJob.isLastPage(page) && isAtOrAfter(page.header(), probed)) {
+            finishAudit(wallet, audit, page);
+          }
+        });
   }
 
-  private HistoryJob createFinalJob(
-      int wallet, WalletAudit audit, long expectedSequence, boolean isRecovery) {
+  /**
+   * The probe was a linearizable read after the drain, so a saved header at or after the probe's
+   * includes everything that this shard verified.
+   */
+  private static boolean isAtOrAfter(Header header, Header probed) {
+    return header.epoch() >= probed.epoch() && header.height() >= probed.height();
+  }
+
+  private HistoryJob createLinearizableJob(int wallet, long expectedSequence, boolean isRecovery) {
     Address address = isRecovery ? recoverAddress(wallet) : record.wallets().getAddress(wallet);
+    WalletAudit audit = openAudits.computeIfAbsent(wallet, checker::beginAudit);
     return new HistoryJob(
         after -> client.getHistory(address, after, HistoryJob.PAGE_ENTRIES),
         audit.getSequence(),
         expectedSequence,
         page -> {
           auditPage(audit, page);
-          if (HistoryJob.isLastPage(page)) {
-            walletCount.increment();
-            if (audit.finishAudit(page.state()) && isRecovery) {
-              recoveredCount.incrementAndGet();
-            }
+          if (HistoryJob.isLastPage(page) && finishAudit(wallet, audit, page) && isRecovery) {
+            recoveredCount.incrementAndGet();
           }
         });
   }
@@ -259,6 +242,13 @@ final class FinalCheck {
   private void auditPage(WalletAudit audit, WalletView page) {
     page.entries().forEach(audit::addEntry);
     entryCount.add(page.entries().size());
+  }
+
+  private boolean finishAudit(int wallet, WalletAudit audit, WalletView lastPage) {
+    boolean consistent = audit.finishAudit(lastPage.state());
+    openAudits.remove(wallet);
+    finishedWallets.add(wallet);
+    return consistent;
   }
 
   /** Uses only what the wallet's key file holds: its secret seed and its ledger. */

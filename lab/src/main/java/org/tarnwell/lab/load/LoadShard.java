@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
@@ -164,8 +165,7 @@ public final class LoadShard implements AutoCloseable {
   /** Reads each ledger's total, and after an earlier run the balances of this shard's senders. */
   public void readOpeningState() throws IOException, InterruptedException {
     WalletLayout layout = shared.wallets().getLayout();
-    trafficClient.prefetchRoutes().join();
-    checkClient.prefetchRoutes().join();
+    CompletableFuture.allOf(trafficClient.prefetchRoutes(), checkClient.prefetchRoutes()).join();
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     ChainState state = observer.replayState();
     Predicate<Address> needsHistory =
@@ -273,7 +273,7 @@ public final class LoadShard implements AutoCloseable {
         new FinalCheck(
             workload,
             checkClient,
-            createMemberReader(impact),
+            createReplicaReader(impact),
             record,
             heightsByStartUs,
             violations);
@@ -299,17 +299,19 @@ public final class LoadShard implements AutoCloseable {
     }
   }
 
-  private MemberPageReader createMemberReader(FaultImpact impact) {
+  private ReplicaPageReader createReplicaReader(FaultImpact impact) {
     ChainState state = observer.replayState();
     Duration timeout = Duration.ofMillis(workload.network().blockIntervalMs());
-    return new MemberPageReader(
+    return new ReplicaPageReader(
         new BatchCaller(checkTransport, timeout)::sendCall,
         new ProofVerifier(
             state::findEpoch, new Verifier(Ed25519.SCHEME, checkClient.getNetwork().networkId())),
         ledger ->
-            state.listMembers(ledger).stream()
-                .filter(member -> !impact.hasLastingFault(member))
-                .map(member -> shared.cluster().getNode(member).getUrl())
+            Stream.concat(
+                    state.listMembers(ledger).stream(),
+                    Stream.of(state.getCurrentEpoch(ledger).operator()))
+                .filter(node -> !impact.hasLastingFault(node))
+                .map(node -> shared.cluster().getNode(node).getUrl())
                 .toList());
   }
 

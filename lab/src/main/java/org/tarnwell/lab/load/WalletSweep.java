@@ -29,15 +29,15 @@ final class WalletSweep {
   private static final int MAX_CONCURRENT_LEDGERS = 128;
 
   /**
-   * The bounds of a burst's cost, and the latency that it aims at. The answers of one node stay
-   * below the 4 MiB at which it refuses a slow reader.
+   * The bounds of a burst's cost, and the latency that it aims at. One node's answers stay near or
+   * below the 4 MiB of unsent data at which it refuses a slow reader.
    */
   enum Pacing {
     /** The target is a quarter of the time after which the SDK escalates a read. */
     OPERATOR(1024, 16_384, 0.05),
 
     /** A member answers when it next gets a certificate, which takes up to 0.1 blocks. */
-    MEMBERS(8192, 32_768, 0.25);
+    REPLICAS(8192, 98_304, 0.25);
 
     private final int minCost;
     private final int maxCost;

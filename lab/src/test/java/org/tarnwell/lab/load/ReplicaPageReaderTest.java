@@ -11,12 +11,12 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
 
-class MemberPageReaderTest {
+class ReplicaPageReaderTest {
   @Test
-  void asksEachFailingMemberOnce() {
+  void asksEachFailingReplicaOnce() {
     List<String> askedUrls = new ArrayList<>();
-    MemberPageReader reader =
-        new MemberPageReader(
+    ReplicaPageReader reader =
+        new ReplicaPageReader(
             (url, _) -> {
               askedUrls.add(url);
               return CompletableFuture.completedFuture(
@@ -29,6 +29,6 @@ class MemberPageReaderTest {
       assertThat(reader.readPage(wallet, 0)).isCompletedExceptionally();
     }
     assertThat(askedUrls).containsExactlyInAnyOrder("a", "b", "c");
-    assertThat(reader.countFailedMembers()).isEqualTo(3);
+    assertThat(reader.countFailedReplicas()).isEqualTo(3);
   }
 }

@@ -18,58 +18,61 @@ import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
- * Reads verified, possibly stale history pages from a ledger's members in turn. Every shard reads
- * the busy wallets, which is more than one operator's core thread serves in minutes. Thread-safe.
+ * Reads verified, possibly stale history pages from a ledger's members and operator in turn. Every
+ * shard reads the busy wallets, which is more than one operator's core thread serves in minutes.
+ * Thread-safe.
  */
-final class MemberPageReader {
+final class ReplicaPageReader {
   private final BiFunction<String, LedgerCall, CompletableFuture<Answer>> caller;
   private final ProofVerifier proofs;
-  private final IntFunction<List<String>> memberUrlLookup;
-  private final Map<Integer, Members> membersByLedger = new ConcurrentHashMap<>();
+  private final IntFunction<List<String>> replicaUrlLookup;
+  private final Map<Integer, Replicas> replicasByLedger = new ConcurrentHashMap<>();
 
-  private record Members(List<String> urls, Set<String> failedUrls, AtomicInteger readCount) {}
+  private record Replicas(List<String> urls, Set<String> failedUrls, AtomicInteger readCount) {}
 
-  /** caller sends a call to the node with a given URL. memberUrlLookup takes a ledger. */
-  MemberPageReader(
+  /** caller sends a call to the node with a given URL. replicaUrlLookup takes a ledger. */
+  ReplicaPageReader(
       BiFunction<String, LedgerCall, CompletableFuture<Answer>> caller,
       ProofVerifier proofs,
-      IntFunction<List<String>> memberUrlLookup) {
+      IntFunction<List<String>> replicaUrlLookup) {
     this.caller = caller;
     this.proofs = proofs;
-    this.memberUrlLookup = memberUrlLookup;
+    this.replicaUrlLookup = replicaUrlLookup;
   }
 
-  /** Fails if no member's answer verifies. A member that has failed is not asked again. */
+  /** Fails if no replica's answer verifies. A replica that has failed is not asked again. */
   CompletableFuture<WalletView> readPage(Address wallet, long after) {
-    Members members =
-        membersByLedger.computeIfAbsent(
+    Replicas replicas =
+        replicasByLedger.computeIfAbsent(
             wallet.ledger(),
             ledger ->
-                new Members(
-                    memberUrlLookup.apply(ledger),
+                new Replicas(
+                    replicaUrlLookup.apply(ledger),
                     ConcurrentHashMap.newKeySet(),
                     new AtomicInteger()));
     List<String> urls =
-        members.urls().stream().filter(url -> !members.failedUrls().contains(url)).toList();
+        replicas.urls().stream().filter(url -> !replicas.failedUrls().contains(url)).toList();
     if (urls.isEmpty()) {
       return CompletableFuture.failedFuture(
-          new IllegalStateException("no member of ledger=" + wallet.ledger() + " serves pages"));
+          new IllegalStateException("no replica of ledger=" + wallet.ledger() + " serves pages"));
     }
-    String url = urls.get(members.readCount().getAndIncrement() % urls.size());
+    String url = urls.get(replicas.readCount().getAndIncrement() % urls.size());
     Call.Read read = new Call.Read(wallet.key(), null, after, HistoryJob.PAGE_ENTRIES);
     return caller
         .apply(url, new LedgerCall(wallet.ledger(), true, read))
         .thenApply(answer -> verifyPage(wallet.ledger(), read, answer))
         .exceptionallyCompose(
             _ -> {
-              members.failedUrls().add(url);
+              replicas.failedUrls().add(url);
               return readPage(wallet, after);
             });
   }
 
-  /** Returns how many members have failed, counting a node once per ledger. */
-  int countFailedMembers() {
-    return membersByLedger.values().stream().mapToInt(members -> members.failedUrls().size()).sum();
+  /** Returns how many replicas have failed, counting a node once per ledger. */
+  int countFailedReplicas() {
+    return replicasByLedger.values().stream()
+        .mapToInt(replicas -> replicas.failedUrls().size())
+        .sum();
   }
 
   private WalletView verifyPage(int ledger, Call.Read read, Answer answer) {
