@@ -36,7 +36,7 @@ machine was 56% busy in place of 46%, a few lost up to 19% to steal time, and th
 belonged to the same few operators. The assignment also forgot that one wallet receives 6.6% of all credits, so its
 operator had 2 cores, no optimizing compiler, and 80% load. After the 60,000/s phase that ledger was the slowest, and the p99
 was still 9 s after 20 s. The machine budget did not allow a repeat, and ended before that run's history check did: each
-of ten shards reads every history that it touched, about three minutes for a fifth of the wallets.
+of ten shards reads every history that it touched, about three minutes for a fifth of the wallets. See [final-check.md](final-check.md) and [placement.md](placement.md).
 
 The current figures are in [docs/performance.md](../docs/performance.md).
 
