@@ -88,6 +88,22 @@ leave. Native memory rises for about 8 minutes, as RocksDB's write buffers and c
 leak of under 0.5 MiB a minute would not show. The chain's RSS rose from 109 to 130 MiB without levelling off, and its
 live heap from 5 to 8; it keeps every epoch by design.
 
+**The chain's garbage.** In the run of seed 220566550 the chain went 25 minutes without a restart, and its RSS rose from
+under 190 to 688 MiB, by about 25 MiB a round. It was no leak: a full collection left about 12 MiB of a 559 MiB old
+generation. Each round's `host` command reads the whole chain, a decoded page outgrows the 1 MiB survivor space, and the serial
+collector expanded the old generation instead of collecting it. (That forced collection also enlarged the young
+generation, which took the RSS on to 925 MiB.) Any reader of old blocks can do this to a chain that `tarnwell cluster`
+started, or that has one core.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller maximum heap | The live heap grows with the network, so any fixed value is wrong for some. |
+| G1 for the chain | Not tried. It needs a change in each launcher, and bounds no garbage by itself. |
+| A full collection once the old generation holds 64 MiB more than twice what last survived | Chosen, for the chain only, since no payment waits for it. On a copy of that run's data, 500 page reads peaked at 750 MiB before and 204 MiB after, in one run each. |
+
+Wrong guesses: pages of a shorter chain's first blocks did not reproduce it, in JSON or binary, and the chain's own
+snapshots are too rare to matter. Nodes have the same collector and no such bound. None exceeded the chain's RSS in that run.
+
 ## Separate machines
 
 20 operators, the chain and the checker each had a virtual machine, with one core for each server and 3 s blocks. The

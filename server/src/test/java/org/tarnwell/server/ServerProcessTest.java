@@ -1,5 +1,6 @@
 package org.tarnwell.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
@@ -7,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,22 +36,48 @@ class ServerProcessTest {
     }
   }
 
+  /** For each word of standard input, leaves 580 MiB of garbage in the old generation. */
+  static final class GarbageMain {
+    static volatile byte[] garbage;
+
+    static void main(String[] arguments) throws IOException {
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> new Scanner(System.in, UTF_8).forEachRemaining(_ -> allocateGarbage()));
+      Main.main(arguments);
+    }
+
+    private static void allocateGarbage() {
+      // Each array exceeds the young generation.
+      for (int count = 0; count < 30; count++) {
+        garbage = new byte[20 << 20];
+      }
+      System.err.println("garbage_allocated");
+    }
+  }
+
   @AfterEach
   void killProcesses() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
   private Process startChain() throws IOException {
-    processes.add(
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-Djava.io.tmpdir=" + directory,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                directory.resolve("chain.json").toString())
-            .start());
+    return startChain(Main.class, List.of());
+  }
+
+  private Process startChain(Class<?> mainClass, List<String> jvmFlags) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmFlags);
+    command.addAll(
+        List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "-Djava.io.tmpdir=" + directory,
+            "-cp",
+            System.getProperty("java.class.path"),
+            mainClass.getName(),
+            directory.resolve("chain.json").toString()));
+    processes.add(new ProcessBuilder(command).start());
     return processes.getLast();
   }
 
@@ -62,6 +92,24 @@ class ServerProcessTest {
   private static int waitForExit(Process process) throws InterruptedException {
     assertThat(process.waitFor(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
     return process.exitValue();
+  }
+
+  @Test
+  void chainCollectsOldGarbageLongBeforeTheHeapIsFull() throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 20)) {
+      Process chain =
+          startChain(GarbageMain.class, List.of("-XX:+UseSerialGC", "-Xmn16m", "-Xms1g", "-Xmx1g"));
+      readLineContaining(chain, "chain_started");
+      chain.outputWriter().append("allocate\n").flush();
+      readLineContaining(chain, "garbage_allocated");
+      Pattern heapMetric = Pattern.compile("(?m)^tarnwell_heap_used_bytes (\\S+)");
+      Polling.waitUntil(
+          "the heap is below 300 MiB",
+          () -> {
+            Matcher matcher = heapMetric.matcher(ServerFixture.readMetrics(fixture.chainPort));
+            return matcher.find() && Double.parseDouble(matcher.group(1)) < 300 << 20;
+          });
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.tarnwell.server.http.Router;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Genesis;
 
@@ -31,6 +32,7 @@ public final class ChainRuntime {
   private final BlockLog log;
   private final ChainApi api;
   private final Router router = new Router();
+  private final TenuredHeapLimiter heapLimiter = new TenuredHeapLimiter();
   private final HttpListener listener;
   private final long intervalNanos;
   private long deadlineNanos;
@@ -87,6 +89,8 @@ public final class ChainRuntime {
     transactionCount += log.appendBlock().block().transactions().size();
     api.publishBlock();
     scheduleBlock();
+    // Readers of old blocks leave much garbage. Deferred, so that the new block goes out first.
+    loop.runAfter(intervalNanos / 10, TimeUnit.NANOSECONDS, heapLimiter::collectIfNeeded);
   }
 
   private void handleHealth(Exchange exchange) {
