@@ -64,8 +64,8 @@ The servers used 25 cores at 7,000/s; the ramp ended before saturation. The larg
 
 ## efficiency.json against later versions
 
-Each round ran `baseline`, `7691afd` and PostgreSQL in turn on the same 16 cores, with the commands of
-[docs/performance.md](../docs/performance.md#efficiency). Cells are p99 in ms and server CPU in µs per transfer.
+Each round ran `baseline`, `7691afd` and PostgreSQL in turn on the same 16 cores, with the ramp 10000:15 20000:20 and then
+8 s per rate. Cells are p99 in ms and server CPU in µs per transfer.
 
 | offered/s | run 1 | run 2 | run 3 |
 | --- | --- | --- | --- |
@@ -91,3 +91,34 @@ to [an overload](overload.md#against-the-baseline).
 PostgreSQL peaks near 32 clients: one sweep gave 1,771, 2,911, 4,344, 5,220, 4,577 and 4,231/s with 4 to 128. Its clients
 are closed-loop, and its servers use only about 5 of the 16 cores, presumably because the hottest rows stay locked
 across syncs.
+
+## efficiency.json with a warm-up that both survive
+
+The rounds were repeated with `39cdf19` and the commands of [docs/performance.md](../docs/performance.md#efficiency). Both
+versions got the same ramp, which ended at 28,000/s for `baseline`. Cells are as above. The checker passed in every run.
+
+| offered/s | `baseline` run 1 | run 2 | run 3 | `39cdf19` run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | 97, 2,119 | 79, 1,964 | 85, 2,044 | 47, 1,815 | 44, 1,776 | 41, 1,643 |
+| 10,000 | 161, 1,094 | 130, 1,014 | 143, 1,035 | 55, 945 | 51, 904 | 53, 882 |
+| 15,000 | 264, 766 | 159, 731 | 187, 731 | 79, 696 | 68, 659 | 71, 666 |
+| 20,000 | 1,952, 654 | 285, 575 | 582, 585 | 115, 546 | 106, 553 | 119, 546 |
+| 24,000 | 86,901, 781 | 387, 481 | 630, 500 | 169, 471 | 140, 477 | 131, 469 |
+| 28,000 | unbounded, 1,504 | 1,048, 442 | 1,235, 451 | 276, 424 | 195, 420 | 170, 414 |
+| 32,000 | | | | 291, 378 | 1,030, 394 | 252, 366 |
+| 36,000 | | | | 1,889, 370 | 818, 347 | 673, 339 |
+| 40,000 | | | | 2,374, 328 | 615, 309 | 379, 301 |
+| 44,000 | | | | unbounded, 357 | 1,235, 294 | 754, 286 |
+| 48,000 | | | | unbounded, 311 | 991, 271 | 1,356, 284 |
+| completed/s at the last rate | 7,056 | 26,642 | 26,847 | 41,070 | 47,644 | 45,127 |
+| median node, MiB | 1,408 | 657 | 796 | 588 | 567 | 561 |
+| PostgreSQL/s with 24; 32; 48 clients | | | | 5,972; 5,972; 5,750 | 5,649; 5,797; 5,111 | 5,619; 6,121; 5,618 |
+
+By medians, the rate under 360 ms rose 2.1 times, the rate under 1 s 1.3 times, and the highest throughput 1.7 times. The last
+is approximate, because in two runs each version's throughput was still rising when its ramp ended.
+
+At equal rates from 20,000/s to 28,000/s, server CPU per transfer is only 1 to 8% below that of `baseline`'s two good runs.
+Both versions keep 11 to 12 cores busy there, so this figure mostly reflects the rate, and the gain shows as latency.
+
+Above 32,000/s the p99 is not monotonic: run 2 exceeded 1 s at 32,000/s and met it at 48,000/s. The document counts only the
+rates before the first miss. In run 1 the generator again lagged, by 492 ms at 40,000/s and 1,499 ms at 44,000/s.
