@@ -39,6 +39,7 @@ audit. Seed 242767039 ran with `peer_threads` set to 2.
 | cc51054 | 326421757 | 25 | 40 | 67,832 | 313 | 14 | 202 |
 | b2fd8d4 | 729289425 | 28 | 69 | 76,192 | 785 | 13 | 275 |
 | a147ef7 | 242767039 | 20 | 41 | 54,391 | 446 | 17 | 212 |
+| 9642d1f | 220566550 | 45 | 91 | 122,011 | 1,284 | 13 | 925 ([the chain's garbage](#memory)) |
 
 Recovery counts from the end of a round's faults until every ledger with wallets saves a read.
 
@@ -88,7 +89,7 @@ leave. Native memory rises for about 8 minutes, as RocksDB's write buffers and c
 leak of under 0.5 MiB a minute would not show. The chain's RSS rose from 109 to 130 MiB without levelling off, and its
 live heap from 5 to 8; it keeps every epoch by design.
 
-**The chain's garbage.** In the run of seed 220566550 the chain went 25 minutes without a restart, and its RSS rose from
+**The chain's garbage.** In the run of seed 220566550 the chain went 18 minutes without a restart, and its RSS rose from
 under 190 to 688 MiB, by about 25 MiB a round. It was no leak: a full collection left about 12 MiB of a 559 MiB old
 generation. Each round's `host` command reads the whole chain, a decoded page outgrows the 1 MiB survivor space, and the serial
 collector expanded the old generation instead of collecting it. (That forced collection also enlarged the young
@@ -102,7 +103,7 @@ started, or that has one core.
 | A full collection once the old generation holds 64 MiB more than twice what last survived | Chosen, for the chain only, since no payment waits for it. On a copy of that run's data, 500 page reads peaked at 750 MiB before and 204 MiB after, in one run each. |
 
 Wrong guesses: pages of a shorter chain's first blocks did not reproduce it, in JSON or binary, and the chain's own
-snapshots are too rare to matter. Nodes have the same collector and no such bound. None exceeded the chain's RSS in that run.
+snapshots are too rare to matter. Nodes have the same collector and no such bound. The rounds restart them too often to show it.
 
 ## Separate machines
 
