@@ -58,6 +58,18 @@ reach. The offset is per ledger, not per node, so that a quorum's members still 
 honest member does not name it as not voting. A convicted member is no longer counted on to be honest, and the others
 still switch on the operator's request or after 3 ticks. Before its conviction a member can still force the locked path.
 
+Both changes together, on the unchanged workloads with `--rate`, on 9 cores, old and new alternately. The checker passed
+in every run. The figures are over unaffected transfers after the fault.
+
+| operators, transfers/s | slowest, old | slowest, new | p99, old | p99, new |
+| --- | --- | --- | --- | --- |
+| 40, 120 | 755, 674, 862 ms | 147, 240, 294 ms | 252, 243, 268 ms | 39, 48, 120 ms |
+| 100, 300 | 1,823 ms | 781 ms | 1,020 ms | 562 ms |
+| 40, 1,000, cores nearly full | 1,749 ms | 1,036 ms | 887 ms | 568 ms |
+
+The last row still misses the target, and in it 1 of the 30 handovers reached the chain a block later than the rest.
+In the old run all 30 were in one block. 100 operators at 5,000/s need the whole machine and were not run again.
+
 Not built:
 
 - Generating all codecs at start would move a small part of the first burst, none of the second, and slow every start.
