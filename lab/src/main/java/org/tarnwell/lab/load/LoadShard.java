@@ -69,6 +69,12 @@ public final class LoadShard implements AutoCloseable {
    */
   private static final int OPERATIONS_PER_THREAD = 12_000;
 
+  /**
+   * These threads verify the answers. With hundreds of ledgers few answers share a certificate, so
+   * 2,000 transfers a second can fill two cores.
+   */
+  private static final int MIN_IO_THREADS = 8;
+
   private static final Duration MIN_QUERY_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_INTERVAL_S = 5;
 
@@ -131,10 +137,11 @@ public final class LoadShard implements AutoCloseable {
     threadCount =
         Math.clamp(
             (long) Math.ceil(peakRate / shard.count() / OPERATIONS_PER_THREAD), 1, coreCount);
+    int ioThreadCount = Math.min(coreCount, Math.max(MIN_IO_THREADS, 2 * threadCount));
     NetworkDescriptor descriptor = shared.cluster().getNetwork();
     transport =
         new ChainFaultTransport(
-            new NettyTransport(Math.min(coreCount, 2 * threadCount), Duration.ZERO),
+            new NettyTransport(ioThreadCount, Duration.ZERO),
             descriptor,
             FaultState.computeState(network, List.of(), ResolvedFault.CHAIN, 0));
     ClientOptions options =
@@ -144,7 +151,7 @@ public final class LoadShard implements AutoCloseable {
                     MIN_QUERY_TIMEOUT,
                     Duration.ofMillis((long) DRAIN_BLOCKS * network.blockIntervalMs()))));
     trafficClient = new NetworkClient(descriptor, options.withTransport(transport));
-    checkTransport = new NettyTransport(Math.min(coreCount, 8), Duration.ZERO);
+    checkTransport = new NettyTransport(ioThreadCount, Duration.ZERO);
     checkClient = new NetworkClient(descriptor, options.withTransport(checkTransport));
   }
 
