@@ -220,7 +220,7 @@ final class FinalCheck {
    * The probe was a linearizable read after the drain, so a saved header at or after the probe's
    * includes everything that this shard verified.
    */
-  private static boolean isAtOrAfter(Header header, Header probed) {
+  static boolean isAtOrAfter(Header header, Header probed) {
     return header.epoch() >= probed.epoch() && header.height() >= probed.height();
   }
 
