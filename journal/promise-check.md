@@ -150,6 +150,8 @@ Other observations:
 | `Atomicity`'s deadline, ca9d639 | Justified: a takeover in one transaction is an interruption like any other. The invariant is looser than P2 in two ways that predate it. It counts whole intervals, so it allows just under 4 blocks, and any link or process fault stops it for all ledgers. The black-box check has the first slack but not the second. |
 | 6a7caed, the allowance in `BoundedWork` | **Weaker than its reason needs; narrowed.** The old limit was wrong for a finite backlog, and an endless loop still fails. But each completed call exempted three messages on every link, whatever their ledger, so one ledger's traffic could hide another's excess. A call now exempts only messages of its own ledger. Seed 2083766 passes that, and `SimulatedNetworkTest` pins both limits; no test had shown that the check can fail. |
 | b1b45d9, the tests' collector flag | No limit, timing or workload changed. |
+| 29b9327, the narrowed `BoundedWork` | At least as strict as 6a7caed: a sum of excesses per ledger is never below the excess of the sums. The limit of 3,000 is unchanged. |
+| 01207ab, d63502b, 1b772ea, the lab's [faster final check](final-check.md) | As strict for a stale or truncated history. Every page passes the SDK's `verifyRead`, which fixes the entry count by the proven state, and only a last page at or after the probe ends an audit. Skipping a fee history counts its inflow as 0, which excuses nothing. `isAtOrAfter` had no test; `FinalCheckTest` now has it, and stale and truncated certified pages. Two differences remain. Each wallet is read from one replica, so of two certified forks in one epoch the check may see either, and no longer always the operator's. And a wrong entry saved after the probe may show only in the ledger's closing total. Neither version requires the operator itself to serve a history. |
 
 ## Review of protocol changes
 
@@ -166,6 +168,9 @@ Other observations:
 | e5bd236, staggered rotations | Safe: only timing changes. The handover waits at most 15 ticks and half a block, within the 30 that members allow. |
 | 1d86259, a convicted member's vote | Safe. It removes one trigger of the locked path; the operator's request and the member's own timer remain. |
 | 85022d9, expiry from a cached read | Safe. Chain heights never decrease along the saved history, so any saved header past the expiry excludes a later entry, however old the read is. |
+| 39cdf19, the peer throttle | Safe. A connection's frames keep their order, also when its peer changes class, and a close discards them and reports a reset. Newcomers, convicted members and deposed operators are exempt while their epoch is current or pending, which covers syncs, reports and claims. Two honest cases are delayed. A node whose chain view lags throttles newly seated peers until it has their block, which their heartbeats still make it fetch. A former member's history gets at most a tenth of the core loop, and an answer later than 2 ticks counts only in one of that peer's later turns. The simulator has no throttle, so only runs of real processes cover this. |
+| 8bed1f4, the chain's full collections | Safe. A pause delays a block, and the chain makes no catch-up blocks. The limit follows the live heap, so collections cannot repeat without 64 MiB of new garbage. |
+| f7b2f4b, `SubmissionWindow` | No fault found. A permit is released on each failure at the operator and on completion, and a grant to a finished call returns it at once. While calls wait, either the window is full or a grant is scheduled. A waiting call keeps its deadline and escalates as a refused one does: after a block, and 64 a block. That gives a censor nothing that `OVERLOADED` did not. |
 
 ## Faults found by reading the code
 
