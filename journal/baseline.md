@@ -122,3 +122,23 @@ Both versions keep 11 to 12 cores busy there, so this figure mostly reflects the
 
 Above 32,000/s the p99 is not monotonic: run 2 exceeded 1 s at 32,000/s and met it at 48,000/s. The document counts only the
 rates before the first miss. In run 1 the generator again lagged, by 492 ms at 40,000/s and 1,499 ms at 44,000/s.
+
+## Age
+
+`baseline` has neither `tarnwell-lab age` nor rotation, so a newcomer's first vote cannot be compared.
+`benchmarks/time-restart` uses what both versions have. It makes 500,173 transfers among the 500,000 wallets of one ledger at
+8,000/s, reads, checks, stops and restarts. The baseline's `cluster up` could not load the lab's node class, so its
+`bin/tarnwell` got `$build_directory/lab/*` on the class path; nothing else differs from the tag. The runs alternated on 16
+cores, and the checker passed in each.
+
+| | `baseline` run 1 | run 2 | run 3 | `d806061` run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| restart to a verified balance, s | 13.9 | 12.8 | 11.6 | 6.9 | 6.3 | 6.2 |
+| later `wallet balance`, median of 3, s | 1.32 | 1.03 | 1.01 | 1.18 | 1.02 | 0.99 |
+| read p99, ms | 15.4 | 13.8 | 13.7 | 17.3 | 15.3 | 16.0 |
+| allocated bytes per transfer on one node | 1,224 | 1,217 | 1,213 | 954 | 955 | 950 |
+| largest node, MiB | 695 | 700 | 691 | 740 | 732 | 718 |
+
+The restart takes half as long and the data is 22% smaller. Reads did not gain: their p99 was about 2 ms higher in each pair,
+and nodes use about 5% more memory. The bytes include the genesis wallets and three nearly idle ledgers. The page cache was
+warm. `baseline` was not run at 10 million entries, where filling the ledger alone takes over 10 minutes per run.
