@@ -65,9 +65,16 @@ public final class LoadShard implements AutoCloseable {
   private static final int DRAIN_BLOCKS = 40;
 
   /**
-   * Signing dominates a generator thread, which sustains well above this many operations a second.
+   * Signing dominates a generator thread, which sustains this many operations a second if the
+   * senders' keys are cached.
    */
   private static final int OPERATIONS_PER_THREAD = 12_000;
+
+  /**
+   * With millions of wallets and hundreds of nodes, most transfers also derive a key and send a
+   * batch. One thread then fell behind at 5,800 transfers a second (journal/commit-speed.md).
+   */
+  private static final int MIN_THREADS = 4;
 
   /**
    * These threads verify the answers. With hundreds of ledgers few answers share a certificate, so
@@ -135,8 +142,10 @@ public final class LoadShard implements AutoCloseable {
             .orElseThrow();
     int coreCount = Runtime.getRuntime().availableProcessors();
     threadCount =
-        Math.clamp(
-            (long) Math.ceil(peakRate / shard.count() / OPERATIONS_PER_THREAD), 1, coreCount);
+        Math.min(
+            coreCount,
+            Math.max(
+                MIN_THREADS, (int) Math.ceil(peakRate / shard.count() / OPERATIONS_PER_THREAD)));
     int ioThreadCount = Math.min(coreCount, Math.max(MIN_IO_THREADS, 2 * threadCount));
     NetworkDescriptor descriptor = shared.cluster().getNetwork();
     transport =
