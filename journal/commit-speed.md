@@ -30,7 +30,7 @@ Then 400 operators at 20,000/s:
 | 8 | [Delivery tags](delivery-macs.md); cached operator keys; interval 55% plus all queueing delay; fairer core loop | 210 | 322 |
 | 9 | `d92fa53`; the busiest operators on the machines that measured fastest | 204 | 304 |
 | 10 | `a147ef7`, with [socket threads and a parallel collector](#the-busiest-node) on large machines; other machines, assigned by ledger size; one operator on 30 quorums; 60 s | 224 | 456 |
-| 11 | `04dc545`; operators placed [by expected load](final-check.md) on machines ranked by `openssl speed`; 8 verifying threads per shard in place of 2; one shard's figures | 216 | 338 |
+| 11 | `04dc545`; operators placed [by expected load](placement.md) on machines ranked by `openssl speed`; 8 verifying threads per shard in place of 2; one shard's figures | 216 | 338 |
 
 Row 10 is worse at the same server CPU per transfer, 6.8 ms. It changes too much to name one cause. The median one-core
 machine was 56% busy in place of 46%, a few lost up to 19% to steal time, and the worst ledger and most unanimity timeouts
