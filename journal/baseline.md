@@ -51,8 +51,8 @@ One run of `60fa96f` with 1000:15 3000:15 6000:10 and 12 s per further rate had 
 ## peak.json as 400 processes
 
 `baseline` ran once, at 100/s. After 20 s it had offered 2,008 transfers and had 2,636 operations in flight, and then the
-load generator ran out of file descriptors. It was not repeated. `a147ef7` used the ramp of
-[docs/performance.md](../docs/performance.md#one-machine); cells are as above.
+load generator ran out of file descriptors. `a147ef7` used the ramp 500:15 1000:15 2000:12 and then 15 s per rate; cells are
+as above.
 
 | `a147ef7` | 1,000/s | 2,000/s | 3,000/s | 4,000/s | 5,000/s | 7,000/s | completed/s at 7,000/s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -61,6 +61,39 @@ load generator ran out of file descriptors. It was not repeated. `a147ef7` used 
 | run 3 | 680, 14.2 | 753, 8.4 | 907, 6.6 | 951, 5.3 | 1,049, 4.6 | 1,348, 3.7 | 6,774 |
 
 The servers used 25 cores at 7,000/s; the ramp ended before saturation. The largest node had 290 MiB.
+
+Later, `baseline` alternated with `543c651` three times. With the ramp 25:20 50:20 100:30, `baseline` kept up in each run: it
+never showed more than 12 operations in flight. So its first failure came from the cold start. But no run finished the final check
+before the timeout of 270 s, and each time the load generator was out of file descriptors when it was stopped. So there is no
+report and no verdict, and higher rates were not tried. Start, 4,600 transfers and the unfinished check took 7,089 to 7,695
+CPU seconds; a whole run of `543c651`, with over 600,000 transfers, took 5,179 to 5,562.
+
+`543c651` used the ramp of [docs/performance.md](../docs/performance.md#one-machine). Cells are completed/s, p99 in ms and server
+CPU in ms per transfer. A p99 is unbounded once over 1% of the arrivals are not sent. The checker passed in each run.
+
+| offered/s | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| 1,000 | 975; 665; 13.9 | 976; 693; 13.8 | 976; 670; 13.4 |
+| 2,000 | 1,939; 798; 8.6 | 1,922; 848; 9.0 | 1,944; 715; 8.2 |
+| 3,000 | 2,926; 868; 6.5 | 2,929; 873; 6.5 | 2,931; 836; 6.3 |
+| 4,000 | 3,876; 922; 5.5 | 3,918; 938; 5.6 | 3,905; 915; 5.3 |
+| 5,000 | 4,731; 1,419; 5.0 | 4,859; 1,308; 4.9 | 4,905; 963; 4.5 |
+| 7,000 | 6,683; 1,790; 3.9 | 5,557; 8,421; 4.5 | 6,697; 1,554; 3.7 |
+| 9,000 | 8,286; 2,984; 3.2 | 6,804; unbounded; 3.8 | 7,497; 8,520; 3.4 |
+| 11,000 | 9,146; 6,320; 3.1 | 8,162; unbounded; 3.1 | 7,711; unbounded; 3.3 |
+| 13,000 | 8,845; 8,471; 3.0 | 8,818; unbounded; 2.9 | 8,556; unbounded; 3.0 |
+| 16,000 | 9,115; unbounded; 2.9 | 8,983; unbounded; 2.8 | 8,146; unbounded; 3.1 |
+| median node; largest, MiB | 161; 300 | 162; 291 | 162; 293 |
+| takeovers | 0 | 0 | 1, blameless |
+
+The machine saturates at 8,500 to 9,100/s, with 25 to 28 cores in the servers and 2 to 3 in the generator. Three things are
+unexplained:
+
+- Run 2 fell behind at 7,000/s, where all three runs of `a147ef7` kept up. Only this ramp goes on to an overload, and
+  [the submission window](overload.md#starved-submissions) is new, but neither was tested by itself here.
+- In run 1 the generator lagged by 1.5 s at 11,000/s and 11 s at 16,000/s, so the servers saw less than the offered rate.
+- Run 3's takeover had an outage of 0.1 blocks. Its logs were not kept, so we do not know whether the cold start or the overload
+  caused it.
 
 ## efficiency.json against later versions
 
