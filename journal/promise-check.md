@@ -40,8 +40,21 @@ audit. Seed 242767039 ran with `peer_threads` set to 2.
 | b2fd8d4 | 729289425 | 28 | 69 | 76,192 | 785 | 13 | 275 |
 | a147ef7 | 242767039 | 20 | 41 | 54,391 | 446 | 17 | 212 |
 | 9642d1f | 220566550 | 45 | 91 | 122,011 | 1,284 | 13 | 925 ([the chain's garbage](#memory)) |
+| 232cfa5 | 599794482 | 60 | 135 | 161,698 | 2,346 | 14 | 297 |
 
 Recovery counts from the end of a round's faults until every ledger with wallets saves a read.
+
+The last run is the soak of the final server code. Its four recoveries of over 10 blocks each followed a rolled-back or
+corrupted disk beside another fault, which fits the long report window. Latency includes the faults, and did not drift.
+Memory and disk use rose throughout, and the run does not show where memory levels off: no node stayed up for 14 minutes.
+
+| Quarter of the rounds | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Median of the rounds' p50 (ms) | 19 | 30 | 21 | 15 |
+| Median of the rounds' p99 (s) | 10.0 | 12.1 | 9.3 | 8.0 |
+| Largest p99 (s) | 45.4 | 46.9 | 39.9 | 21.2 |
+| Largest RSS (MiB) | 185 | 231 | 248 | 297 |
+| Largest disk use (MiB) | 115 | 216 | 310 | 587 |
 
 ### Slow recoveries
 
@@ -119,6 +132,15 @@ checker only observes there (`--shared`). Faults came from outside, on a fixed s
 | Commit | Seed | Minutes | Requests | Takeovers | Slowest wait, fault included (blocks) | Result |
 | --- | --- | --- | --- | --- | --- | --- |
 | cc51054 | 418207733 | 19 | 51,414 | 158 | 11 | 26 transfers missed P2's deadline; every other check and the audit passed. |
+| 4e1358d | 644995778 | 7 | 18,349 | 65 | 5 | Every check and the audit passed. |
+
+**The second run was shortened**, from 16 minutes, because idle time had used most of its machine budget. It has the final
+server code, and network seed 660338494. It kept the three cheaters, the three disk faults, the slow disks with power loss
+on five nodes, 1% and 15% loss, one one-way partition, power loss of everything during a two-way partition, five full disks,
+five paused nodes, and clock steps of -24 h on five nodes and +4 h on the chain. It omitted the other partitions, including
+the chain's, the 10% loss, power loss of single machines, and the chain's full disk. Both partitions were listed for P2.
+One of the five full disks halted its node, which restarted normally. Peak RSS was 608 to 648 MiB, with a pre-touched heap
+of 512 MiB. The rest of this section concerns the first run.
 
 **P2 was overstated.** During a partition of 10 operators from the other 10, takeovers gathered each ledger's replicas on
 one side. Ledgers on both sides then saved updates, and the 26 transfers between them stayed open for 4 to 8 blocks. All
@@ -249,3 +271,4 @@ ledger within the 8 blocks of the flood. With the fix the ledger keeps its first
   turn a takeover into a long outage, and a dishonest operator could still do it, so the client's look-up stays the rule.
 - The peer port evicts the oldest of 512 unauthenticated connections, so a fast flood can delay new links. Established
   links are unaffected.
+- The full schedule on separate machines has not been repeated on the final code; only the shortened one has.
