@@ -47,6 +47,7 @@ Recovery counts from the end of a round's faults until every ledger with wallets
 The last run is the soak of the final server code. Its four recoveries of over 10 blocks each followed a rolled-back or
 corrupted disk beside another fault, which fits the long report window. Latency includes the faults, and did not drift.
 Memory and disk use rose throughout, and the run does not show where memory levels off: no node stayed up for 14 minutes.
+RSS is measured after each round; a sample every 30 s once saw 313 MiB, for the chain 42 s after a restart.
 
 | Quarter of the rounds | 1 | 2 | 3 | 4 |
 | --- | --- | --- | --- | --- |
