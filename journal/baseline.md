@@ -89,11 +89,26 @@ CPU in ms per transfer. A p99 is unbounded once over 1% of the arrivals are not 
 The machine saturates at 8,500 to 9,100/s, with 25 to 28 cores in the servers and 2 to 3 in the generator. Three things are
 unexplained:
 
-- Run 2 fell behind at 7,000/s, where all three runs of `a147ef7` kept up. Only this ramp goes on to an overload, and
-  [the submission window](overload.md#starved-submissions) is new, but neither was tested by itself here.
+- Run 2 fell behind at 7,000/s, where all three runs of `a147ef7` kept up. The next table rules out
+  [the submission window](overload.md#starved-submissions).
 - In run 1 the generator lagged by 1.5 s at 11,000/s and 11 s at 16,000/s, so the servers saw less than the offered rate.
 - Run 3's takeover had an outage of 0.1 blocks. Its logs were not kept, so we do not know whether the cold start or the overload
   caused it.
+
+`bae0482` then alternated with and without the window (`MIN_LIMIT` at its maximum), on another such machine and with the
+steeper ramp 500:15 1000:10 3000:10 5000:12 7000:15 9000:12. All six runs passed. Cells list the three runs.
+
+| offered/s | without: completed/s | p99 ms | with: completed/s | p99 ms |
+| --- | --- | --- | --- | --- |
+| 1,000 | 989, 990, 993 | 797, 816, 924 | 993, 990, 942 | 1,138, 1,011, 1,937 |
+| 3,000 | 2,662, 2,718, 2,639 | 2,096, 1,803, 2,396 | 2,459, 2,849, 2,503 | 2,773, 906, 3,232 |
+| 5,000 | 4,446, 3,349, 4,431 | 2,961, 13,304, 4,686 | 4,332, 4,842, 4,408 | 5,198, 1,001, 5,784 |
+| 7,000 | 5,589, 5,304, 5,479 | 14,590, unbounded, 10,641 | 6,072, 6,507, 5,775 | 8,774, 1,979, 11,469 |
+
+Both versions fall behind, and the window completes more at 7,000/s. Its three runs are worse at 1,000/s, where their
+servers also used more CPU during the cold start; we did not find out why. Five of the six runs missed 1 s at 3,000/s, far
+from the series above. The warm-up was shorter and the virtual CPUs waited 171 to 349 s per run for the host, and we did not
+separate the two.
 
 ## efficiency.json against later versions
 
