@@ -66,13 +66,20 @@ class SchemaDocumentTest {
         if (type == Address.class) {
           text.append("In JSON, one bech32m string.\n\n");
         }
-        text.append(
-            record.getFields().isEmpty() ? "No fields.\n" : "| field | type |\n| --- | --- |\n");
+        boolean isExtensible = record.getFields().stream().anyMatch(Shape.Field::extension);
+        String columns =
+            isExtensible
+                ? "| field | type | since |\n| --- | --- | --- |\n"
+                : "| field | type |\n| --- | --- |\n";
+        text.append(record.getFields().isEmpty() ? "No fields.\n" : columns);
         for (Shape.Field field : record.getFields()) {
           text.append(
-              "| `%s` | `%s%s` |\n"
+              "| `%s` | `%s%s` |%s\n"
                   .formatted(
-                      field.name(), describeShape(field.shape()), field.nullable() ? "?" : ""));
+                      field.name(),
+                      describeShape(field.shape()),
+                      field.nullable() ? "?" : "",
+                      isExtensible ? (field.extension() ? " 2 |" : " 1 |") : ""));
         }
       }
       case Shape.UnionShape union -> {

@@ -139,7 +139,7 @@ class OpenApiTest {
           }
           for (Shape.Field field : record.getFields()) {
             properties.put(field.name(), describeShape(field.shape()));
-            if (!field.nullable()) {
+            if (!field.isOptional()) {
               required.add(field.name());
             }
           }

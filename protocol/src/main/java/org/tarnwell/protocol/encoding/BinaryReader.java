@@ -8,6 +8,9 @@ import java.util.Objects;
  * input.
  */
 public final class BinaryReader {
+  private static final int NO_PREFIX = -1;
+  private static final byte[] DEFAULT_EXTENSION = new byte[1024];
+
   private final byte[] array;
   private final int limit;
   private int position;
@@ -70,6 +73,32 @@ public final class BinaryReader {
 
   public void leaveRecord() {
     depth--;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  /** Starts a record that has {@link Since} components. Returns the offset of its prefix, or -1. */
+  public int beginExtensible() {
+    return position < limit && array[position] == Encoding.EXTENSION_PREFIX
+        ? position++
+        : NO_PREFIX;
+  }
+
+  /** Returns the reader of the extension fields: this one, or one that yields their defaults. */
+  public BinaryReader getExtensionReader(int prefixOffset) {
+    return prefixOffset == NO_PREFIX
+        ? new BinaryReader(DEFAULT_EXTENSION, 0, DEFAULT_EXTENSION.length)
+        : this;
+  }
+
+  public void endExtensible(int prefixOffset, int extensionOffset) {
+    if (prefixOffset != NO_PREFIX
+        && Encoding.isPrefixRedundant(array, prefixOffset, extensionOffset, position)) {
+      throw new MalformedException(
+          "record has prefix 0x82, but all its format 2 fields are defaults");
+    }
   }
 
   private int consumeBytes(int count) {

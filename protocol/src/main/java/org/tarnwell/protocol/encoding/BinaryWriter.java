@@ -86,4 +86,18 @@ public final class BinaryWriter {
     length = offset + count;
     return offset;
   }
+
+  /** Starts a record that has {@link Since} components. Returns the offset of its prefix. */
+  public int beginExtensible() {
+    writeByte(Encoding.EXTENSION_PREFIX);
+    return length - 1;
+  }
+
+  /** Removes the prefix and the extension fields if the record has a format 1 encoding. */
+  public void endExtensible(int prefixOffset, int extensionOffset) {
+    if (Encoding.isPrefixRedundant(array, prefixOffset, extensionOffset, length)) {
+      length = extensionOffset - 1;
+      System.arraycopy(array, prefixOffset + 1, array, prefixOffset, length - prefixOffset);
+    }
+  }
 }

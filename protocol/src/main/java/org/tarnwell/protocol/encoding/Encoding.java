@@ -11,6 +11,9 @@ public final class Encoding {
   /** The maximum number of records nested in one another. */
   public static final int MAX_DEPTH = 32;
 
+  /** The first byte of a record that includes its {@link Since} components. */
+  static final byte EXTENSION_PREFIX = (byte) 0x82;
+
   private static final ThreadLocal<BinaryWriter> WRITER =
       ThreadLocal.withInitial(BinaryWriter::new);
 
@@ -56,5 +59,19 @@ public final class Encoding {
       throw new MalformedException(
           "invalid " + type.getSimpleName() + ": " + exception.getMessage(), exception);
     }
+  }
+
+  /**
+   * Returns whether a prefixed record must use the format 1 form instead: its extension fields are
+   * defaults, which encode to zeros, and that form would not itself start with the prefix.
+   */
+  static boolean isPrefixRedundant(
+      byte[] array, int prefixOffset, int extensionOffset, int endOffset) {
+    for (int offset = extensionOffset; offset < endOffset; offset++) {
+      if (array[offset] != 0) {
+        return false;
+      }
+    }
+    return array[prefixOffset + 1] != EXTENSION_PREFIX;
   }
 }

@@ -257,6 +257,9 @@ final class JsonReader {
       }
     }
     for (int index = 0; index < values.length; index++) {
+      if (values[index] == null) {
+        values[index] = fields.get(index).getDefault();
+      }
       if (values[index] == null && !fields.get(index).nullable()) {
         throw new IllegalArgumentException(
             "missing property " + quoteText(fields.get(index).name()));

@@ -100,8 +100,10 @@ final class JsonWriter {
       }
       Object component = getComponent(field, value);
       if (component != null) {
-        generator.writeName(field.name());
-        writeValue(field.shape(), component);
+        if (!component.equals(field.getDefault())) {
+          generator.writeName(field.name());
+          writeValue(field.shape(), component);
+        }
       } else if (!field.nullable()) {
         throw new NullPointerException(
             record.getType().getSimpleName() + "." + field.accessor().getName());

@@ -3,6 +3,7 @@ package org.tarnwell.protocol.encoding;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -38,15 +39,22 @@ final class RecordCodecGenerator {
   private static final int STREAM_SLOT = 1;
   private static final int RECORD_SLOT = 2;
   private static final int FIELD_SLOT = 3;
+  private static final int PREFIX_OFFSET_SLOT = 4;
+  private static final int EXTENSION_OFFSET_SLOT = 5;
+  private static final int OUTER_READER_SLOT = 6;
 
   private final RecordShape shape;
   private final ClassDesc recordClass;
   private final ClassDesc codecClass;
 
+  /** The index of the first {@link Since} component, or -1. */
+  private final int extensionIndex;
+
   private RecordCodecGenerator(RecordShape shape) {
     this.shape = shape;
     this.recordClass = describeType(shape.getType());
     this.codecClass = ClassDesc.of(shape.getType().getName().concat("$Codec"));
+    this.extensionIndex = shape.getFields().stream().map(Field::extension).toList().indexOf(true);
   }
 
   /** {@code children} holds one codec per field; those of primitive fields are unused. */
@@ -93,8 +101,12 @@ final class RecordCodecGenerator {
   private void emitWrite(CodeBuilder code) {
     code.aload(RECORD_SLOT).checkcast(recordClass).astore(RECORD_SLOT);
     code.aload(STREAM_SLOT).invokevirtual(WRITER, "enterRecord", MTD_void);
+    emitBeginExtensible(code, WRITER);
     List<Field> fields = shape.getFields();
     for (int index = 0; index < fields.size(); index++) {
+      if (index == extensionIndex) {
+        emitStoreOffset(code, WRITER, "getLength", EXTENSION_OFFSET_SLOT);
+      }
       Field field = fields.get(index);
       String name = field.accessor().getName();
       ClassDesc type = describeType(field.accessor().getReturnType());
@@ -125,15 +137,25 @@ final class RecordCodecGenerator {
           .invokevirtual(CODEC, "writeValue", WRITE_VALUE)
           .labelBinding(end);
     }
+    emitEndExtensible(code, WRITER);
     code.aload(STREAM_SLOT).invokevirtual(WRITER, "leaveRecord", MTD_void).return_();
   }
 
   private void emitRead(CodeBuilder code) {
     code.aload(STREAM_SLOT).invokevirtual(READER, "enterRecord", MTD_void);
+    emitBeginExtensible(code, READER);
+    code.aload(STREAM_SLOT).astore(OUTER_READER_SLOT);
     code.new_(recordClass).dup();
     List<Field> fields = shape.getFields();
     ClassDesc[] types = new ClassDesc[fields.size()];
     for (int index = 0; index < types.length; index++) {
+      if (index == extensionIndex) {
+        emitStoreOffset(code, READER, "getPosition", EXTENSION_OFFSET_SLOT);
+        code.aload(STREAM_SLOT)
+            .iload(PREFIX_OFFSET_SLOT)
+            .invokevirtual(READER, "getExtensionReader", MethodTypeDesc.of(READER, CD_int))
+            .astore(STREAM_SLOT);
+      }
       Field field = fields.get(index);
       types[index] = describeType(field.accessor().getReturnType());
       if (types[index].isPrimitive()) {
@@ -155,7 +177,26 @@ final class RecordCodecGenerator {
           .labelBinding(end);
     }
     code.invokespecial(recordClass, INIT_NAME, MethodTypeDesc.of(CD_void, types));
+    code.aload(OUTER_READER_SLOT).astore(STREAM_SLOT);
+    emitEndExtensible(code, READER);
     code.aload(STREAM_SLOT).invokevirtual(READER, "leaveRecord", MTD_void).areturn();
+  }
+
+  private void emitBeginExtensible(CodeBuilder code, ClassDesc stream) {
+    if (extensionIndex >= 0) {
+      emitStoreOffset(code, stream, "beginExtensible", PREFIX_OFFSET_SLOT);
+    }
+  }
+
+  private void emitEndExtensible(CodeBuilder code, ClassDesc stream) {
+    if (extensionIndex >= 0) {
+      code.aload(STREAM_SLOT).iload(PREFIX_OFFSET_SLOT).iload(EXTENSION_OFFSET_SLOT);
+      code.invokevirtual(stream, "endExtensible", MethodTypeDesc.of(CD_void, CD_int, CD_int));
+    }
+  }
+
+  private static void emitStoreOffset(CodeBuilder code, ClassDesc stream, String method, int slot) {
+    code.aload(STREAM_SLOT).invokevirtual(stream, method, MethodTypeDesc.of(CD_int)).istore(slot);
   }
 
   private void emitLoadChild(CodeBuilder code, int index) {

@@ -46,8 +46,21 @@ public sealed interface Shape {
   /** A sealed interface, with nested sealed interfaces flattened to their records. */
   record UnionShape(Class<?> type, List<RecordShape> variants) implements Shape {}
 
-  /** A record component; {@code name} is its JSON property name. */
-  record Field(String name, Shape shape, boolean nullable, Method accessor) {}
+  /**
+   * A record component; {@code name} is its JSON property name. An {@code extension} is annotated
+   * with {@link Since}.
+   */
+  record Field(String name, Shape shape, boolean nullable, boolean extension, Method accessor) {
+    /** Returns whether a JSON document may omit the property. */
+    public boolean isOptional() {
+      return nullable || extension;
+    }
+
+    /** Returns the value of an omitted property, or null if it is nullable or required. */
+    public @Nullable Object getDefault() {
+      return extension && !nullable ? Shapes.getDefault(shape) : null;
+    }
+  }
 
   /** A record. Fields resolve on first use, which permits recursive types. */
   final class RecordShape implements Shape {

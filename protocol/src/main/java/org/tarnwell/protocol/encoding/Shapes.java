@@ -128,9 +128,55 @@ final class Shapes {
               toSnakeCase(component.getName()),
               resolveType(component.getGenericType()),
               nullable,
+              component.isAnnotationPresent(Since.class),
               accessor));
     }
+    checkExtensions(type, fields);
     return List.copyOf(fields);
+  }
+
+  private static void checkExtensions(Class<?> type, List<Field> fields) {
+    int firstIndex = (int) fields.stream().takeWhile(field -> !field.extension()).count();
+    for (Field field : fields.subList(firstIndex, fields.size())) {
+      if (!field.extension() || (!field.nullable() && field.getDefault() == null)) {
+        throw new IllegalStateException(
+            "component="
+                + field.name()
+                + " of type="
+                + type.getName()
+                + " must be @Since, and be nullable or have a default");
+      }
+    }
+    if (firstIndex < fields.size() && (firstIndex == 0 || !hasSmallFirstByte(fields.getFirst()))) {
+      throw new IllegalStateException(
+          "type="
+              + type.getName()
+              + " cannot have @Since components: its first byte in format 1 may be 0x82");
+    }
+  }
+
+  private static boolean hasSmallFirstByte(Field field) {
+    return field.nullable()
+        || switch (field.shape()) {
+          case RecordShape record ->
+              !record.getFields().isEmpty() && hasSmallFirstByte(record.getFields().getFirst());
+          case UnionShape _ -> true;
+          default -> getDefault(field.shape()) != null;
+        };
+  }
+
+  /** Returns the value that encodes to zero bytes only, or null if {@code shape} has no default. */
+  static @Nullable Object getDefault(Shape shape) {
+    return switch (shape) {
+      case Scalar.BOOLEAN -> false;
+      case Scalar.INT -> 0;
+      case Scalar.LONG -> 0L;
+      case Scalar.STRING -> "";
+      case Scalar.BYTES -> Bytes.EMPTY;
+      case ListShape _ -> List.of();
+      case EnumShape enumeration -> enumeration.constants().getFirst();
+      default -> null;
+    };
   }
 
   static String toSnakeCase(String name) {

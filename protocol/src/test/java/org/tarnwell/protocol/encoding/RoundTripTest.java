@@ -15,7 +15,7 @@ class RoundTripTest {
 
   static Stream<Class<?>> listTypes() throws Exception {
     return Stream.concat(
-        Stream.of(Samples.Everything.class, Samples.Node.class),
+        Stream.of(Samples.Everything.class, Samples.Node.class, Samples.NestedExtended.class),
         ProtocolTypes.listTypes().stream());
   }
 

@@ -40,6 +40,14 @@ final class Samples {
 
   record Text(String value) {}
 
+  record Extended(
+      int count,
+      @Since(2) long amount,
+      @Since(2) @Nullable Hash hash,
+      @Since(2) List<String> names) {}
+
+  record NestedExtended(Extended inner, @Since(2) boolean flag) {}
+
   record Everything(
       boolean flag,
       int count,
