@@ -25,6 +25,7 @@ import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
@@ -295,6 +296,12 @@ public final class Node implements NodeEvents {
   public boolean resignLedger(int ledger) {
     Replica replica = replicas.get(ledger);
     return replica != null && replica.resignLedger();
+  }
+
+  @Override
+  public NodeQueries getQueries() {
+    return new NodeInspector(
+        chain, ledger -> replicas.containsKey(ledger) ? replicas.get(ledger).findLedger() : null);
   }
 
   @Override

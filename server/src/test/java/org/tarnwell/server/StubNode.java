@@ -3,22 +3,25 @@ package org.tarnwell.server;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** A state machine that records its inputs and answers calls as a test directs. */
-final class StubNode implements NodeEvents {
+final class StubNode implements NodeEvents, NodeQueries {
   static final byte[] STARTED_KEY = {1};
 
   final NodeSettings settings;
@@ -28,6 +31,10 @@ final class StubNode implements NodeEvents {
   final List<LedgerCall> calls = new CopyOnWriteArrayList<>();
   volatile List<Update> genesis;
   volatile boolean hadState;
+  volatile long forkHeight;
+  volatile BiFunction<PublicKey, PublicKey, ReadAccess> readPolicy =
+      (wallet, key) -> wallet.equals(key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
+  volatile PublicKey auditor;
   volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
   volatile BiConsumer<LedgerCall, Consumer<Answer>> callHandler =
       (_, reply) -> reply.accept(new Answer.UpdatePage(List.of()));
@@ -70,6 +77,31 @@ final class StubNode implements NodeEvents {
   @Override
   public boolean resignLedger(int ledger) {
     return ledger == 7;
+  }
+
+  @Override
+  public NodeQueries getQueries() {
+    return this;
+  }
+
+  @Override
+  public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
+    return readPolicy.apply(wallet, key);
+  }
+
+  @Override
+  public boolean isAuditor(PublicKey key) {
+    return key.equals(auditor);
+  }
+
+  @Override
+  public List<SignedBlock> listBlocks(long fromHeight) {
+    return blocks.stream().skip(fromHeight - 1).limit(8).toList();
+  }
+
+  @Override
+  public long getForkHeight() {
+    return forkHeight;
   }
 
   @Override

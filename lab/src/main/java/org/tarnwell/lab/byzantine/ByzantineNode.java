@@ -15,6 +15,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.Node;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
@@ -108,6 +109,11 @@ public final class ByzantineNode implements NodeEvents {
   @Override
   public NodeStatus getStatus() {
     return node.getStatus();
+  }
+
+  @Override
+  public NodeQueries getQueries() {
+    return node.getQueries();
   }
 
   private <T> @Nullable T applyFilters(T value, BiFunction<Attack, T, @Nullable T> filter) {

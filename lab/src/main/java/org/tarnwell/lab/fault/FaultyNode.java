@@ -13,6 +13,7 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
@@ -152,5 +153,10 @@ final class FaultyNode implements NodeEvents {
   @Override
   public NodeStatus getStatus() {
     return node.getStatus();
+  }
+
+  @Override
+  public NodeQueries getQueries() {
+    return node.getQueries();
   }
 }

@@ -27,8 +27,8 @@ import org.tarnwell.replication.storage.Table;
 
 /** A node's durable copy of the chain's records, built from verified blocks. */
 public final class ChainView implements ChainReader {
-  /** How many blocks are kept for peers that cannot reach the chain. */
-  private static final int RELAY_BLOCKS = 128;
+  /** How many blocks are kept, for peers that cannot reach the chain and for its recovery. */
+  private static final int RELAY_BLOCKS = 8640;
 
   private static final int MAX_CACHED_EPOCHS = 8192;
 
@@ -44,6 +44,7 @@ public final class ChainView implements ChainReader {
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
   private Tip tip;
+  private long forkHeight;
   private long firstTipHeight = Long.MAX_VALUE;
 
   public ChainView(Store store, NodeSettings settings) {
@@ -55,7 +56,7 @@ public final class ChainView implements ChainReader {
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
   }
 
-  /** Applies the block if it is the next one and the chain signed it. Returns whether it did. */
+  /** Applies the block if it is the tip's child and the chain signed it. Returns whether it did. */
   public boolean applyBlock(SignedBlock signed) {
     Block block = signed.block();
     if (block.height() != tip.height() + 1) {
@@ -68,6 +69,11 @@ public final class ChainView implements ChainReader {
         .verifySignature(new SignatureCheck(chainKey, hash, signed.signature()))) {
       return false;
     }
+    if (tip.height() > 0 && !block.parent().equals(tip.hash())) {
+      forkHeight = block.height();
+      return false;
+    }
+    forkHeight = 0;
     for (OperatorRecord operator : block.operators()) {
       operators.put(operator.id(), operator);
       rows.putRow(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
@@ -95,6 +101,11 @@ public final class ChainView implements ChainReader {
     tip = new Tip(block.height(), hash, block.poolBalance());
     rows.putRow(Tip.class, Table.BLOCK.createKey(1), tip);
     return true;
+  }
+
+  /** Returns the next height if the chain signed a block there with another parent, or 0. */
+  public long getForkHeight() {
+    return forkHeight;
   }
 
   /** Records that the chain itself has just shown the newest applied block as its tip. */

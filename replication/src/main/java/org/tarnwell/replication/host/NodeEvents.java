@@ -31,4 +31,6 @@ public interface NodeEvents {
   boolean resignLedger(int ledger);
 
   NodeStatus getStatus();
+
+  NodeQueries getQueries();
 }

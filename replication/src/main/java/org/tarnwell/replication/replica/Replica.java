@@ -403,6 +403,11 @@ public final class Replica {
     return provenHeight;
   }
 
+  /** Returns the state at the head, which the caller must not modify. */
+  public @Nullable Ledger findLedger() {
+    return head.findLedger();
+  }
+
   /** Returns an independent copy of the state at the head. */
   public @Nullable Ledger copyLedger() {
     Ledger ledger = head.findLedger();

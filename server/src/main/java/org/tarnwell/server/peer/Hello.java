@@ -15,7 +15,7 @@ public record Hello(int version, PublicKey key, Signature signature) {
   public static final int VERSION = 1;
 
   /** Names both ends of a TLS session, so the signature is useless to a relay in between. */
-  @Domain(60)
+  @Domain(122)
   public record Binding(
       int version, boolean fromDialer, Hash senderCertificate, Hash recipientCertificate) {}
 }

@@ -1,0 +1,28 @@
+package org.tarnwell.replication.host;
+
+import java.util.List;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.PublicKey;
+
+/** What a host may ask a node between events. No query changes the node. */
+public interface NodeQueries {
+  /** Whether a key may read a wallet. */
+  enum ReadAccess {
+    GRANTED,
+    DENIED,
+    /** The node holds no state of the ledger. */
+    UNKNOWN
+  }
+
+  /** Answers as of the ledger's head. */
+  ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key);
+
+  /** Returns whether the network names key as an auditor. */
+  boolean isAuditor(PublicKey key);
+
+  /** Returns a few kept blocks from fromHeight on; none if that block is no longer kept. */
+  List<SignedBlock> listBlocks(long fromHeight);
+
+  /** Returns the height at which the chain signed a block of another branch, or 0. */
+  long getForkHeight();
+}
