@@ -1,0 +1,167 @@
+package org.tarnwell.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.Block;
+
+/**
+ * Starts this build on a network that commit 0acc51e wrote and then killed. WriteFixture.java,
+ * beside the archive, is the scenario.
+ */
+class MigrationIT {
+  private static final Path FIXTURE =
+      CommandRun.ROOT.resolve("cli/src/test/resources/format-1/network.tar.xz");
+
+  /** The fixture's ports are fixed, so concurrent runs on one machine take turns. */
+  private static final Path PORT_LOCK =
+      Path.of("/tmp/tarnwell-migration-" + System.getProperty("user.name") + ".lock");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private TestCluster cluster;
+
+  @Test
+  void networkOfFormat1OpensWholeAndFinishesItsRequests() throws Exception {
+    CommandRun.runProcess(
+            new ProcessBuilder("tar", "-xf", FIXTURE.toString(), "-C", directory.toString()))
+        .requireSuccess();
+    cluster = new TestCluster(directory, LocalCluster.openCluster(directory.resolve("cluster")));
+    try (FileChannel channel = FileChannel.open(PORT_LOCK, CREATE, WRITE);
+        FileLock _ = channel.lock();
+        TestCluster _ = cluster) {
+      cluster.runCluster("up").requireSuccess();
+      finishRequests();
+      requireOldOutcomes();
+      restoreOldBackup();
+      sendNewPayments();
+      requireOldHistories();
+      requireOldReceipts();
+      cluster.requireCleanAudit();
+      try (NetworkClient client = cluster.openClient()) {
+        assertThat(TestCluster.listBlocks(client))
+            .flatMap(Block::operators)
+            .isNotEmpty()
+            .noneMatch(operator -> operator.convicted());
+      }
+    }
+  }
+
+  private void finishRequests() throws Exception {
+    // Signed and stored, but never delivered.
+    sendPayment("carol", "dave", 90, 9).requireSuccess();
+    // Debited, but not credited.
+    cluster.runWallet("status", getKey("alice"), "--id", createId(8)).requireSuccess();
+    // Debited, but not paid out.
+    cluster
+        .runWallet("withdraw", getKey("alice"), "--amount", 700, "--id", createId(7))
+        .requireSuccess();
+    assertThat(cluster.runWallet("account", getKey("alice")).getString("balance")).isEqualTo("700");
+  }
+
+  private void requireOldOutcomes() throws Exception {
+    assertThat(sendPayment("alice", "dave", 200, 2).getString("status")).isEqualTo("completed");
+    assertThat(sendPayment("alice", "bob", 1_000_000, 3).getString("status")).isEqualTo("rejected");
+    assertThat(sendPayment("alice", "unopened", 50, 4).getString("status")).isEqualTo("refunded");
+    cluster
+        .runWallet("withdraw", getKey("bob"), "--amount", 600, "--id", createId(5))
+        .requireSuccess();
+    assertThat(cluster.runWallet("account", getKey("bob")).getString("balance")).isEqualTo("500");
+    assertThat(
+            cluster
+                .runJoined(
+                    List.of("operator", "import", "--json", "--dir", getOperatorDirectory()),
+                    directory.resolve("customers.csv"),
+                    "--ledger",
+                    0)
+                .requireSuccess()
+                .getValue("already_imported"))
+        .isEqualTo(1);
+  }
+
+  private void restoreOldBackup() throws Exception {
+    ManagedProcess node = cluster.processes.getNode(0);
+    node.stopProcess();
+    CommandRun.runMain(
+            "operator",
+            "restore",
+            "--dir",
+            getOperatorDirectory(),
+            directory.resolve("operator-0.zip"))
+        .requireSuccess();
+    cluster.runCluster("up").requireSuccess();
+  }
+
+  private void sendNewPayments() throws Exception {
+    sendPayment("alice", "bob", 10, 100).requireSuccess();
+    sendPayment("bob", "carol", 20, 101).requireSuccess();
+    assertThat(cluster.getBalance(getKey("alice"))).isEqualTo("8006");
+    assertThat(cluster.getBalance(getKey("bob"))).isEqualTo("10789");
+    assertThat(cluster.getBalance(getKey("carol"))).isEqualTo("9708");
+    assertThat(cluster.getBalance(getKey("dave"))).isEqualTo("790");
+  }
+
+  /** Later formats may add properties to an entry, but every old one keeps its value. */
+  private void requireOldHistories() throws Exception {
+    for (String name : List.of("alice", "bob", "carol", "dave")) {
+      String saved = Files.readString(directory.resolve(name + ".history.json"));
+      List<?> expected = (List<?>) new CommandRun(List.of(), 0, saved, "").getValue("entries");
+      CommandRun history = cluster.runWallet("history", getKey(name)).requireSuccess();
+      assertThat(expected).isNotEmpty();
+      for (int index = 0; index < expected.size(); index++) {
+        assertThat(Map.<Object, Object>copyOf((Map<?, ?>) history.getValue("entries", index)))
+            .containsAllEntriesOf((Map<?, ?>) expected.get(index));
+      }
+    }
+  }
+
+  private void requireOldReceipts() {
+    Map.of("first-epoch", "1000", "same-ledger", "200", "second-epoch", "300")
+        .forEach(
+            (name, amount) ->
+                assertThat(
+                        CommandRun.runMain(
+                                "receipt",
+                                "verify",
+                                "--json",
+                                "--network",
+                                cluster.processes.getNetworkFile(),
+                                directory.resolve(name + ".receipt"))
+                            .requireSuccess()
+                            .getString("amount"))
+                    .isEqualTo(amount));
+  }
+
+  private CommandRun sendPayment(String payer, String payee, long amount, int idNumber)
+      throws Exception {
+    String address = cluster.runWallet("address", getKey(payee)).getString("address");
+    return cluster.runWallet(
+        "pay", getKey(payer), "--to", address, "--amount", amount, "--id", createId(idNumber));
+  }
+
+  private Path getKey(String name) {
+    return directory.resolve(name + ".key");
+  }
+
+  private Path getOperatorDirectory() {
+    return cluster.processes.getNode(0).getFiles().directory();
+  }
+
+  private static String createId(int number) {
+    return "00000000-0000-4000-8000-%012d".formatted(number);
+  }
+}
