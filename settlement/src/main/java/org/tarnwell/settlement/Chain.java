@@ -1,7 +1,9 @@
 package org.tarnwell.settlement;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -10,8 +12,10 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -29,6 +33,8 @@ public final class Chain {
 
   /** Whether a restart may have dropped timely transactions that nodes have yet to resubmit. */
   private boolean isMempoolLost;
+
+  private @Nullable NetworkParameters configuredParameters;
 
   private Chain(ChainState state, Signer chainSigner, Verifier verifier) {
     ChainState.Parameters parameters = state.parameters;
@@ -50,7 +56,9 @@ public final class Chain {
 
   /** Returns a chain at height 0; throws IllegalArgumentException if genesis is invalid. */
   public static Chain createChain(Genesis genesis, Signer chainSigner, Verifier verifier) {
-    return new Chain(GenesisLoader.createState(genesis, chainSigner), chainSigner, verifier);
+    Chain chain = new Chain(GenesisLoader.createState(genesis, chainSigner), chainSigner, verifier);
+    chain.configureParameters(genesis.getEffectiveParameters());
+    return chain;
   }
 
   /** Returns the chain that {@link #createSnapshot} saved, with an empty mempool. */
@@ -62,6 +70,11 @@ public final class Chain {
             verifier);
     chain.isMempoolLost = true;
     return chain;
+  }
+
+  /** Makes the next block publish parameters, if they differ from the published ones. */
+  public void configureParameters(NetworkParameters parameters) {
+    configuredParameters = parameters;
   }
 
   /** Returns the state as of the last block. */
@@ -106,7 +119,14 @@ public final class Chain {
             .map(ledger -> ledger.id)
             .toList();
     isMempoolLost = false;
-    Block block = executor.finishBlock(timestampMs, transactions, deferredLedgers);
+    NetworkParameters parameters =
+        Objects.requireNonNullElse(configuredParameters, state.getNetworkParameters());
+    Block block =
+        executor.finishBlock(
+            timestampMs,
+            transactions,
+            deferredLedgers,
+            parameters.equals(state.publishedParameters) ? null : parameters);
     mempool.revalidateEntries();
     return new SignedBlock(block, chainSigner.signDigest(state.getLastBlockHash()));
   }
@@ -131,7 +151,8 @@ public final class Chain {
       replayTransaction(transaction, block.height());
     }
     Block replayed =
-        executor.finishBlock(block.timestampMs(), block.transactions(), block.deferredLedgers());
+        executor.finishBlock(
+            block.timestampMs(), block.transactions(), block.deferredLedgers(), block.parameters());
     if (!replayed.equals(block)) {
       throw new IllegalStateException(
           "replay diverged: expected " + block + ", actual " + replayed);
@@ -172,7 +193,9 @@ public final class Chain {
         state.poolBalance,
         parameters.totalSupply(),
         state.sumAccountBalances(),
-        state.sumStakeBalances());
+        state.sumStakeBalances(),
+        state.burned,
+        state.getNetworkParameters());
   }
 
   public ChainFact.@Nullable Route findRoute(int ledger) {
@@ -198,8 +221,24 @@ public final class Chain {
 
   public ChainFact.Account getAccount(PublicKey key) {
     AccountState account = state.getAccount(key);
+    OperatorRecord operator = state.findOperatorByKey(key);
+    List<StakeRecord> stakes =
+        operator == null
+            ? List.of()
+            : state.ledgers.stream()
+                .flatMap(ledger -> ledger.listStakes().stream())
+                .filter(stake -> stake.operator() == operator.id())
+                .toList();
     return new ChainFact.Account(
-        state.getHeight(), key, account.balance(), account.nonce(), state.findOperatorByKey(key));
+        state.getHeight(), key, account.balance(), account.nonce(), operator, stakes);
+  }
+
+  public ChainFact.OrderStatus getOrderStatus(PublicKey account, UUID id) {
+    AppliedOrder order = state.appliedOrders.get(new AppliedOrder.Key(account, id));
+    return order == null
+        ? new ChainFact.OrderStatus(state.getHeight(), account, id, 0, null)
+        : new ChainFact.OrderStatus(
+            state.getHeight(), account, id, order.appliedAt(), order.instruction());
   }
 
   public ChainFact.Payout getPayout(int ledger, Hash entryHash) {

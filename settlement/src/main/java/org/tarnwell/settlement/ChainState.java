@@ -15,6 +15,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.StakeEvent;
@@ -25,6 +26,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.encoding.Since;
 
 /** The chain's accounts, registry, ledgers and pool, and the changes of the block in progress. */
 final class ChainState implements ChainRecords {
@@ -43,7 +45,10 @@ final class ChainState implements ChainRecords {
       List<AccountState> accounts,
       List<OperatorRecord> operators,
       List<LedgerState.Snapshot> ledgers,
-      List<VaultEvent> genesisVaultEvents) {}
+      List<VaultEvent> genesisVaultEvents,
+      @Since(2) @Nullable NetworkParameters networkParameters,
+      @Since(2) long burned,
+      @Since(2) List<AppliedOrder> appliedOrders) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -52,7 +57,12 @@ final class ChainState implements ChainRecords {
   final List<LedgerState> ledgers = new ArrayList<>();
   final List<TakeoverOutcome> blockOutcomes = new ArrayList<>();
   final List<StakeEvent> blockStakeEvents = new ArrayList<>();
+  final Map<AppliedOrder.Key, AppliedOrder> appliedOrders = new LinkedHashMap<>();
   long poolBalance;
+  long burned;
+
+  /** Null until the first block of format 2. */
+  @Nullable NetworkParameters publishedParameters;
 
   private final Map<PublicKey, AccountState> accounts = new TreeMap<>();
   private final Map<PublicKey, Integer> operatorIds = new HashMap<>();
@@ -75,6 +85,9 @@ final class ChainState implements ChainRecords {
     state.height = snapshot.height();
     state.lastBlockHash = snapshot.lastBlockHash();
     state.poolBalance = snapshot.poolBalance();
+    state.burned = snapshot.burned();
+    state.publishedParameters = snapshot.networkParameters();
+    snapshot.appliedOrders().forEach(order -> state.appliedOrders.put(order.key(), order));
     snapshot.accounts().forEach(state::putAccount);
     snapshot.operators().forEach(state::putOperator);
     snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restoreState(ledger)));
@@ -98,7 +111,16 @@ final class ChainState implements ChainRecords {
         List.copyOf(accounts.values()),
         operators,
         ledgers.stream().map(LedgerState::createSnapshot).toList(),
-        List.copyOf(blockVaultEvents));
+        List.copyOf(blockVaultEvents),
+        publishedParameters,
+        burned,
+        List.copyOf(appliedOrders.values()));
+  }
+
+  NetworkParameters getNetworkParameters() {
+    return publishedParameters == null
+        ? NetworkParameters.createDefaults(parameters.stakeAmount())
+        : publishedParameters;
   }
 
   @Override
@@ -224,7 +246,14 @@ final class ChainState implements ChainRecords {
   }
 
   /** Ends the block in progress, and returns it with every record that it changed. */
-  Block sealBlock(long timestampMs, List<Transaction> transactions, List<Integer> deferredLedgers) {
+  Block sealBlock(
+      long timestampMs,
+      List<Transaction> transactions,
+      List<Integer> deferredLedgers,
+      @Nullable NetworkParameters newParameters) {
+    if (newParameters != null) {
+      publishedParameters = newParameters;
+    }
     if (!changedEpochs.isEmpty() || !blockStakeEvents.isEmpty()) {
       recountOperatorLoads();
     }
@@ -251,7 +280,8 @@ final class ChainState implements ChainRecords {
             blockVaultEvents.stream().sorted(Comparator.comparingInt(VaultEvent::ledger)).toList(),
             List.copyOf(blockStakeEvents),
             poolBalance,
-            deferredLedgers);
+            deferredLedgers,
+            newParameters);
     lastBlockHash = Hashing.hashRecord(block);
     changedOperators.clear();
     changedEpochs.clear();
@@ -319,6 +349,7 @@ final class ChainState implements ChainRecords {
         sumAccountBalances()
             + sumStakeBalances()
             + vaultBalances
+            + burned
             + requireNonNegative(poolBalance, "pool");
     if (total != parameters.totalSupply()) {
       throw new IllegalStateException(

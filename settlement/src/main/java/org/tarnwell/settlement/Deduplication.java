@@ -43,6 +43,9 @@ final class Deduplication {
                   seat.acceptance().acceptance().ledger(),
                   seat.acceptance().acceptance().operator());
           case Transaction.Redeem redeem -> List.of(redeem.presence());
+          case Transaction.SubmitOrder order ->
+              List.of(order.order().account(), order.order().id());
+          default -> List.of();
         };
     return new Key(transaction.getClass(), subject);
   }
@@ -80,6 +83,11 @@ final class Deduplication {
         && !first.order().equals(second.order())) {
       throw new RefusedException(
           ProblemCode.CONFLICT, "another order with nonce=" + first.order().nonce() + " is queued");
+    }
+    if (queued instanceof Transaction.SubmitOrder first
+        && merged instanceof Transaction.SubmitOrder second) {
+      Orders.requireSameInstruction(first.order().instruction(), second.order());
+      return second.order().expiry() > first.order().expiry();
     }
     return switch (merged) {
       case Transaction.Freeze _, Transaction.InvalidUpdate _ -> true;

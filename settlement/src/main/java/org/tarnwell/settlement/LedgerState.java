@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Vault;
@@ -121,6 +122,37 @@ final class LedgerState {
         reports.stream().map(Report::member).toList(),
         highestHeight,
         outcome);
+  }
+
+  /** Returns the posted stakes, then the held ones. */
+  List<StakeRecord> listStakes() {
+    List<StakeRecord> stakes = new ArrayList<>();
+    if (stake > 0) {
+      stakes.add(
+          new StakeRecord(
+              id, currentEpoch, getCurrentEpoch().operator(), stake, StakeRecord.Status.POSTED, 0));
+    }
+    if (pendingStake > 0) {
+      stakes.add(
+          new StakeRecord(
+              id,
+              pendingEpoch,
+              getEpoch(pendingEpoch).operator(),
+              pendingStake,
+              StakeRecord.Status.POSTED,
+              0));
+    }
+    heldStakes.forEach(
+        held ->
+            stakes.add(
+                new StakeRecord(
+                    id,
+                    held.epoch(),
+                    held.operator(),
+                    held.amount(),
+                    StakeRecord.Status.valueOf(held.status().name()),
+                    held.deadline())));
+    return stakes;
   }
 
   int getNextEpoch() {

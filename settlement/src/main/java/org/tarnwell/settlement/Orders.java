@@ -1,9 +1,11 @@
 package org.tarnwell.settlement;
 
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
@@ -40,10 +42,7 @@ final class Orders {
           ProblemCode.CONFLICT,
           "nonce=" + order.nonce() + " is used or too far ahead; expected " + account.nonce());
     }
-    // Transactions have no fee, so only accounts that hold value or a registry row may queue any.
-    if (account.balance() == 0 && state.findOperatorByKey(key) == null) {
-      throw new RefusedException("account=" + key + " has balance=0");
-    }
+    requireKnownAccount(key);
     signatures.requireValid(key, order, transaction.signature());
     // A later order may depend on its predecessors, so it is validated when its nonce is next.
     Runnable action =
@@ -63,6 +62,47 @@ final class Orders {
                       key, state.getAccount(key).balance(), order.nonce() + 1, orderHash));
             })
         .withReadiness(() -> state.getAccount(key).nonce() >= order.nonce());
+  }
+
+  @Nullable Effect prepareOrder(Transaction.SubmitOrder transaction) {
+    OrderRequest order = transaction.order();
+    AppliedOrder.Key key = new AppliedOrder.Key(order.account(), order.id());
+    AppliedOrder applied = state.appliedOrders.get(key);
+    if (applied != null) {
+      requireSameInstruction(applied.instruction(), order);
+      return null;
+    }
+    long height = state.getNextHeight();
+    if (order.expiry() < height || order.expiry() > height + Limits.MAX_EXPIRY_BLOCKS) {
+      throw new RefusedException(
+          "expiry=%d must be from %d to %d"
+              .formatted(order.expiry(), height, height + Limits.MAX_EXPIRY_BLOCKS));
+    }
+    requireKnownAccount(order.account());
+    signatures.requireValid(order.account(), order, transaction.signature());
+    Runnable action = prepareInstruction(order.account(), order.instruction());
+    return Effect.createEffect(
+        Priority.ORDER,
+        0,
+        () -> {
+          action.run();
+          state.appliedOrders.put(key, new AppliedOrder(key, height, order.instruction()));
+        });
+  }
+
+  /** Refuses an order whose id already stands for another instruction. */
+  static void requireSameInstruction(AccountOrder.Instruction first, OrderRequest order) {
+    if (!first.equals(order.instruction())) {
+      throw new RefusedException(
+          ProblemCode.CONFLICT, "id=" + order.id() + " was used for instruction=" + first);
+    }
+  }
+
+  /** Only accounts that hold value or a registry row may queue orders. */
+  private void requireKnownAccount(PublicKey key) {
+    if (state.getAccount(key).balance() == 0 && state.findOperatorByKey(key) == null) {
+      throw new RefusedException("account=" + key + " has balance=0");
+    }
   }
 
   private Runnable prepareInstruction(PublicKey account, AccountOrder.Instruction instruction) {
@@ -94,6 +134,8 @@ final class Orders {
                   null));
       case AccountOrder.RegisterOperator registration -> prepareRegistration(account, registration);
       case AccountOrder.OpenLedger opening -> formation.prepareOpenLedger(account, opening);
+      case AccountOrder.RegisterNode _ ->
+          throw new RefusedException("unsupported instruction=RegisterNode");
     };
   }
 

@@ -3,6 +3,7 @@ package org.tarnwell.settlement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -51,11 +52,18 @@ final class TransactionExecutor {
       case Transaction.Rotation rotation -> epochs.prepareRotation(rotation);
       case Transaction.AcceptSeat acceptance -> formation.prepareAcceptSeat(acceptance);
       case Transaction.Redeem redeem -> stakes.prepareRedeem(redeem);
+      case Transaction.SubmitOrder order -> orders.prepareOrder(order);
+      default ->
+          throw new RefusedException(
+              "unsupported transaction=" + transaction.getClass().getSimpleName());
     };
   }
 
   Block finishBlock(
-      long timestampMs, List<Transaction> transactions, List<Integer> deferredLedgers) {
+      long timestampMs,
+      List<Transaction> transactions,
+      List<Integer> deferredLedgers,
+      @Nullable NetworkParameters newParameters) {
     clearing.payDraws();
     for (LedgerState ledger : state.ledgers) {
       if (ledger.hasDeadline()) {
@@ -68,6 +76,6 @@ final class TransactionExecutor {
       }
       takeovers.extendExhaustedRanking(ledger);
     }
-    return state.sealBlock(timestampMs, transactions, deferredLedgers);
+    return state.sealBlock(timestampMs, transactions, deferredLedgers, newParameters);
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.protocol.chain;
 
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -31,5 +32,16 @@ public record AccountOrder(PublicKey account, long nonce, Instruction instructio
   /** Posts stake and liquidity for a new ledger, whose quorum the chain draws. */
   @Tag(5)
   public record OpenLedger(long fee, long minimumHeadroom, int quorumSize, long liquidity)
+      implements Instruction {}
+
+  /**
+   * As RegisterOperator, for a node with a key of its own, so that the account's key can stay
+   * offline. It also moves an operator that has one key for both to the ordering account.
+   *
+   * @param consent nodeKey's signature on {@link NodeConsent}
+   */
+  @Tag(6)
+  public record RegisterNode(
+      PublicKey nodeKey, Signature consent, String peerAddress, String apiUrl)
       implements Instruction {}
 }

@@ -1,8 +1,10 @@
 package org.tarnwell.protocol.chain;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Since;
 
 /**
  * A block, with every record that it changed, so that followers need not execute transactions.
@@ -12,6 +14,7 @@ import org.tarnwell.protocol.crypto.Hash;
  * @param outcomes the report windows that closed in this block
  * @param deferredLedgers the ledgers whose deadlines this block did not enforce, because a
  *     transaction for them was still queued or the chain had just restarted
+ * @param parameters non-null if they change with this block
  */
 @Domain(18)
 public record Block(
@@ -26,4 +29,35 @@ public record Block(
     List<VaultEvent> vaultEvents,
     List<StakeEvent> stakeEvents,
     long poolBalance,
-    List<Integer> deferredLedgers) {}
+    List<Integer> deferredLedgers,
+    @Since(2) @Nullable NetworkParameters parameters) {
+
+  public Block(
+      long height,
+      Hash parent,
+      long timestampMs,
+      List<Transaction> transactions,
+      List<OperatorRecord> operators,
+      List<LedgerRecord> ledgers,
+      List<EpochRecord> epochs,
+      List<TakeoverOutcome> outcomes,
+      List<VaultEvent> vaultEvents,
+      List<StakeEvent> stakeEvents,
+      long poolBalance,
+      List<Integer> deferredLedgers) {
+    this(
+        height,
+        parent,
+        timestampMs,
+        transactions,
+        operators,
+        ledgers,
+        epochs,
+        outcomes,
+        vaultEvents,
+        stakeEvents,
+        poolBalance,
+        deferredLedgers,
+        null);
+  }
+}

@@ -5,20 +5,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
- * One operator with one quorum.
+ * One operator with one quorum. The operator may also hold a seat.
  *
  * @param members in ascending order of operator id
  * @param registeredAt the first chain height at which its certificates count; 0 while FORMING
  * @param stoppedAt the chain height at which it was first frozen, ended or cancelled; else 0
- * @param drawSeed orders the candidates of a rotation
+ * @param drawSeed unused since format 2
  * @param start the parent of its first update; null while REGISTERED
  * @param end its last update, or its start if it has none; null unless ENDED
+ * @param operatorAccount the key that holds the operator's money, if that is not operatorKey
+ * @param committedAt the height of its newest lottery commitment; 0 if all came with the epoch
+ * @param endedAt the height at which it became ENDED; 0 if it has not, or did so in format 1
  */
 public record EpochRecord(
     int ledger,
@@ -31,7 +35,10 @@ public record EpochRecord(
     long stoppedAt,
     Hash drawSeed,
     @Nullable UpdateId start,
-    @Nullable UpdateId end) {
+    @Nullable UpdateId end,
+    @Since(2) @Nullable PublicKey operatorAccount,
+    @Since(2) long committedAt,
+    @Since(2) long endedAt) {
   /** The order is part of the wire format. */
   public enum State {
     /** A new ledger's first quorum, drawn by the chain, of which not every member has accepted. */
@@ -44,6 +51,40 @@ public record EpochRecord(
     CANCELLED
   }
 
+  public EpochRecord(
+      int ledger,
+      int epoch,
+      int operator,
+      PublicKey operatorKey,
+      List<Seat> members,
+      State state,
+      long registeredAt,
+      long stoppedAt,
+      Hash drawSeed,
+      @Nullable UpdateId start,
+      @Nullable UpdateId end) {
+    this(
+        ledger,
+        epoch,
+        operator,
+        operatorKey,
+        members,
+        state,
+        registeredAt,
+        stoppedAt,
+        drawSeed,
+        start,
+        end,
+        null,
+        0,
+        0);
+  }
+
+  /** Returns the key of the operator's chain account and of its wallet on the ledger. */
+  public PublicKey getAccountKey() {
+    return operatorAccount == null ? operatorKey : operatorAccount;
+  }
+
   public Thresholds getThresholds() {
     return Thresholds.forMemberCount(members.size());
   }
@@ -53,11 +94,15 @@ public record EpochRecord(
     return members.stream().map(Seat::operator).toList();
   }
 
-  /** Returns the operator's id, then the members'. */
+  /** Returns the operator's id, then the other members'. */
   public List<Integer> listParticipants() {
     List<Integer> participants = new ArrayList<>(members.size() + 1);
     participants.add(operator);
-    members.forEach(seat -> participants.add(seat.operator()));
+    for (Seat seat : members) {
+      if (seat.operator() != operator) {
+        participants.add(seat.operator());
+      }
+    }
     return participants;
   }
 
@@ -70,11 +115,10 @@ public record EpochRecord(
     return null;
   }
 
-  /** Returns whether a proposal's signer is the operator, or another attestation's is a member. */
+  /** Returns whether the signer is a member, or the operator signing a proposal. */
   public boolean hasSignerRole(SignedAttestation signed) {
-    return signed.attestation().kind() == Attestation.Kind.PROPOSE
-        ? signed.signer() == operator
-        : findSeat(signed.signer()) != null;
+    return findSeat(signed.signer()) != null
+        || (signed.signer() == operator && signed.attestation().kind() == Attestation.Kind.PROPOSE);
   }
 
   /** Returns whether the chain at chainHeight showed it registered, and not frozen or ended. */

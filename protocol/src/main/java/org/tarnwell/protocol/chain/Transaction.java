@@ -5,6 +5,7 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 
@@ -58,4 +59,43 @@ public sealed interface Transaction {
 
   @Tag(11)
   record Redeem(Presence presence, Signature signature) implements Transaction {}
+
+  /** Vacates a ledger or starts a removal, on a majority's accusations against one participant. */
+  @Tag(12)
+  record Accuse(List<SignedAccusation> accusations) implements Transaction {}
+
+  @Tag(13)
+  record RequestEpoch(EpochRequest request, Signature signature) implements Transaction {}
+
+  /** Takes a frozen or vacated ledger, or passes. The reports, if any, apply first. */
+  @Tag(14)
+  record Succeed(List<SignedReport> reports, Succession succession, Signature signature)
+      implements Transaction {}
+
+  /** Records the lottery commitments of members of one epoch. */
+  @Tag(15)
+  record AcceptSeats(List<SignedAcceptance> acceptances) implements Transaction {}
+
+  /** Reveals secrets for the lottery of a vacancy. */
+  @Tag(16)
+  record Reveal(int ledger, int epoch, List<RevealedSecret> secrets) implements Transaction {}
+
+  /** Cancels every pending removal of one operator. */
+  @Tag(17)
+  record ProvePresence(MemberPresence presence, Signature signature) implements Transaction {}
+
+  /**
+   * Pays out a WITHDRAWAL entry of any age, once, on a majority of the current epoch's members.
+   * Each submits its own signature on {@link PayoutApproval}, and the mempool merges them.
+   */
+  @Tag(18)
+  record ApprovePayout(
+      int ledger, int epoch, Result.WalletEntry entry, List<NodeSignature> approvals)
+      implements Transaction {}
+
+  @Tag(19)
+  record TopUp(LiquidityTopUp topUp, Signature signature) implements Transaction {}
+
+  @Tag(20)
+  record SubmitOrder(OrderRequest order, Signature signature) implements Transaction {}
 }

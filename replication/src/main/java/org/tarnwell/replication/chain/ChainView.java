@@ -1,5 +1,6 @@
 package org.tarnwell.replication.chain;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.VaultEvent;
@@ -44,6 +46,7 @@ public final class ChainView implements ChainReader {
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
   private Tip tip;
+  private NetworkParameters parameters;
   private long forkHeight;
   private long firstTipHeight = Long.MAX_VALUE;
 
@@ -52,6 +55,10 @@ public final class ChainView implements ChainReader {
     this.settings = settings;
     Tip stored = rows.findRow(Tip.class, Table.BLOCK.createKey(1));
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
+    this.parameters =
+        Objects.requireNonNullElse(
+            rows.findRow(NetworkParameters.class, Table.BLOCK.createKey(8)),
+            NetworkParameters.createDefaults(0));
     scanTable(OperatorRecord.class, Table.OPERATOR).forEach(row -> operators.put(row.id(), row));
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
   }
@@ -85,6 +92,10 @@ public final class ChainView implements ChainReader {
     for (EpochRecord epoch : block.epochs()) {
       cacheEpoch(epoch);
       rows.putRow(EpochRecord.class, Table.EPOCH.createKey(epoch.ledger(), epoch.epoch()), epoch);
+    }
+    if (block.parameters() != null) {
+      parameters = block.parameters();
+      rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(8), parameters);
     }
     block.vaultEvents().stream()
         .collect(Collectors.groupingBy(VaultEvent::ledger))
@@ -135,6 +146,11 @@ public final class ChainView implements ChainReader {
     return tip.height();
   }
 
+  /** Returns the newest published parameters. */
+  public NetworkParameters getParameters() {
+    return parameters;
+  }
+
   public Collection<OperatorRecord> listOperators() {
     return operators.values();
   }
@@ -170,16 +186,22 @@ public final class ChainView implements ChainReader {
     return record == null ? null : findEpoch(ledger, record.currentEpoch());
   }
 
-  /** Returns the ledger's current epoch, then its pending one if any. */
+  /** Returns the ledger's current epoch, then the REGISTERED ones, oldest first. */
   public List<EpochRecord> listOpenEpochs(int ledger) {
     LedgerRecord record = ledgers.get(ledger);
     if (record == null) {
       return List.of();
     }
-    EpochRecord current = Objects.requireNonNull(findEpoch(ledger, record.currentEpoch()));
-    return record.pendingEpoch() == 0
-        ? List.of(current)
-        : List.of(current, Objects.requireNonNull(findEpoch(ledger, record.pendingEpoch())));
+    List<EpochRecord> open = new ArrayList<>(2);
+    for (int number = record.currentEpoch();
+        number <= Math.max(record.currentEpoch(), record.pendingEpoch());
+        number++) {
+      EpochRecord epoch = Objects.requireNonNull(findEpoch(ledger, number));
+      if (epoch.state() != EpochRecord.State.CANCELLED) {
+        open.add(epoch);
+      }
+    }
+    return open;
   }
 
   @Override

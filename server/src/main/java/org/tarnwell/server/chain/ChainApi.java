@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -70,6 +71,13 @@ public final class ChainApi {
         router,
         "/v1/accounts/{key}",
         exchange -> chain.getAccount(exchange.parsePathParameter("key", PublicKey::parseHex)));
+    addFactRoute(
+        router,
+        "/v1/accounts/{key}/orders/{id}",
+        exchange ->
+            chain.getOrderStatus(
+                exchange.parsePathParameter("key", PublicKey::parseHex),
+                exchange.parsePathParameter("id", UUID::fromString)));
     addFactRoute(
         router,
         "/v1/ledgers/{ledger}/payouts/{hash}",

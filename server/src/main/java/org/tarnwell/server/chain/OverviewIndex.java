@@ -99,11 +99,22 @@ final class OverviewIndex {
         }
         case Transaction.Freeze freeze -> addReports(block, chain, freeze.reports());
         case Transaction.Claim claim -> addReports(block, chain, claim.reports());
-        case Transaction.Redeem _ -> {}
-        case Transaction.Rotation _, Transaction.AcceptSeat _, Transaction.AddCertificate _ ->
+        case Transaction.Succeed succeed -> addReports(block, chain, succeed.reports());
+        case Transaction.Redeem _, Transaction.Accuse _, Transaction.Reveal _ -> {}
+        case Transaction.RequestEpoch _,
+            Transaction.AcceptSeats _,
+            Transaction.ProvePresence _,
+            Transaction.Rotation _,
+            Transaction.AcceptSeat _,
+            Transaction.AddCertificate _ ->
             rotationCount++;
         case Transaction.Anchor _ -> anchorCount++;
-        case Transaction.Order _, Transaction.Withdrawal _ -> otherCount++;
+        case Transaction.SubmitOrder _,
+            Transaction.ApprovePayout _,
+            Transaction.TopUp _,
+            Transaction.Order _,
+            Transaction.Withdrawal _ ->
+            otherCount++;
       }
     }
     int takeoverCount = block.transactions().size() - rotationCount - anchorCount - otherCount;
