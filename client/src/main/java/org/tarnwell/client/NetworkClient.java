@@ -60,7 +60,10 @@ public final class NetworkClient implements AutoCloseable {
     }
     this.network = network;
     this.options = options;
-    this.transport = Objects.requireNonNullElseGet(options.transport(), JdkTransport::new);
+    this.transport =
+        Objects.requireNonNullElseGet(
+            options.transport(),
+            () -> new JdkTransport(JdkTransport.createClient(network.certificateAuthority())));
     Timing timing = new Timing(Duration.ofMillis(network.blockIntervalMs()).toNanos());
     Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());
     this.clock = new ChainClock(timing);

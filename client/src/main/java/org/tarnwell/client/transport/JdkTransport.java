@@ -8,13 +8,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The default transport: HTTP/1.1 keep-alive connections of the JDK's client. */
 public final class JdkTransport implements Transport {
   private final HttpClient client;
 
   public JdkTransport() {
-    this(HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+    this(createClient(null));
+  }
+
+  /** Returns a client that also trusts authorityPem, the certificate_authority of network.json. */
+  public static HttpClient createClient(@Nullable String authorityPem) {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .sslContext(LazySslContext.createContext(() -> NetworkTrust.createContext(authorityPem)))
+        .build();
   }
 
   /** Takes ownership of a client with, for example, a proxy or a private certificate authority. */
