@@ -23,16 +23,18 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.context.LeaderDirectory;
+import org.tarnwell.replication.context.MacKeys;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.replica.Archive;
-import org.tarnwell.replication.replica.MacKeys;
-import org.tarnwell.replication.replica.NodeContext;
 import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.storage.Rows;
@@ -174,7 +176,7 @@ public final class Node implements NodeEvents {
       for (EpochRecord epoch : chain.listOpenEpochs(ledger.id())) {
         participants.set(epoch.operator());
         epoch.members().forEach(seat -> participants.set(seat.operator()));
-        isParticipant |= Replica.isParticipant(epoch, current.self());
+        isParticipant |= LedgerEpochs.isParticipant(epoch, current.self());
       }
       if (isParticipant) {
         replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
@@ -201,6 +203,7 @@ public final class Node implements NodeEvents {
                   chain,
                   duties,
                   new MacKeys(settings.signer()),
+                  new LeaderDirectory(chain),
                   operator.id(),
                   startedAtMicros,
                   chain.getHeight(),

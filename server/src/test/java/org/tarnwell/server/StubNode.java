@@ -122,6 +122,10 @@ final class StubNode implements NodeEvents, NodeQueries {
                 new Totals(10, 0, 25, 0, 0, 0, 0),
                 0,
                 0,
-                0)));
+                0,
+                org.tarnwell.protocol.api.Health.SERVING,
+                0,
+                0,
+                5)));
   }
 }

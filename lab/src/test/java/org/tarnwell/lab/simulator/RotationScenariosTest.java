@@ -16,8 +16,8 @@ import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.replica.NodeContext;
 
 /** The rotations that follow one conviction. The convicted operator sits on ledgers 0 to 4. */
 class RotationScenariosTest {

@@ -33,4 +33,9 @@ public interface NodeEvents {
   NodeStatus getStatus();
 
   NodeQueries getQueries();
+
+  /** Transfers the lead of every ledger to another participant, and then runs done once. */
+  default void prepareStop(Runnable done) {
+    done.run();
+  }
 }

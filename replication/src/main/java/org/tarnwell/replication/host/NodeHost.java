@@ -47,4 +47,9 @@ public interface NodeHost {
 
   /** Records a notable event, as a name in snake_case and key=value details. */
   void logEvent(String event, int ledger, String detail);
+
+  /** Returns the share of the last half second in which the node's thread was not idle. */
+  default int getLoadPercent() {
+    return 0;
+  }
 }

@@ -13,6 +13,8 @@ import org.tarnwell.protocol.crypto.Verifier;
  *     host's clock, so that the nodes of one machine handle their messages in bursts. That saves
  *     cache misses and syncs where nodes far outnumber cores, and elsewhere only adds latency
  *     (journal/dense-clusters.md).
+ * @param failoverTimeoutMicros how long a member hears nothing from its leader before it suspects
+ *     it
  */
 public record NodeSettings(
     NetworkDescriptor network,
@@ -21,22 +23,61 @@ public record NodeSettings(
     long incarnation,
     boolean restored,
     CommitTuning tuning,
-    long updatePeriodMicros) {
+    long updatePeriodMicros,
+    long failoverTimeoutMicros) {
+  public static final long DEFAULT_FAILOVER_TIMEOUT_MICROS = 800_000;
+
   public NodeSettings(
       NetworkDescriptor network,
       Signer signer,
       Verifier verifier,
       long incarnation,
       boolean restored) {
-    this(network, signer, verifier, incarnation, restored, CommitTuning.DEFAULTS, 0);
+    this(
+        network,
+        signer,
+        verifier,
+        incarnation,
+        restored,
+        CommitTuning.DEFAULTS,
+        0,
+        DEFAULT_FAILOVER_TIMEOUT_MICROS);
   }
 
   public NodeSettings withTuning(CommitTuning next) {
     return new NodeSettings(
-        network, signer, verifier, incarnation, restored, next, updatePeriodMicros);
+        network,
+        signer,
+        verifier,
+        incarnation,
+        restored,
+        next,
+        updatePeriodMicros,
+        failoverTimeoutMicros);
   }
 
   public NodeSettings withUpdatePeriod(long periodMicros) {
-    return new NodeSettings(network, signer, verifier, incarnation, restored, tuning, periodMicros);
+    return new NodeSettings(
+        network,
+        signer,
+        verifier,
+        incarnation,
+        restored,
+        tuning,
+        periodMicros,
+        failoverTimeoutMicros);
+  }
+
+  /** A timeoutMicros of 0 selects the default. */
+  public NodeSettings withFailoverTimeout(long timeoutMicros) {
+    return new NodeSettings(
+        network,
+        signer,
+        verifier,
+        incarnation,
+        restored,
+        tuning,
+        updatePeriodMicros,
+        timeoutMicros == 0 ? DEFAULT_FAILOVER_TIMEOUT_MICROS : timeoutMicros);
   }
 }

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.host;
 
 import java.util.List;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.update.Totals;
 
 /**
@@ -31,6 +32,7 @@ public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> rep
    * @param lagUpdates how far the head is behind the highest height that peers report
    * @param channelBacklog the most unacknowledged messages on one outbound channel
    * @param backfillHeight the highest update whose history is still missing, or 0
+   * @param leader the operator id of the participant that orders updates, or -1 while there is none
    */
   public record ReplicaStatus(
       int ledger,
@@ -44,5 +46,9 @@ public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> rep
       Totals totals,
       long channelBacklog,
       int accusationCount,
-      long backfillHeight) {}
+      long backfillHeight,
+      Health health,
+      int leader,
+      int view,
+      int votingMemberCount) {}
 }

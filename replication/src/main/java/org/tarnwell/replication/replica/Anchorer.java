@@ -1,11 +1,10 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.replication.context.NodeContext;
 
 /** Brings a ledger's certificates to the chain: anchors, handovers, and evidence for a takeover. */
 final class Anchorer {
@@ -31,7 +30,7 @@ final class Anchorer {
     Certificate certificate = replica.head.findCertificate();
     if (certificate != null) {
       onHandover(certificate);
-      addToReportWindow(context, certificate);
+      context.submitToReportWindow(certificate);
     }
     EpochSession session = replica.findSession(replica.getRecord().currentEpoch());
     if (session != null && session.findProof() instanceof Certificate newest) {
@@ -43,19 +42,6 @@ final class Anchorer {
   void onHandover(Certificate certificate) {
     int successor = certificate.header().handoverEpoch();
     if (successor != 0 && successor == replica.getRecord().pendingEpoch()) {
-      context.host().submitTransaction(new Transaction.AddCertificate(certificate));
-    }
-  }
-
-  /** Submits certificate if its epoch has an open report window that holds nothing as high. */
-  static void addToReportWindow(NodeContext context, Certificate certificate) {
-    LedgerRecord ledger = context.chain().findLedger(certificate.header().ledger());
-    Takeover takeover = ledger == null ? null : ledger.takeover();
-    if (ledger != null
-        && takeover != null
-        && takeover.outcome() == null
-        && ledger.currentEpoch() == certificate.header().epoch()
-        && certificate.header().height() > takeover.highestHeight()) {
       context.host().submitTransaction(new Transaction.AddCertificate(certificate));
     }
   }

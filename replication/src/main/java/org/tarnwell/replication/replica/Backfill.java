@@ -10,6 +10,9 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.ResultStore;
@@ -31,7 +34,7 @@ final class Backfill {
    * A peer's turn also ends after this many updates without a certificate. A proof carries every
    * header up to the next certificate, so omitted certificates make proofs long.
    */
-  private static final int MAX_UPDATES_WITHOUT_CERTIFICATE = 2 * UpdateIngest.WINDOW;
+  private static final int MAX_UPDATES_WITHOUT_CERTIFICATE = 2 * LedgerHead.WINDOW;
 
   private final Replica replica;
   private final NodeContext context;
@@ -63,14 +66,15 @@ final class Backfill {
   }
 
   private void requestPage() {
-    long height = replica.head.getLog().getState().backfillHeight();
+    long height = replica.head.getStorage().getState().backfillHeight();
     if (height == 0 || replica.isClosed()) {
       return;
     }
     if (peer < 0) {
       // After a quick series of epochs, only the members of that time may hold an old update.
       Header child = replica.head.findHeader(Math.min(height + 1, replica.head.getHeight()));
-      List<Integer> holders = replica.synchronizer.listHolders(child == null ? 1 : child.epoch());
+      List<Integer> holders =
+          replica.head.getEpochs().listHolders(child == null ? 1 : child.epoch());
       peer = holders.get(Math.floorMod(attemptCount, holders.size()));
     }
     requestedAtMicros = context.getTimeMicros();
@@ -82,7 +86,7 @@ final class Backfill {
       return;
     }
     long startMicros = context.getTimeMicros();
-    LedgerLog log = replica.head.getLog();
+    LedgerLog log = replica.head.getStorage();
     Set<Header> stored = new HashSet<>();
     for (ExecutedUpdate executed : history.updates()) {
       MerkleTree tree = ResultStore.createTree(executed.results());

@@ -16,6 +16,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**

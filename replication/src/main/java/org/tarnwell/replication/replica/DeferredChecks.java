@@ -70,7 +70,7 @@ final class DeferredChecks {
     byHeight.clear();
     long height = replica.head.getHeight();
     for (long finalHeight = replica.head.getFinalHeight(); height > finalHeight; height--) {
-      Update stored = replica.head.getLog().findUpdate(height);
+      Update stored = replica.head.getStorage().findUpdate(height);
       SignedAttestation proposal = replica.head.findProposal(height);
       if (stored == null
           || proposal == null

@@ -12,7 +12,9 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
@@ -199,6 +201,7 @@ final class EpochSession {
 
   /** Does whatever a changed precondition may have made possible. */
   void resumeSession() {
+    replica.checkLeader();
     if (voter != null) {
       voter.sendVotes();
       freezer.signReport();
@@ -262,7 +265,8 @@ final class EpochSession {
     switch (message) {
       case PeerMessage.Status status when status.epoch() == epoch -> roster.onStatus(peer, status);
       case PeerMessage.Attest attest -> onAttestation(peer, attest);
-      case PeerMessage.Forward forward when proposer != null -> proposer.onForward(peer, forward);
+      case PeerMessage.Forward forward when proposer != null ->
+          replica.queue.onForward(peer, forward);
       case PeerMessage.RequestLock request
           when request.epoch() == epoch && peer == operator && voter != null ->
           voter.requestLock(request.throughHeight());
@@ -295,7 +299,7 @@ final class EpochSession {
           && voter != null
           && !voter.needsVote(update.height())
           && update.height() > getCertifiedHeight()
-          && update.height() <= replica.head.getHeight() + UpdateIngest.WINDOW
+          && update.height() <= replica.head.getHeight() + LedgerHead.WINDOW
           && !context.duties().isConvicted(peer)) {
         voter.requestLock(update.height());
       }
@@ -347,8 +351,5 @@ final class EpochSession {
   void closeSession() {
     closed = true;
     rows.deleteRow(createKey());
-    if (proposer != null) {
-      proposer.stopProposing();
-    }
   }
 }

@@ -17,6 +17,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -102,7 +103,7 @@ final class FaultDetector {
     timeMembers(elapsedMicros);
     observed = detectFault(elapsedMicros);
     if (isHeartbeat && session == replica.findLiveSession()) {
-      replica.escalations.forwardAll(session.operator);
+      replica.escalations.forwardAll();
     }
     if (observed != null && (isHeartbeat || observed != previous)) {
       session.freezer.accuseOperator(observed);
@@ -139,7 +140,8 @@ final class FaultDetector {
     }
     boolean isHandoverPending = replica.getRecord().pendingEpoch() > session.epoch;
     handoverMicros = isHandoverPending ? handoverMicros + watchedMicros : 0;
-    long escalatedMicros = replica.escalations.advanceTimers(session.operator, watchedMicros);
+    long escalatedMicros = replica.escalations.advanceTimers(watchedMicros);
+    escalatedMicros = Math.min(escalatedMicros, replica.operatorMicros += watchedMicros);
 
     long chainHeight = context.chain().getHeight();
     if (silentMicros >= Limits.SILENCE_BLOCKS * blockMicros

@@ -19,6 +19,7 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Finds, verifies and spreads evidence of conflicting signatures and invalid updates. */

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Lottery;

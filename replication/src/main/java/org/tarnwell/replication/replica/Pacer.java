@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.CommitTuning;
 
 /**

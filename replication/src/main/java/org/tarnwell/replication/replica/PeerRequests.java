@@ -10,6 +10,8 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Lottery;
 

@@ -6,6 +6,8 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -41,7 +43,7 @@ final class PredictedBase {
 
   /** Keeps the updates if they lead from the log to the base, and returns whether they do. */
   boolean onUpdates(int peer, List<Update> received) {
-    if (base == null || !updates.isEmpty() || received.size() > UpdateIngest.WINDOW) {
+    if (base == null || !updates.isEmpty() || received.size() > LedgerHead.WINDOW) {
       return false;
     }
     long baseHeight = base.height();

@@ -1,32 +1,23 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.storage.HistoryIndex;
 
 /** The operator's role: turns waiting work into signed updates. */
 final class Proposer {
@@ -53,13 +44,6 @@ final class Proposer {
   private final Replica replica;
   private final NodeContext context;
 
-  /** Escalated requests go first, so that overload never looks like censorship. */
-  private final Map<HistoryIndex.RequestKey, SignedRequest> escalated = new LinkedHashMap<>();
-
-  private final Map<Integer, Integer> forwardedCounts = new HashMap<>();
-  private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
-  private final Deque<SignedRequest> requests = new ArrayDeque<>();
-  private final Deque<ReadNonce> nonces = new ArrayDeque<>();
   private final Deque<Long> fullUpdateHeights = new ArrayDeque<>();
   private final Pacer pacer;
   private long chainHeight;
@@ -82,48 +66,6 @@ final class Proposer {
     chainHeight = context.chain().getHeight();
   }
 
-  /** Returns whether this node may propose, and holds the state that its epoch starts from. */
-  boolean isServing() {
-    return session.isReady();
-  }
-
-  int getQueueLength() {
-    return requests.size() + nonces.size();
-  }
-
-  /** Queues a request whose signature has been verified. */
-  void addRequest(SignedRequest request) {
-    requests.add(request);
-    scheduleProposal();
-  }
-
-  void addNonce(ReadNonce nonce) {
-    nonces.add(nonce);
-    scheduleProposal();
-  }
-
-  void onForward(int member, PeerMessage.Forward forward) {
-    int count = forward.requests().size() + forward.nonces().size();
-    if (forwardedCounts.merge(member, count, Integer::sum) > 4 * Escalations.MAX_OPEN) {
-      return;
-    }
-    Ledger ledger = replica.head.findLedger();
-    for (SignedRequest signed : forward.requests()) {
-      HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
-      if (ledger != null
-          && !signed.equals(escalated.get(key))
-          && ledger.checkRequest(signed.request(), context.chain()) == Admission.APPLIED
-          && replica.head.getLog().getIndex().findRequest(key) == null
-          && context.settings().verifier().verifySignature(signed.createCheck())) {
-        escalated.put(key, signed);
-      }
-    }
-    if (escalatedNonces.size() < Limits.MAX_UPDATE_ENTRIES / 2) {
-      escalatedNonces.addAll(forward.nonces());
-    }
-    scheduleProposal();
-  }
-
   void onChainAdvanced() {
     // Members cannot execute an update before they hold its block, so they get a head start.
     long height = context.chain().getHeight();
@@ -139,7 +81,7 @@ final class Proposer {
   }
 
   void onTick() {
-    forwardedCounts.clear();
+
     pacer.onTick();
     QuorumProof.Certificate certificate = takeCertificate(1);
     if (certificate != null) {
@@ -153,9 +95,7 @@ final class Proposer {
     } else if (pendingTickCount++ == 0) {
       heightAtRegistration = replica.head.getCertifiedHeight();
     }
-    if (session.isFrozen() || session.getState().amnesia()) {
-      dropQueues();
-    }
+
     scheduleProposal();
   }
 
@@ -163,7 +103,8 @@ final class Proposer {
   void scheduleProposal() {
     long now = context.getTimeMicros();
     long delayMicros =
-        pacer.getDelayMicros(getQueueLength() + replica.inbound.getMessageCount(), isLocking);
+        pacer.getDelayMicros(
+            replica.queue.getLength() + replica.inbound.getMessageCount(), isLocking);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     boolean isEarlier =
         scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
@@ -193,10 +134,7 @@ final class Proposer {
 
   private boolean hasWork() {
     return isHeartbeatDue
-        || !requests.isEmpty()
-        || !nonces.isEmpty()
-        || !escalated.isEmpty()
-        || !escalatedNonces.isEmpty()
+        || !replica.queue.isEmpty()
         || replica.inbound.hasDeliveries(chainHeight)
         || isHandoverDue();
   }
@@ -239,18 +177,11 @@ final class Proposer {
             ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
             : List.of();
     UpdateBuilder builder = ledger.beginUpdate(session.epoch, chainHeight, context.chain());
-    escalated.values().removeIf(request -> addRequest(builder, request));
+    replica.queue.addEscalatedRequests(builder);
     replica.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
-    while (!requests.isEmpty() && addRequest(builder, requests.getFirst())) {
-      requests.removeFirst();
-    }
-    List<ReadNonce> included = new ArrayList<>(escalatedNonces);
-    escalatedNonces.clear();
-    while (!nonces.isEmpty() && included.size() < Limits.MAX_UPDATE_ENTRIES) {
-      included.add(nonces.removeFirst());
-    }
-    Execution execution = builder.finishUpdate(included, handoverEpoch);
+    replica.queue.addOtherRequests(builder);
+    Execution execution = builder.finishUpdate(replica.queue.takeNonces(), handoverEpoch);
     if (EntryChecks.isMostlyFull(execution.body().entries())) {
       fullUpdateHeights.addLast(execution.id().height());
       if (fullUpdateHeights.size() > MAX_FULL_UPDATES_IN_FLIGHT) {
@@ -346,43 +277,11 @@ final class Proposer {
     return certificate;
   }
 
-  /** Returns false if the update has no room for the request, which then stays queued. */
-  private boolean addRequest(UpdateBuilder builder, SignedRequest request) {
-    Admission admission = builder.addEntry(new Entry.Submission(request));
-    if (admission != Admission.APPLIED && admission != Admission.UPDATE_FULL) {
-      replica.pendingCalls.refuseRequest(request.request(), admission);
-    }
-    return admission != Admission.UPDATE_FULL;
-  }
-
   void onCertified(QuorumProof.Certificate certificate) {
     pacer.onCertified(certificate.header().height());
     if (certificate.header().handoverEpoch() != 0) {
       context.broadcastMessage(
           replica.listParticipants(), new PeerMessage.Certified(replica.id, certificate));
-      stopProposing();
     }
-  }
-
-  /** Passes the queued work to this node's proposer of the next epoch, or else refuses it. */
-  void stopProposing() {
-    EpochSession next = replica.findSession(replica.getRecord().nextEpoch() - 1);
-    Proposer successor = next == null || next.epoch <= session.epoch ? null : next.proposer;
-    if (successor == null) {
-      dropQueues();
-      return;
-    }
-    requests.forEach(successor::addRequest);
-    nonces.forEach(successor::addNonce);
-    requests.clear();
-    nonces.clear();
-  }
-
-  private void dropQueues() {
-    requests.clear();
-    nonces.clear();
-    escalated.clear();
-    escalatedNonces.clear();
-    replica.pendingCalls.failAll("this node stopped operating the ledger");
   }
 }

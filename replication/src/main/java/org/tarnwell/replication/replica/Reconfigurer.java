@@ -21,6 +21,8 @@ import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Lottery;
 import org.tarnwell.settlement.PastTakeover;
@@ -239,7 +241,7 @@ final class Reconfigurer {
     for (PastTakeover takeover :
         PastTakeover.listTakeovers(context.chain(), session.getRecord(), oldestHeight)) {
       for (Seat seat : takeover.frozen().members()) {
-        if (!Replica.isParticipant(takeover.successor(), seat.operator())) {
+        if (!LedgerEpochs.isParticipant(takeover.successor(), seat.operator())) {
           suspended.putIfAbsent(seat.operator(), takeover.frozen().epoch());
         }
       }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -21,11 +22,24 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.CallHandler;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.call.PendingCalls;
+import org.tarnwell.replication.call.RequestQueue;
+import org.tarnwell.replication.channel.DeliveryChecks;
+import org.tarnwell.replication.channel.InboundChannels;
+import org.tarnwell.replication.channel.InboundTags;
+import org.tarnwell.replication.channel.OutboundChannels;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.Snapshotter;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** A node's copy of one ledger. It connects the parts that outlive an epoch to the epochs. */
-public final class Replica {
+public final class Replica implements Leadership {
   private static final int MAX_CERTIFICATES_AHEAD = 64;
 
   final NodeContext context;
@@ -42,6 +56,9 @@ public final class Replica {
   final InboundTags inboundTags;
   final PendingCalls pendingCalls;
   final Escalations escalations;
+  final RequestQueue queue;
+  long operatorMicros;
+  private int knownLeader = NO_LEADER;
   private final DeliveryChecks deliveryChecks;
   private final CallHandler calls;
   private final Backfill backfill;
@@ -60,14 +77,15 @@ public final class Replica {
     deferredChecks = new DeferredChecks(this);
     synchronizer = new Synchronizer(this);
     predictedBase = new PredictedBase(this);
-    snapshotter = new Snapshotter(this);
-    outbound = new OutboundChannels(this);
-    inbound = new InboundChannels(this);
+    snapshotter = new Snapshotter(context, head);
+    outbound = new OutboundChannels(context, head, this);
+    inbound = new InboundChannels(context, head, this);
     inboundTags = new InboundTags(context);
-    pendingCalls = new PendingCalls(this);
-    escalations = new Escalations(this);
-    deliveryChecks = new DeliveryChecks(this);
-    calls = new CallHandler(this);
+    pendingCalls = new PendingCalls(context, head);
+    escalations = new Escalations(context, head, this, inbound);
+    queue = new RequestQueue(context, head, this, pendingCalls);
+    deliveryChecks = new DeliveryChecks(context, head, inbound);
+    calls = new CallHandler(context, head, this, inbound, pendingCalls, escalations, queue);
     download = new SnapshotDownload(this);
     backfill = new Backfill(this);
     anchorer = new Anchorer(this);
@@ -93,7 +111,7 @@ public final class Replica {
       deferredChecks.discardThrough(start.height());
     }
     for (EpochRecord epoch : open) {
-      if (isParticipant(epoch, context.self())) {
+      if (LedgerEpochs.isParticipant(epoch, context.self())) {
         sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(this, epoch));
       }
     }
@@ -108,11 +126,6 @@ public final class Replica {
     download.onChainAdvanced();
     anchorer.onChainAdvanced();
     inbound.onChainAdvanced();
-  }
-
-  public static boolean isParticipant(EpochRecord epoch, int operator) {
-    return epoch.state() != EpochRecord.State.FORMING
-        && (epoch.operator() == operator || epoch.findSeat(operator) != null);
   }
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
@@ -164,6 +177,7 @@ public final class Replica {
     head.loadState(
         execution -> {
           snapshotter.countUpdate(execution);
+          inbound.onExecuted(execution);
           outbound.onExecuted(execution);
         });
     deferredChecks.clearChecks();
@@ -177,6 +191,8 @@ public final class Replica {
     snapshotter.onAppended(execution);
     download.onAppended(execution);
     outbound.onExecuted(execution);
+    inbound.onExecuted(execution);
+    escalations.onExecuted(execution);
     pendingCalls.onExecuted(execution);
     EpochSession session = sessions.get(execution.header().epoch());
     if (session != null) {
@@ -342,7 +358,11 @@ public final class Replica {
     synchronizer.onTick();
     download.onTick();
     backfill.onTick();
+    checkLeader();
+    inbound.onPoll();
     inbound.onTick();
+    queue.onTick();
+    calls.expireHeldCalls(context.getTimeMicros());
     outbound.onTick();
     pendingCalls.expireWaiters();
     escalations.onTick();
@@ -356,6 +376,8 @@ public final class Replica {
 
   public void closeReplica() {
     closed = true;
+    head.closeLog();
+    calls.expireHeldCalls(Long.MAX_VALUE);
     sessions.values().forEach(EpochSession::closeSession);
     sessions.clear();
     download.stopDownload();
@@ -427,6 +449,7 @@ public final class Replica {
     } else if (session.getRecord().state() == EpochRecord.State.REGISTERED) {
       role = NodeStatus.Role.NEWCOMER;
     }
+    int votingCount = (int) session.members.stream().filter(session.roster::isAlive).count();
     return new NodeStatus.ReplicaStatus(
         id,
         session.epoch,
@@ -439,6 +462,66 @@ public final class Replica {
         ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(),
         ledger == null ? 0 : ledger.getMaxChannelBacklog(),
         session.freezer.countAccusers(),
-        head.getLog().getState().backfillHeight());
+        head.getStorage().getState().backfillHeight(),
+        getLeader() == NO_LEADER || votingCount < session.thresholds.voteThreshold()
+            ? Health.STALLED
+            : votingCount < session.members.size() ? Health.DEGRADED : Health.SERVING,
+        getLeader(),
+        0,
+        votingCount);
+  }
+
+  void checkLeader() {
+    int leader = getLeader();
+    if (leader != knownLeader) {
+      knownLeader = leader;
+      operatorMicros = 0;
+      calls.onLeaderChanged();
+      inbound.onLeaderChanged();
+      outbound.onLeaderChanged();
+    }
+  }
+
+  @Override
+  public @Nullable EpochRecord findLiveEpoch() {
+    EpochSession session = findLiveSession();
+    return session == null ? null : session.getRecord();
+  }
+
+  @Override
+  public int getLeader() {
+    EpochSession session = findLiveSession();
+    return session == null
+            || session.isFrozen()
+            || (session.proposer != null
+                ? !session.isReady() || session.hasHandedOver()
+                : !session.roster.isAlive(session.operator))
+        ? NO_LEADER
+        : session.operator;
+  }
+
+  @Override
+  public boolean isLeading() {
+    return getLeader() == context.self();
+  }
+
+  @Override
+  public boolean isFrozen() {
+    EpochSession session = findLiveSession();
+    return session != null && session.isFrozen();
+  }
+
+  @Override
+  public boolean isReady() {
+    EpochSession session = findLiveSession();
+    return session != null && session.isReady();
+  }
+
+  @Override
+  public void scheduleProposal() {
+    Proposer proposer = findProposer();
+    if (proposer != null) {
+      proposer.scheduleProposal();
+    }
   }
 }

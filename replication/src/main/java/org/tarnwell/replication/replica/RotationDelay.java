@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.replication.context.NodeContext;
+
 /**
  * Delays a step of a ledger's rotation after the block that calls for it. One conviction rotates
  * every quorum of that operator, and their nodes would otherwise all do that work in the same

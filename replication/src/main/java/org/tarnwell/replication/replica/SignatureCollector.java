@@ -16,6 +16,8 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 
 /** Assembles members' votes into locks, and their co-signatures or prevotes into certificates. */
 final class SignatureCollector {
@@ -46,7 +48,7 @@ final class SignatureCollector {
   void addAttestation(SignedAttestation signed) {
     long height = signed.attestation().update().height();
     if (height <= session.getCertifiedHeight()
-        || height > replica.head.getHeight() + UpdateIngest.WINDOW) {
+        || height > replica.head.getHeight() + LedgerHead.WINDOW) {
       return;
     }
     Map<Integer, Received> bySigner =

@@ -11,6 +11,8 @@ import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.SnapshotStore;
@@ -87,7 +89,7 @@ final class SnapshotDownload {
   private boolean deferStart() {
     List<EpochRecord> open = context.chain().listOpenEpochs(replica.id);
     return attemptCount == 0
-        && !Replica.isParticipant(open.getFirst(), context.self())
+        && !LedgerEpochs.isParticipant(open.getFirst(), context.self())
         && open.getFirst().operator() == open.getLast().operator()
         && rotationDelay.deferStep();
   }
@@ -120,7 +122,7 @@ final class SnapshotDownload {
 
   private void switchPeer() {
     stopDownload();
-    List<Integer> holders = replica.synchronizer.listHolders();
+    List<Integer> holders = replica.head.getEpochs().listHolders();
     if (!holders.isEmpty()) {
       // The operator is first in the list and the busiest, so the members are tried before it.
       peer = holders.get(++peerIndex % holders.size());

@@ -1,8 +1,6 @@
 package org.tarnwell.replication.replica;
 
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,12 +13,12 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Fetches the updates that a replica lacks. */
 final class Synchronizer {
-  /** How many ended epochs' participants are asked for data that the current ones lack. */
-  private static final int EPOCH_LOOKBACK = 4;
 
   private static final int NO_PEER = -1;
 
@@ -54,7 +52,8 @@ final class Synchronizer {
   }
 
   private boolean isHolder(int peer) {
-    return replica.listParticipants().contains(peer) || listHolders().contains(peer);
+    return replica.listParticipants().contains(peer)
+        || replica.head.getEpochs().listHolders().contains(peer);
   }
 
   /** Fetches from peer now if it claims more than the head and no fetch is outstanding. */
@@ -76,7 +75,7 @@ final class Synchronizer {
   }
 
   private void fetchFromNextHolder() {
-    List<Integer> holders = listHolders();
+    List<Integer> holders = replica.head.getEpochs().listHolders();
     fetchUpdates(holders.get(Math.floorMod(holderIndex++, holders.size())));
   }
 
@@ -86,25 +85,6 @@ final class Synchronizer {
     UpdateId target = end == null ? epoch.start() : end;
     long height = Math.max(replica.getProvenHeight(), target == null ? 0 : target.height());
     return height > replica.head.getHeight();
-  }
-
-  /** Returns the peers that may hold the ledger's data, newest epochs first. */
-  List<Integer> listHolders() {
-    return listHolders(replica.getRecord().currentEpoch());
-  }
-
-  /** Returns the peers that may hold the data up to oldestEpoch, newest epochs first. */
-  List<Integer> listHolders(int oldestEpoch) {
-    Set<Integer> holders = new LinkedHashSet<>(replica.listParticipants());
-    int current = replica.getRecord().currentEpoch();
-    for (int number = current - 1; number >= Math.max(1, oldestEpoch - EPOCH_LOOKBACK); number--) {
-      EpochRecord epoch = context.chain().findEpoch(replica.id, number);
-      if (epoch != null) {
-        holders.addAll(epoch.listParticipants());
-      }
-    }
-    holders.remove(context.self());
-    return new ArrayList<>(holders);
   }
 
   void onTick() {
@@ -151,7 +131,7 @@ final class Synchronizer {
 
   void onUpdates(int peer, PeerMessage.Updates response) {
     List<Update> updates = response.updates();
-    if (!requestedPeers.remove(peer) || updates.size() > UpdateIngest.WINDOW) {
+    if (!requestedPeers.remove(peer) || updates.size() > LedgerHead.WINDOW) {
       return;
     }
     if (response.certificate() != null) {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -23,11 +22,13 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 
 /** Verifies updates from peers, several at a time, and executes them in order. */
 final class UpdateIngest {
   /** How far the head may pass the highest proof, and how far a candidate may pass the head. */
-  static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
+  static final int WINDOW = LedgerHead.WINDOW;
 
   /** Candidates beyond this many count towards a byte limit. */
   private static final int UNMETERED_CANDIDATES = 6;

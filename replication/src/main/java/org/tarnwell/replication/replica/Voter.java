@@ -11,6 +11,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**

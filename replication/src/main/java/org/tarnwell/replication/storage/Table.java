@@ -20,7 +20,8 @@ public enum Table {
   SNAPSHOT_MANIFEST,
   SNAPSHOT_CHUNK,
   EPOCH_STATE,
-  RESULT_BLOCK;
+  RESULT_BLOCK,
+  SOURCE_CERTIFICATE;
 
   /** Returns whether key is in a table of large values that only a rollback ever deletes. */
   public static boolean isArchiveKey(byte[] key) {

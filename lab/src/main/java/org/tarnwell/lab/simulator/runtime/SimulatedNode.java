@@ -234,7 +234,8 @@ public final class SimulatedNode {
               world.getRandom().nextLong(),
               restoreMarkerPresent,
               world.getTopology().tuning(),
-              world.getTopology().getUpdatePeriodMicros());
+              world.getTopology().getUpdatePeriodMicros(),
+              NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 

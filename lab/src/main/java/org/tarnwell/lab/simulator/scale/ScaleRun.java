@@ -20,7 +20,7 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.replication.host.CommitTuning;
-import org.tarnwell.replication.replica.Archive;
+import org.tarnwell.replication.log.Archive;
 
 /** A workload's network and last phase in the simulator, without faults or reference ledgers. */
 public final class ScaleRun {

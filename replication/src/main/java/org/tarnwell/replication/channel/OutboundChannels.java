@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.channel;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +17,10 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -24,9 +28,12 @@ import org.tarnwell.replication.message.PeerMessage;
  * block the members tell the destination's members how far the channel has got, and every replica
  * answers pulls, so a lost or withheld push needs no acknowledgements to be noticed.
  */
-final class OutboundChannels {
+public final class OutboundChannels {
   /** Notices for a channel that stays unacknowledged are repeated after this many blocks. */
   private static final int NOTICE_REPEAT_BLOCKS = 16;
+
+  /** A new leader is pushed this many of a channel's newest messages, and pulls any older ones. */
+  private static final int REPEATED_MESSAGES = 64;
 
   /** The location of a {@link Result.ChannelHead}. */
   private record Head(int destination, long sequence, long height, int index, int epoch) {}
@@ -38,26 +45,28 @@ final class OutboundChannels {
     long noticedAtHeight;
   }
 
-  final OutboundTags tags;
-  private final Replica replica;
+  public final OutboundTags tags;
   private final NodeContext context;
+  private final LedgerHead log;
+  private final Leadership leadership;
   private final Deque<Head> unsaved = new ArrayDeque<>();
   private final Map<Integer, Channel> channels = new TreeMap<>();
   private int tickCount;
 
-  OutboundChannels(Replica replica) {
-    this.replica = replica;
-    this.context = replica.context;
+  public OutboundChannels(NodeContext context, LedgerHead log, Leadership leadership) {
+    this.context = context;
+    this.log = log;
+    this.leadership = leadership;
     tags = new OutboundTags(context);
   }
 
-  void resetChannels() {
+  public void resetChannels() {
     unsaved.clear();
     tags.clearTags();
     channels.clear();
   }
 
-  void onExecuted(Execution execution) {
+  public void onExecuted(Execution execution) {
     List<Result> results = execution.results();
     Header header = execution.header();
     for (int index = 0; index < results.size(); index++) {
@@ -69,9 +78,9 @@ final class OutboundChannels {
     }
   }
 
-  void onCertified() {
+  public void onCertified() {
     Set<Channel> changed = new LinkedHashSet<>();
-    while (!unsaved.isEmpty() && unsaved.getFirst().height() <= replica.head.getCertifiedHeight()) {
+    while (!unsaved.isEmpty() && unsaved.getFirst().height() <= log.getCertifiedHeight()) {
       Head head = unsaved.removeFirst();
       Channel channel = channels.computeIfAbsent(head.destination(), _ -> new Channel());
       if (channel.saved != null && channel.saved.epoch() != head.epoch()) {
@@ -82,10 +91,10 @@ final class OutboundChannels {
       channel.saved = head;
       changed.add(channel);
     }
-    if (replica.findProposer() != null) {
+    if (leadership.isLeading()) {
       changed.forEach(this::pushMessages);
     }
-    tags.discardThrough(replica.head.getCertifiedHeight());
+    tags.discardThrough(log.getCertifiedHeight());
   }
 
   private void pushMessages(Channel channel) {
@@ -93,17 +102,17 @@ final class OutboundChannels {
     if (head == null || head.sequence() <= channel.pushedSequence) {
       return;
     }
-    EpochRecord destination = context.chain().findCurrentEpoch(head.destination());
-    if (destination != null) {
+    int leader = context.leaders().getLeader(head.destination());
+    if (leader != Leadership.NO_LEADER) {
       PeerMessage delivery = findDelivery(head, channel.pushedSequence);
       if (delivery != null) {
-        context.sendMessage(destination.operator(), delivery);
+        context.sendMessage(leader, delivery);
       }
       channel.pushedSequence = head.sequence();
     }
   }
 
-  @Nullable PeerMessage findDelivery(PeerMessage.ChannelPull pull) {
+  public @Nullable PeerMessage findDelivery(PeerMessage.ChannelPull pull) {
     Channel channel = channels.get(pull.destination());
     Head head = channel == null ? null : channel.saved;
     return head != null && pull.afterSequence() >= 0 && pull.afterSequence() < head.sequence()
@@ -112,13 +121,12 @@ final class OutboundChannels {
   }
 
   private @Nullable PeerMessage findDelivery(Head head, long afterSequence) {
-    Ledger ledger = replica.head.findLedger();
+    Ledger ledger = log.findLedger();
     List<ChannelMessage> messages =
         ledger == null
             ? List.of()
             : ledger.listOutbound(head.destination(), afterSequence, head.sequence());
-    ResultProof proof =
-        messages.isEmpty() ? null : replica.head.findProof(head.height(), head.index());
+    ResultProof proof = messages.isEmpty() ? null : log.findProof(head.height(), head.index());
     return proof == null
         ? null
         : new PeerMessage.Deliver(
@@ -128,10 +136,10 @@ final class OutboundChannels {
   }
 
   /** Sends the notices of a tenth of the destinations, so that each is visited once a block. */
-  void onTick() {
-    EpochSession session = replica.findLiveSession();
-    Ledger ledger = replica.head.findLedger();
-    if (session == null || ledger == null) {
+  public void onTick() {
+    EpochRecord epoch = leadership.findLiveEpoch();
+    Ledger ledger = log.findLedger();
+    if (epoch == null || ledger == null) {
       return;
     }
     tickCount++;
@@ -142,21 +150,22 @@ final class OutboundChannels {
           if (head == null || head.sequence() <= ledger.getAcknowledgedSequence(destination)) {
             return;
           }
-          if (!session.isMember()) {
+          if (leadership.isLeading()) {
             if (isDueInThisTick(destination)) {
               pushMessages(channel);
             }
-          } else if (head.sequence() > channel.noticedSequence
-              || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS) {
+          } else if (epoch.findSeat(context.self()) != null
+              && (head.sequence() > channel.noticedSequence
+                  || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS)) {
             // The peer selects the tick, so that all replicas' notices to it share one packet.
-            List<Integer> partners = listPartners(session, destination);
+            List<Integer> partners = listPartners(epoch.listMembers(), destination);
             if (partners.isEmpty() || !isDueInThisTick(partners.getFirst())) {
               return;
             }
             channel.noticedSequence = head.sequence();
             channel.noticedAtHeight = chainHeight;
             PeerMessage notice =
-                new PeerMessage.ChannelNotice(destination, replica.id, head.sequence());
+                new PeerMessage.ChannelNotice(destination, log.getLedgerId(), head.sequence());
             partners.forEach(partner -> context.sendMessage(partner, notice));
           }
         });
@@ -171,13 +180,13 @@ final class OutboundChannels {
    * is paired with a run of members of the larger one, long enough that the two dishonest
    * minorities cannot cover every pair.
    */
-  private List<Integer> listPartners(EpochSession session, int destination) {
+  private List<Integer> listPartners(List<Integer> members, int destination) {
     EpochRecord epoch = context.chain().findCurrentEpoch(destination);
     if (epoch == null) {
       return List.of();
     }
-    int ownIndex = session.members.indexOf(context.self());
-    int ownCount = session.members.size();
+    int ownIndex = members.indexOf(context.self());
+    int ownCount = members.size();
     int otherCount = epoch.members().size();
     int runLength = Math.abs(otherCount - ownCount) / 2 + 1;
     List<Integer> partners = new ArrayList<>();
@@ -190,27 +199,40 @@ final class OutboundChannels {
     return partners;
   }
 
-  void onPeerReset(int peer) {
+  public void onPeerReset(int peer) {
     channels.forEach(
         (destination, channel) -> {
           EpochRecord epoch = context.chain().findCurrentEpoch(destination);
-          if (epoch != null && Replica.isParticipant(epoch, peer)) {
+          if (epoch != null && LedgerEpochs.isParticipant(epoch, peer)) {
             channel.noticedSequence = 0;
-            if (epoch.operator() == peer) {
+            if (context.leaders().getLeader(destination) == peer) {
               channel.pushedSequence = 0;
             }
           }
         });
   }
 
-  void onEpochChanged(EpochRecord epoch) {
+  public void onEpochChanged(EpochRecord epoch) {
     Channel channel = channels.get(epoch.ledger());
     if (channel != null && epoch.state() == EpochRecord.State.ACTIVE) {
       channel.noticedSequence = 0;
       channel.pushedSequence = 0;
-      if (replica.findProposer() != null) {
+      if (leadership.isLeading()) {
         pushMessages(channel);
       }
     }
+  }
+
+  /** Repeats the pushes that a failed leader, of this ledger or of destination, may have lost. */
+  public void repeatPush(int destination) {
+    Channel channel = channels.get(destination);
+    if (channel != null && channel.saved != null && leadership.isLeading()) {
+      channel.pushedSequence = Math.max(0, channel.saved.sequence() - REPEATED_MESSAGES);
+      pushMessages(channel);
+    }
+  }
+
+  public void onLeaderChanged() {
+    channels.keySet().forEach(this::repeatPush);
   }
 }

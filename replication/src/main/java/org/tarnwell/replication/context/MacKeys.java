@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.context;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -32,30 +32,30 @@ public final class MacKeys {
     masterKey = new MacKey(Hashing.hashBytes(signer.signRecord(new SecretInput(1)).getArray()));
   }
 
-  void onTick() {
+  public void onTick() {
     tickCount++;
     requestCount = 0;
   }
 
   /** Returns the response to signer's request, which no other peer may see. */
-  PeerMessage createResponse(int signer) {
+  public PeerMessage createResponse(int signer) {
     return new PeerMessage.KeyGrant(-1, masterKey.deriveKey(signer));
   }
 
   /** Stores a requested key. A false one only invalidates the tags for its own sender. */
-  void onResponse(int verifier, Hash key) {
+  public void onResponse(int verifier, Hash key) {
     if (requestedAtTick.remove(verifier) != null) {
       byVerifier.put(verifier, new MacKey(key));
     }
   }
 
   /** Returns the key that verifies signer's tags for this node. */
-  MacKey getVerificationKey(int signer) {
+  public MacKey getVerificationKey(int signer) {
     return bySigner.computeIfAbsent(signer, _ -> new MacKey(masterKey.deriveKey(signer)));
   }
 
   /** Returns the key of this node's tags for verifier, or requests it at most once a block. */
-  @Nullable MacKey findTaggingKey(NodeContext context, int verifier) {
+  public @Nullable MacKey findTaggingKey(NodeContext context, int verifier) {
     MacKey key = byVerifier.get(verifier);
     if (key == null && requestCount < MAX_REQUESTS_PER_TICK) {
       Long requestTick = requestedAtTick.get(verifier);

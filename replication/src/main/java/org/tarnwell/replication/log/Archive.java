@@ -1,5 +1,6 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.log;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -9,9 +10,11 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
@@ -21,7 +24,7 @@ import org.tarnwell.replication.storage.SnapshotStore;
 /** Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. */
 public final class Archive {
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  static final int MAX_HISTORY_UPDATES = 64;
+  public static final int MAX_HISTORY_UPDATES = 64;
 
   private final NodeContext context;
 
@@ -48,17 +51,17 @@ public final class Archive {
         });
   }
 
-  PeerMessage getUpdates(PeerMessage.FetchUpdates fetch) {
+  public PeerMessage getUpdates(PeerMessage.FetchUpdates fetch) {
     LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
     LedgerLog.State state = log.getState();
     List<Update> updates =
-        listUpdates(log, fetch.fromHeight(), state.headHeight(), UpdateIngest.WINDOW);
+        listUpdates(log, fetch.fromHeight(), state.headHeight(), LedgerHead.WINDOW);
     // The last certificate within the batch lets the peer skip the entries' signatures.
     long lastHeight = updates.isEmpty() ? 0 : updates.getLast().header().height();
     List<Certificate> within =
         updates.isEmpty()
             ? List.of()
-            : log.listCertificates(fetch.fromHeight(), lastHeight, UpdateIngest.WINDOW);
+            : log.listCertificates(fetch.fromHeight(), lastHeight, LedgerHead.WINDOW);
     Certificate certificate =
         within.isEmpty() ? log.findCertificate(state.certifiedHeight()) : within.getLast();
     return new PeerMessage.Updates(fetch.ledger(), updates, certificate);
@@ -71,19 +74,24 @@ public final class Archive {
     return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES);
   }
 
-  @Nullable PeerMessage findHistory(PeerMessage.FetchHistory fetch) {
+  public @Nullable PeerMessage findHistory(PeerMessage.FetchHistory fetch) {
     LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
     long through = fetch.throughHeight();
     if (through < 1 || through > log.getState().headHeight()) {
       return null;
     }
-    List<ExecutedUpdate> updates =
-        log
-            .listUpdates(
-                through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES / 2)
-            .stream()
-            .map(log::loadResults)
-            .toList();
+    List<ExecutedUpdate> updates = new ArrayList<>();
+    long byteCount = 0;
+    for (Update update :
+        log.listUpdates(through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES)) {
+      // Results can be many times larger than the entries that caused them.
+      ExecutedUpdate executed = log.loadResults(update);
+      byteCount += Encoding.encodeValue(ExecutedUpdate.class, executed).length;
+      if (byteCount > MAX_BATCH_BYTES && !updates.isEmpty()) {
+        break;
+      }
+      updates.add(executed);
+    }
     if (updates.isEmpty()) {
       return null;
     }
@@ -92,7 +100,7 @@ public final class Archive {
         fetch.ledger(), updates, log.listCertificates(from, through, MAX_HISTORY_UPDATES));
   }
 
-  @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
+  public @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
     SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
     SnapshotManifest manifest = snapshots.findManifest();
     int index = fetch.chunkIndex();

@@ -1,13 +1,17 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.context;
 
 import java.util.Collection;
 import java.util.function.BiConsumer;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
@@ -33,6 +37,7 @@ public record NodeContext(
     ChainView chain,
     ChainDuties duties,
     MacKeys macKeys,
+    LeaderDirectory leaders,
     int self,
     long startedAtMicros,
     long startChainHeight,
@@ -40,42 +45,45 @@ public record NodeContext(
     long amnesiaHeight) {
   public static final int TICKS_PER_BLOCK = 10;
 
-  long getTimeMicros() {
+  /** The failover timer fires this many times per failover timeout. */
+  public static final int POLLS_PER_TIMEOUT = 4;
+
+  public long getTimeMicros() {
     return host.getTimeMicros();
   }
 
-  long getBlockMicros() {
+  public long getBlockMicros() {
     return settings.network().blockIntervalMs() * 1000L;
   }
 
-  long getTickMicros() {
+  public long getTickMicros() {
     return getBlockMicros() / TICKS_PER_BLOCK;
   }
 
-  Signature signRecord(Record value) {
+  public Signature signRecord(Record value) {
     return settings.signer().signRecord(value);
   }
 
   /** Returns whether a registered operator signed value. */
-  boolean verifySignature(int signer, Record value, Signature signature) {
+  public boolean verifySignature(int signer, Record value, Signature signature) {
     OperatorRecord operator = chain.findOperator(signer);
     return operator != null
         && settings.verifier().verifySignature(operator.key(), value, signature);
   }
 
-  boolean verifyAttestation(SignedAttestation signed) {
+  public boolean verifyAttestation(SignedAttestation signed) {
     return verifySignature(signed.signer(), signed.attestation(), signed.signature());
   }
 
   /** Returns whether operator signed the update's header, and that header commits to its body. */
-  boolean isProposedBy(Update update, int operator) {
+  public boolean isProposedBy(Update update, int operator) {
     UpdateId id = update.header().computeId();
     return verifyAttestation(SignedAttestation.createProposal(id, operator, update.signature()))
         && update.hasMatchingBody();
   }
 
   /** Returns whether proof is valid for its epoch as the chain shows it now. */
-  boolean verifyProof(QuorumProof proof) {
+  public boolean verifyProof(QuorumProof proof) {
     EpochRecord epoch = chain.findEpoch(proof.header().ledger(), proof.header().epoch());
     return epoch != null && QuorumChecks.isValid(proof, epoch, settings.verifier());
   }
@@ -90,7 +98,7 @@ public record NodeContext(
   }
 
   /** Sends message to each of peers but this node. */
-  void broadcastMessage(Collection<Integer> peers, PeerMessage message) {
+  public void broadcastMessage(Collection<Integer> peers, PeerMessage message) {
     for (int peer : peers) {
       if (peer != self) {
         host.sendMessage(peer, message);
@@ -98,21 +106,35 @@ public record NodeContext(
     }
   }
 
-  /** Returns the problem that names a ledger's operator. */
+  /** Returns the problem that names a ledger's leader, as far as this node knows it. */
   public Answer.Problem createRedirect(int ledger) {
-    EpochRecord epoch = chain.findCurrentEpoch(ledger);
-    OperatorRecord operator = epoch == null ? null : chain.findOperator(epoch.operator());
-    if (operator == null) {
-      return Answer.Problem.createProblem(
-          ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
+    return chain.findLedger(ledger) == null
+        ? Answer.Problem.createProblem(
+            ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist")
+        : createRedirect(ledger, leaders.getLeader(ledger));
+  }
+
+  public Answer.Problem createRedirect(int ledger, int leader) {
+    OperatorRecord record = chain.findOperator(leader);
+    return record == null || leader == self
+        ? Answer.Problem.createProblem(
+            ProblemCode.UNAVAILABLE, "ledger=" + ledger + " is changing its leader")
+        : new Answer.Problem(
+            ProblemCode.NOT_OPERATOR,
+            "ledger=" + ledger + " is led by operator=" + leader,
+            record.apiUrl());
+  }
+
+  /** Submits certificate if its epoch has an open report window that holds nothing as high. */
+  public void submitToReportWindow(Certificate certificate) {
+    LedgerRecord ledger = chain.findLedger(certificate.header().ledger());
+    Takeover takeover = ledger == null ? null : ledger.takeover();
+    if (ledger != null
+        && takeover != null
+        && takeover.outcome() == null
+        && ledger.currentEpoch() == certificate.header().epoch()
+        && certificate.header().height() > takeover.highestHeight()) {
+      host.submitTransaction(new Transaction.AddCertificate(certificate));
     }
-    if (operator.id() == self) {
-      return Answer.Problem.createProblem(
-          ProblemCode.UNAVAILABLE, "ledger=" + ledger + " is changing its operator or quorum");
-    }
-    return new Answer.Problem(
-        ProblemCode.NOT_OPERATOR,
-        "ledger=" + ledger + " is operated by operator=" + operator.id(),
-        operator.apiUrl());
   }
 }

@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.channel;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,12 +15,14 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 
 /**
  * Verifies the certificates of incoming deliveries, one batch at a time. What a peer delivers from
  * one source meanwhile is joined, so that only the newest certificate of a backlog is checked.
  */
-final class DeliveryChecks {
+public final class DeliveryChecks {
   /** Past this many waiting messages and headers of one quota, deliveries are dropped. */
   private static final int MAX_WAITING_ITEMS = 4 * Limits.MAX_CHANNEL_BACKLOG;
 
@@ -36,21 +38,22 @@ final class DeliveryChecks {
 
   private record Checked(int peer, Entry.Delivery delivery, int firstCheck, int endCheck) {}
 
-  private final Replica replica;
   private final NodeContext context;
+  private final LedgerHead log;
+  private final InboundChannels inbound;
   private final Map<Origin, Entry.Delivery> waiting = new LinkedHashMap<>();
   private final Map<Integer, Integer> itemCountsByQuota = new HashMap<>();
   private boolean isBusy;
 
-  DeliveryChecks(Replica replica) {
-    this.replica = replica;
-    this.context = replica.context;
+  public DeliveryChecks(NodeContext context, LedgerHead log, InboundChannels inbound) {
+    this.context = context;
+    this.log = log;
+    this.inbound = inbound;
   }
 
-  void addDelivery(int peer, Entry.Delivery delivery) {
-    int quota = replica.listParticipants().contains(peer) ? peer : SHARED_QUOTA;
-    if (itemCountsByQuota.getOrDefault(quota, 0) > MAX_WAITING_ITEMS
-        || !replica.inbound.isNew(delivery)) {
+  public void addDelivery(int peer, Entry.Delivery delivery) {
+    int quota = log.getEpochs().listParticipants().contains(peer) ? peer : SHARED_QUOTA;
+    if (itemCountsByQuota.getOrDefault(quota, 0) > MAX_WAITING_ITEMS || !inbound.isNew(delivery)) {
       return;
     }
     Origin origin = new Origin(peer, delivery.getSource(), quota);
@@ -98,13 +101,13 @@ final class DeliveryChecks {
       }
       Entry.Delivery delivery = Objects.requireNonNull(waiting.remove(origin));
       itemCountsByQuota.merge(origin.quota(), -countItems(delivery), Integer::sum);
-      if (!replica.inbound.isNew(delivery)) {
+      if (!inbound.isNew(delivery)) {
         continue;
       }
       List<SignatureCheck> own = EntryChecks.listChecks(delivery, context.chain());
       if (own == null) {
         // Its epoch may be in a block that has yet to arrive.
-        replica.inbound.expectMessages(
+        inbound.expectMessages(
             origin.source(), delivery.messages().getLast().sequence(), origin.peer());
       } else {
         sources.add(origin.source());
@@ -119,12 +122,12 @@ final class DeliveryChecks {
   }
 
   private void onChecked(List<Checked> batch, BitSet passed) {
-    if (replica.isClosed()) {
+    if (log.isClosed()) {
       return;
     }
     for (Checked checked : batch) {
       if (passed.nextClearBit(checked.firstCheck()) >= checked.endCheck()) {
-        replica.inbound.onDelivery(checked.peer(), checked.delivery());
+        inbound.onDelivery(checked.peer(), checked.delivery());
       }
     }
     checkWaiting();

@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.channel;
 
 import static org.tarnwell.protocol.crypto.MacKey.TAG_BYTES;
 
@@ -13,13 +13,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.Limits;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.MacKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -28,10 +28,10 @@ import org.tarnwell.replication.message.PeerMessage;
  *
  * <p>A tag shows that its signer attested, which is all that a delivery needs. It does not show
  * that a dishonest signer's signature is valid. So an accepted signature is never checked again to
- * decide what stays in the log, and for that reason it cannot be left to {@link DeferredChecks}.
+ * decide what stays in the log, and for that reason it cannot be left to other members.
  */
-final class InboundTags {
-  static final int MAX_QUORUM_SIZE = 7;
+public final class InboundTags {
+  public static final int MAX_QUORUM_SIZE = 7;
 
   private final NodeContext context;
 
@@ -40,13 +40,13 @@ final class InboundTags {
 
   private final Map<Integer, Bytes> proposalTagsByPeer = new HashMap<>();
 
-  InboundTags(NodeContext context) {
+  public InboundTags(NodeContext context) {
 
     this.context = context;
   }
 
   /** Holds the tags that a source's operator pushed, until an update includes that source. */
-  void onDeliver(int peer, PeerMessage.Deliver deliver) {
+  public void onDeliver(int peer, PeerMessage.Deliver deliver) {
     List<Bytes> rows = deliver.tags();
     if (rows.isEmpty() || rows.size() > MAX_QUORUM_SIZE) {
       return;
@@ -57,14 +57,13 @@ final class InboundTags {
       }
     }
     int source = deliver.delivery().getSource();
-    EpochRecord epoch = context.chain().findCurrentEpoch(source);
-    if (epoch != null && epoch.operator() == peer) {
+    if (context.leaders().getLeader(source) == peer) {
       rowsBySource.put(source, rows);
     }
   }
 
   /** Returns each member's tags for the signatures of update's deliveries, in their order. */
-  Map<Integer, Bytes> takeMemberTags(Update update, List<Integer> members) {
+  public Map<Integer, Bytes> takeMemberTags(Update update, List<Integer> members) {
     if (rowsBySource.isEmpty()) {
       return Map.of();
     }
@@ -91,13 +90,13 @@ final class InboundTags {
   }
 
   /** Holds a participant's tags until its next proposal. */
-  void onProposalTags(int peer, Bytes tags) {
+  public void onProposalTags(int peer, Bytes tags) {
     if (tags.getLength() <= Limits.MAX_UPDATE_ENTRIES * MAX_QUORUM_SIZE * TAG_BYTES) {
       proposalTagsByPeer.put(peer, tags);
     }
   }
 
-  Bytes takeProposalTags(int peer) {
+  public Bytes takeProposalTags(int peer) {
     return Objects.requireNonNullElse(proposalTagsByPeer.remove(peer), Bytes.EMPTY);
   }
 
@@ -105,7 +104,7 @@ final class InboundTags {
    * Returns the checks of the deliveries' signatures that have no valid tag, or null if a delivery
    * is invalid whatever its signatures.
    */
-  @Nullable List<SignatureCheck> listUntaggedChecks(Update update, Bytes tags) {
+  public @Nullable List<SignatureCheck> listUntaggedChecks(Update update, Bytes tags) {
     ByteBuffer remaining = ByteBuffer.wrap(tags.getArray());
     List<SignatureCheck> untagged = new ArrayList<>();
     for (Entry entry : update.body().entries()) {

@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.log;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,10 +8,11 @@ import org.tarnwell.ledger.SnapshotWriter;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /** Decides when to snapshot a ledger, so that restart time is bounded by the size of the state. */
-final class Snapshotter {
+public final class Snapshotter {
   /** Replay work is counted in results; an update itself counts as this many. */
   private static final int UPDATE_WORK = 10;
 
@@ -52,18 +53,20 @@ final class Snapshotter {
     }
   }
 
-  private final Replica replica;
+  private final NodeContext context;
+  private final LedgerHead log;
   private long replayWork;
   private int fingerprintCount;
   private long snapshotBytes = -1;
   private long freshUntilMicros = Long.MIN_VALUE;
   private @Nullable Pending pending;
 
-  Snapshotter(Replica replica) {
-    this.replica = replica;
+  public Snapshotter(NodeContext context, LedgerHead log) {
+    this.context = context;
+    this.log = log;
   }
 
-  void resetSnapshot() {
+  public void resetSnapshot() {
     replayWork = 0;
     fingerprintCount = 0;
     if (pending != null) {
@@ -72,19 +75,19 @@ final class Snapshotter {
     }
   }
 
-  void countUpdate(Execution execution) {
+  public void countUpdate(Execution execution) {
     int previousCount = fingerprintCount;
-    fingerprintCount = Objects.requireNonNull(replica.head.findLedger()).getFingerprintCount();
+    fingerprintCount = Objects.requireNonNull(log.findLedger()).getFingerprintCount();
     replayWork +=
         UPDATE_WORK
             + execution.results().size()
             + Math.max(0, previousCount - fingerprintCount) / FINGERPRINTS_PER_WORK;
   }
 
-  void onAppended(Execution execution) {
+  public void onAppended(Execution execution) {
     countUpdate(execution);
     if (snapshotBytes < 0) {
-      snapshotBytes = 80L * Objects.requireNonNull(replica.head.findLedger()).getWalletCount();
+      snapshotBytes = 80L * Objects.requireNonNull(log.findLedger()).getWalletCount();
     }
     // The replicas of a ledger use different thresholds, so that they do not all pause at once.
     long threshold =
@@ -92,46 +95,43 @@ final class Snapshotter {
             snapshotBytes / BYTES_PER_WORK,
             MIN_REPLAY_WORK,
             Math.max(MAX_REPLAY_WORK, snapshotBytes / MAX_BYTES_PER_WORK));
-    if (pending == null
-        && replayWork >= threshold + threshold * (replica.context.self() % 17) / 32) {
+    if (pending == null && replayWork >= threshold + threshold * (context.self() % 17) / 32) {
       createSnapshot();
     }
   }
 
   /** Begins a snapshot for a newcomer if the stored one is old. Returns whether one is imminent. */
-  boolean refreshSnapshot() {
+  public boolean refreshSnapshot() {
     // Under load a snapshot is old at once, and a requester would wait for one after another.
-    boolean isOld =
-        replayWork > REFRESH_WORK && replica.context.getTimeMicros() >= freshUntilMicros;
-    if (pending == null && (isOld || replica.head.getSnapshots().findManifest() == null)) {
+    boolean isOld = replayWork > REFRESH_WORK && context.getTimeMicros() >= freshUntilMicros;
+    if (pending == null && (isOld || log.getSnapshots().findManifest() == null)) {
       createSnapshot();
     }
     return prioritizeSnapshot();
   }
 
   /** Begins a snapshot unless the head already has one, or another is in progress. */
-  void snapshotHead() {
+  public void snapshotHead() {
     if (pending == null && replayWork > 0) {
       createSnapshot();
     }
   }
 
   /** Speeds up the snapshot in progress. Returns whether there is one, and it is not stuck. */
-  boolean prioritizeSnapshot() {
+  public boolean prioritizeSnapshot() {
     if (pending == null) {
       return false;
     }
     pending.isUrgent = true;
-    return replica.context.getTimeMicros() - pending.progressAtMicros
-        < replica.context.getTickMicros() / 2;
+    return context.getTimeMicros() - pending.progressAtMicros < context.getTickMicros() / 2;
   }
 
   private void createSnapshot() {
-    Ledger ledger = replica.head.findLedger();
+    Ledger ledger = log.findLedger();
     Header header = ledger == null ? null : ledger.getHead();
     if (ledger != null && header != null) {
       Pending snapshot =
-          new Pending(header, ledger.beginSnapshot(), replica.head.getSnapshots().createDraft());
+          new Pending(header, ledger.beginSnapshot(), log.getSnapshots().createDraft());
       pending = snapshot;
       replayWork = 0;
       writeChunk(snapshot);
@@ -139,16 +139,15 @@ final class Snapshotter {
   }
 
   private void writeChunk(Pending snapshot) {
-    if (pending != snapshot || replica.isClosed()) {
+    if (pending != snapshot || log.isClosed()) {
       return;
     }
     Bytes chunk = snapshot.writer.createNextChunk();
     snapshot.draft.addChunk(chunk);
     snapshot.byteCount += chunk.getLength();
-    snapshot.progressAtMicros = replica.context.getTimeMicros();
+    snapshot.progressAtMicros = context.getTimeMicros();
     if (snapshot.writer.hasNextChunk()) {
-      replica
-          .context
+      context
           .host()
           .scheduleTask(
               snapshot.isUrgent ? URGENT_CHUNK_PAUSE_MICROS : CHUNK_PAUSE_MICROS,
@@ -160,15 +159,15 @@ final class Snapshotter {
   }
 
   /** Commits the pending snapshot once its header is saved; before that it could be rolled back. */
-  void commitIfSaved() {
+  public void commitIfSaved() {
     if (pending == null || pending.writer.hasNextChunk()) {
       return;
     }
-    HeaderProof proof = replica.head.findHeaderProof(pending.header.height());
-    if (proof != null || replica.isRecordedOnChain(pending.header.computeId())) {
+    HeaderProof proof = log.findHeaderProof(pending.header.height());
+    if (proof != null || log.getEpochs().isRecordedOnChain(pending.header.computeId())) {
       pending.draft.commitSnapshot(pending.header, proof);
       pending = null;
-      freshUntilMicros = replica.context.getTimeMicros() + replica.context.getBlockMicros();
+      freshUntilMicros = context.getTimeMicros() + context.getBlockMicros();
     }
   }
 }

@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.call;
 
 import java.util.ArrayList;
 import java.util.Iterator;

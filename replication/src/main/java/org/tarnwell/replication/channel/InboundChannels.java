@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.channel;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
@@ -19,11 +20,13 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Holds verified channel messages until an update includes them, and pulls the missing ones. */
-final class InboundChannels {
+public final class InboundChannels {
   /** An expectation that no source satisfies is dropped after this many ticks. */
   private static final int EXPECTATION_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
@@ -52,22 +55,24 @@ final class InboundChannels {
     }
   }
 
-  private final Replica replica;
   private final NodeContext context;
+  private final LedgerHead log;
+  private final Leadership leadership;
   private final Map<Integer, Held> held = new LinkedHashMap<>();
   private final Map<Integer, Expectation> expectations = new TreeMap<>();
 
-  /** The sources that were pulled for a gap since the last tick. */
+  /** The sources that were pulled for a gap since the last poll. */
   private final Set<Integer> gapPulledSources = new HashSet<>();
 
-  /** Each source's newest certificate, which a takeover of that source must not fall behind. */
-  private final Map<Integer, Certificate> sourceCertificates = new TreeMap<>();
+  private final SourceCertificates sourceCertificates;
 
   private int messageCount;
 
-  InboundChannels(Replica replica) {
-    this.replica = replica;
-    this.context = replica.context;
+  public InboundChannels(NodeContext context, LedgerHead log, Leadership leadership) {
+    this.context = context;
+    this.log = log;
+    this.leadership = leadership;
+    sourceCertificates = new SourceCertificates(context, log.getLedgerId());
   }
 
   private static long getLastSequence(Entry.Delivery delivery) {
@@ -75,8 +80,8 @@ final class InboundChannels {
   }
 
   /** Returns whether an unverified delivery has messages that are neither processed nor held. */
-  boolean isNew(Entry.Delivery received) {
-    Ledger ledger = replica.head.findLedger();
+  public boolean isNew(Entry.Delivery received) {
+    Ledger ledger = log.findLedger();
     int source = received.getSource();
     if (ledger == null
         || received.messages().isEmpty()
@@ -91,11 +96,11 @@ final class InboundChannels {
   }
 
   /** Handles a delivery whose certificate's signatures are valid. */
-  void onDelivery(int peer, Entry.Delivery received) {
+  public void onDelivery(int peer, Entry.Delivery received) {
     if (!isNew(received)) {
       return;
     }
-    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
     int source = received.getSource();
     Held earlier = held.get(source);
     List<ChannelMessage> messages = new ArrayList<>();
@@ -122,22 +127,40 @@ final class InboundChannels {
       expectMessages(source, getLastSequence(received), peer);
       return;
     }
-    Certificate certificate = delivery.proof().header().certificate();
+
     if (!ledger.isDeliverable(delivery, context.chain())) {
       return;
     }
-    sourceCertificates.put(source, certificate);
+    sourceCertificates.addCertificate(delivery);
     messageCount = Math.min(Limits.MAX_UPDATE_ENTRIES, messageCount + received.messages().size());
     if (earlier == null) {
       held.put(source, new Held(delivery));
     } else {
       earlier.delivery = delivery;
     }
-    EpochSession session = replica.findLiveSession();
-    if (session != null && session.proposer != null) {
-      session.proposer.scheduleProposal();
-    } else if (session != null) {
-      context.sendMessage(session.operator, new PeerMessage.Deliver(replica.id, delivery));
+    passToLeader(delivery);
+  }
+
+  private void passToLeader(Entry.Delivery delivery) {
+    if (leadership.isLeading()) {
+      leadership.scheduleProposal();
+    } else if (leadership.getLeader() != Leadership.NO_LEADER) {
+      context.sendMessage(
+          leadership.getLeader(), new PeerMessage.Deliver(log.getLedgerId(), delivery));
+    }
+  }
+
+  public void onLeaderChanged() {
+    gapPulledSources.clear();
+    held.values().forEach(waiting -> passToLeader(waiting.delivery));
+  }
+
+  /** Handles an update that has been executed, for the first time or in a replay. */
+  public void onExecuted(Execution execution) {
+    for (Entry entry : execution.body().entries()) {
+      if (entry instanceof Entry.Delivery delivery) {
+        sourceCertificates.addCertificate(delivery);
+      }
     }
   }
 
@@ -168,12 +191,12 @@ final class InboundChannels {
   }
 
   /** Returns how many messages have arrived since the last update. */
-  int getMessageCount() {
+  public int getMessageCount() {
     return messageCount;
   }
 
   /** Returns whether an update at chainHeight could include a held delivery. */
-  boolean hasDeliveries(long chainHeight) {
+  public boolean hasDeliveries(long chainHeight) {
     for (Held entry : held.values()) {
       if (isLiveAt(entry.delivery, chainHeight)) {
         return true;
@@ -182,8 +205,8 @@ final class InboundChannels {
     return false;
   }
 
-  void addDeliveries(UpdateBuilder builder, long chainHeight) {
-    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+  public void addDeliveries(UpdateBuilder builder, long chainHeight) {
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
     messageCount = 0;
     Iterator<Held> iterator = held.values().iterator();
     while (iterator.hasNext()) {
@@ -207,10 +230,10 @@ final class InboundChannels {
   }
 
   /** Notes that source should have messages up to sequence. preferredPeer may be -1. */
-  void expectMessages(int source, long sequence, int preferredPeer) {
-    Ledger ledger = replica.head.findLedger();
+  public void expectMessages(int source, long sequence, int preferredPeer) {
+    Ledger ledger = log.findLedger();
     if (ledger == null
-        || source == replica.id
+        || source == log.getLedgerId()
         || context.chain().findLedger(source) == null
         || sequence <= ledger.getInboundSequence(source)) {
       return;
@@ -226,19 +249,22 @@ final class InboundChannels {
   }
 
   private void pullMessages(int peer, int source) {
-    long sequence = Objects.requireNonNull(replica.head.findLedger()).getInboundSequence(source);
-    context.sendMessage(peer, new PeerMessage.ChannelPull(source, replica.id, sequence));
+    long sequence = Objects.requireNonNull(log.findLedger()).getInboundSequence(source);
+    context.sendMessage(peer, new PeerMessage.ChannelPull(source, log.getLedgerId(), sequence));
   }
 
-  void onTick() {
+  public void onPoll() {
     gapPulledSources.clear();
-    Ledger ledger = replica.head.findLedger();
-    EpochSession session = replica.findLiveSession();
-    if (ledger == null || session == null) {
+  }
+
+  public void onTick() {
+    Ledger ledger = log.findLedger();
+    EpochRecord epoch = leadership.findLiveEpoch();
+    if (ledger == null || epoch == null) {
       return;
     }
-    // Without a live operator nothing can be included, and the next epoch is sent every backlog.
-    boolean isServing = !session.isFrozen() && session.roster.isAlive(session.operator);
+    // Without a leader nothing can be included, and the next one is sent every backlog.
+    boolean isServing = leadership.getLeader() != Leadership.NO_LEADER;
     if (isServing) {
       expectations
           .entrySet()
@@ -255,10 +281,10 @@ final class InboundChannels {
         expectMessages(source, getLastSequence(waiting.delivery), -1);
       } else if (sequence >= waiting.firstSequence) {
         held.put(source, new Held(waiting.delivery));
-      } else if (session.isMember() && isServing && ++waiting.tickCount % 3 == 2) {
+      } else if (!leadership.isLeading() && isServing && ++waiting.tickCount % 3 == 2) {
         // The other members must time the operator too, since only a majority can depose it.
         context.broadcastMessage(
-            session.participants, new PeerMessage.Deliver(replica.id, waiting.delivery));
+            epoch.listParticipants(), new PeerMessage.Deliver(log.getLedgerId(), waiting.delivery));
       }
     }
   }
@@ -287,13 +313,13 @@ final class InboundChannels {
    * Restarts the timer of each delivery for which entries left no room. An honest operator serves
    * the sources in turn, so only a source's first turn during a wait counts as taking room.
    */
-  void onFullUpdate(List<Entry> entries) {
+  public void onFullUpdate(List<Entry> entries) {
     List<Entry.Delivery> deliveries =
         entries.stream()
             .filter(Entry.Delivery.class::isInstance)
             .map(Entry.Delivery.class::cast)
             .toList();
-    if (replica.findProposer() != null || !EntryChecks.isMostlyFull(deliveries)) {
+    if (leadership.isLeading() || !EntryChecks.isMostlyFull(deliveries)) {
       return;
     }
     for (Held waiting : held.values()) {
@@ -311,8 +337,8 @@ final class InboundChannels {
   }
 
   /** Adds to the time that each held delivery has waited, and returns the longest. */
-  long advanceTimers(long watchedMicros) {
-    Ledger ledger = replica.head.findLedger();
+  public long advanceTimers(long watchedMicros) {
+    Ledger ledger = log.findLedger();
     long longest = 0;
     for (Map.Entry<Integer, Held> entry : held.entrySet()) {
       Held waiting = entry.getValue();
@@ -326,14 +352,9 @@ final class InboundChannels {
     return longest;
   }
 
-  void resetTimers() {
-    held.values().forEach(waiting -> waiting.watchedMicros = 0);
-  }
-
   /** Offers the sources' certificates to their open report windows, again in every block. */
-  void onChainAdvanced() {
-    for (Certificate certificate : sourceCertificates.values()) {
-      Anchorer.addToReportWindow(context, certificate);
-    }
+  public void onChainAdvanced() {
+    sourceCertificates.storeCertificates();
+    sourceCertificates.submitCertificates();
   }
 }

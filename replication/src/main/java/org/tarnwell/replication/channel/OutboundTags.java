@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.channel;
 
 import static org.tarnwell.protocol.crypto.MacKey.TAG_BYTES;
 
@@ -24,13 +24,14 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.ChannelTags;
 
 /**
  * The source's side of delivery tags. A member tags its signature for the members of each
  * destination, and the operator holds the tags until it pushes the deliveries.
  */
-final class OutboundTags {
+public final class OutboundTags {
   /** A signer and the kind of its attestation. */
   private record Origin(int signer, Attestation.Kind kind) {}
 
@@ -43,18 +44,18 @@ final class OutboundTags {
   private final NavigableMap<Long, Pending> byHeight = new TreeMap<>();
   private final Map<Integer, Long> lastSequences = new HashMap<>();
 
-  OutboundTags(NodeContext context) {
+  public OutboundTags(NodeContext context) {
 
     this.context = context;
   }
 
-  void clearTags() {
+  public void clearTags() {
     byHeight.clear();
     lastSequences.clear();
   }
 
   /** Notes a channel head of the update at height. A repeated head is not pushed, so is skipped. */
-  void onChannelHead(long height, Result.ChannelHead head) {
+  public void onChannelHead(long height, Result.ChannelHead head) {
     if (context.settings().tuning().deliveryTags()
         && !Objects.equals(
             lastSequences.put(head.destination(), head.sequence()), head.sequence())) {
@@ -66,7 +67,7 @@ final class OutboundTags {
   }
 
   /** Returns this member's tags on its own attestation, if a certificate can contain that. */
-  List<ChannelTags> createTags(SignedAttestation signed) {
+  public List<ChannelTags> createTags(SignedAttestation signed) {
     Pending pending = byHeight.get(signed.attestation().update().height());
     if (pending == null || signed.attestation().kind() == Attestation.Kind.VOTE) {
       return List.of();
@@ -88,7 +89,7 @@ final class OutboundTags {
   }
 
   /** Holds the tags of a member's own attestation, which the operator cannot verify. */
-  void addTags(SignedAttestation signed, List<ChannelTags> received) {
+  public void addTags(SignedAttestation signed, List<ChannelTags> received) {
     Pending pending = byHeight.get(signed.attestation().update().height());
     if (pending == null || received.isEmpty()) {
       return;
@@ -108,7 +109,7 @@ final class OutboundTags {
   }
 
   /** Returns the tags for destination of each signature of certificate, or none. */
-  List<Bytes> listTags(QuorumProof.Certificate certificate, int destination) {
+  public List<Bytes> listTags(QuorumProof.Certificate certificate, int destination) {
     Pending pending = byHeight.get(certificate.header().height());
     if (pending == null) {
       return List.of();
@@ -126,7 +127,7 @@ final class OutboundTags {
     return rows;
   }
 
-  void discardThrough(long height) {
+  public void discardThrough(long height) {
     byHeight.headMap(height, true).clear();
   }
 }

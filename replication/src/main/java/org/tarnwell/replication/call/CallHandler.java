@@ -1,6 +1,8 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.call;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,40 +19,82 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.channel.InboundChannels;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
 import org.tarnwell.replication.storage.Location;
 
 /** Admits the wallet API's calls, and answers those that need no new update. */
-final class CallHandler {
+public final class CallHandler {
   /** The most requests and reads that wait for a signature check, an update or a certificate. */
   private static final int MAX_QUEUED_CALLS = 2 * Limits.MAX_UPDATE_ENTRIES;
 
   private static final int MAX_PENDING_CALLS = 65_536;
 
+  /** A call is held for at most this many failover timeouts. */
+  private static final int HOLD_TIMEOUTS = 2;
+
+  private record HeldCall(LedgerCall call, Consumer<Answer> reply, long deadlineMicros) {}
+
   private record Submission(SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
 
-  private final Replica replica;
   private final NodeContext context;
+  private final LedgerHead log;
+  private final Leadership leadership;
+  private final InboundChannels inbound;
+  private final PendingCalls pendingCalls;
+  private final Escalations escalations;
+  private final RequestQueue queue;
+
+  /** The calls that arrived while the ledger had no leader, oldest first. */
+  private final Deque<HeldCall> heldCalls = new ArrayDeque<>();
+
+  private boolean wasLeading;
   private List<Submission> unverified = new ArrayList<>();
   private int verifyingCount;
 
-  CallHandler(Replica replica) {
-    this.replica = replica;
-    this.context = replica.context;
+  public CallHandler(
+      NodeContext context,
+      LedgerHead log,
+      Leadership leadership,
+      InboundChannels inbound,
+      PendingCalls pendingCalls,
+      Escalations escalations,
+      RequestQueue queue) {
+    this.context = context;
+    this.log = log;
+    this.leadership = leadership;
+    this.inbound = inbound;
+    this.pendingCalls = pendingCalls;
+    this.escalations = escalations;
+    this.queue = queue;
   }
 
-  void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
+  public void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
     Call call = ledgerCall.call();
     boolean escalate = ledgerCall.escalate();
     Answer saved = findSavedAnswer(call);
+    if (saved == null
+        && !escalate
+        && leadership.getLeader() == Leadership.NO_LEADER
+        && !leadership.isFrozen()
+        && heldCalls.size() < MAX_QUEUED_CALLS) {
+      long holdMicros =
+          Math.min(
+              context.getBlockMicros(), HOLD_TIMEOUTS * context.settings().failoverTimeoutMicros());
+      heldCalls.add(new HeldCall(ledgerCall, reply, context.getTimeMicros() + holdMicros));
+      return;
+    }
     Answer refusal = saved != null ? saved : findRefusal(escalate, call);
     if (refusal != null) {
       reply.accept(refusal);
       return;
     }
-    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
     switch (call) {
       case Call.Submit submit -> verifyLater(new Submission(submit.request(), escalate, reply));
       case Call.GetOutcome get -> getOutcome(new RequestKey(get.wallet(), get.id()), reply);
@@ -58,7 +102,7 @@ final class CallHandler {
       case Call.Read read -> readWallet(ledger, read, reply);
       case Call.Watch watch -> {
         if (requireWallet(ledger, watch.wallet(), reply)) {
-          replica.pendingCalls.addWatch(watch, reply);
+          pendingCalls.addWatch(watch, reply);
         }
       }
       case Call.GetHead _, Call.GetUpdates _ ->
@@ -66,11 +110,36 @@ final class CallHandler {
     }
   }
 
+  /** Redirects the calls that this node can no longer serve, and resumes the held ones. */
+  public void onLeaderChanged() {
+    if (wasLeading && !leadership.isLeading()) {
+      queue.clearQueue();
+      pendingCalls.failAll(context.createRedirect(log.getLedgerId(), leadership.getLeader()));
+    }
+    wasLeading = leadership.isLeading();
+    if (leadership.getLeader() != Leadership.NO_LEADER) {
+      escalations.forwardAll();
+      List<HeldCall> resumed = List.copyOf(heldCalls);
+      heldCalls.clear();
+      resumed.forEach(held -> handleCall(held.call(), held.reply()));
+    }
+  }
+
+  /** Refuses the held calls whose deadline is at or before timeMicros. */
+  public void expireHeldCalls(long timeMicros) {
+    while (!heldCalls.isEmpty() && heldCalls.getFirst().deadlineMicros() <= timeMicros) {
+      heldCalls
+          .removeFirst()
+          .reply()
+          .accept(createUnavailable("ledger=" + log.getLedgerId() + " has no leader"));
+    }
+  }
+
   /** Returns an answer that any replica may give, whatever its role. */
   private @Nullable Answer findSavedAnswer(Call call) {
-    HistoryIndex index = replica.head.getLog().getIndex();
-    Ledger ledger = replica.head.findLedger();
-    QuorumProof.Certificate certificate = replica.head.findCertificate();
+    HistoryIndex index = log.getStorage().getIndex();
+    Ledger ledger = log.findLedger();
+    QuorumProof.Certificate certificate = log.findCertificate();
     return switch (call) {
       case Call.GetHead _ -> certificate == null ? null : new Answer.Head(certificate);
       case Call.GetOutcome get ->
@@ -86,33 +155,31 @@ final class CallHandler {
   }
 
   private @Nullable Answer findOutcome(@Nullable Location location) {
-    return location == null ? null : replica.pendingCalls.findOutcome(location);
+    return location == null ? null : pendingCalls.findOutcome(location);
   }
 
   private Answer.@Nullable Problem findRefusal(boolean escalate, Call call) {
-    EpochSession session = replica.findLiveSession();
-    Proposer proposer = session == null ? null : session.proposer;
-    if (session == null || (proposer == null ? !escalate : session.hasHandedOver())) {
-      return context.createRedirect(replica.id);
+    boolean isLeading = leadership.isLeading();
+    if (leadership.isFrozen()) {
+      return createUnavailable("ledger=" + log.getLedgerId() + " is frozen for a takeover");
     }
-    if (session.isFrozen()) {
-      return createUnavailable("ledger=" + replica.id + " is frozen for a takeover");
+    if (log.isClosed() || (!isLeading && !escalate)) {
+      return context.createRedirect(log.getLedgerId(), leadership.getLeader());
     }
-    if (proposer == null ? replica.head.findLedger() == null : !proposer.isServing()) {
-      return createUnavailable("this node is syncing ledger=" + replica.id);
+    if (log.findLedger() == null) {
+      return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
     }
     // A credit's debit is already saved, so waiting for it is never refused for queued requests.
     // A cached read takes no escalation slot, so a flood cannot hide an expiry from its sender.
     boolean isNewWork =
         call instanceof Call.Submit
-            || (call instanceof Call.Read read && (proposer != null || read.nonce() != null));
+            || (call instanceof Call.Read read && (isLeading || read.nonce() != null));
     boolean isFull =
-        proposer == null
-            ? replica.escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
-            : Math.max(proposer.getQueueLength(), replica.pendingCalls.getRequestCount())
-                    + verifyingCount
+        !isLeading
+            ? escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
+            : Math.max(queue.getLength(), pendingCalls.getRequestCount()) + verifyingCount
                 >= MAX_QUEUED_CALLS;
-    if ((isNewWork && isFull) || replica.pendingCalls.getCount() >= MAX_PENDING_CALLS) {
+    if ((isNewWork && isFull) || pendingCalls.getCount() >= MAX_PENDING_CALLS) {
       return createOverloaded();
     }
     return null;
@@ -120,7 +187,7 @@ final class CallHandler {
 
   private Answer.Problem createOverloaded() {
     return Answer.Problem.createProblem(
-        ProblemCode.OVERLOADED, "ledger=" + replica.id + " has a full queue");
+        ProblemCode.OVERLOADED, "ledger=" + log.getLedgerId() + " has a full queue");
   }
 
   private static Answer.Problem createUnavailable(String detail) {
@@ -129,20 +196,21 @@ final class CallHandler {
 
   /** Collects the submissions of the queued events into one batch of signature checks. */
   private void verifyLater(Submission submission) {
-    if (submission.request().request().wallet().ledger() != replica.id) {
+    if (submission.request().request().wallet().ledger() != log.getLedgerId()) {
       submission
           .reply()
           .accept(
               Answer.Problem.createProblem(
-                  ProblemCode.MALFORMED, "the request's wallet is not on ledger=" + replica.id));
+                  ProblemCode.MALFORMED,
+                  "the request's wallet is not on ledger=" + log.getLedgerId()));
       return;
     }
     // Retries pile up while a destination is frozen, and must not cost a signature check each.
     Request request = submission.request().request();
     Admission admission =
-        Objects.requireNonNull(replica.head.findLedger()).checkRequest(request, context.chain());
+        Objects.requireNonNull(log.findLedger()).checkRequest(request, context.chain());
     if (admission == Admission.DESTINATION_UNAVAILABLE
-        && replica.head.getLog().getIndex().findRequest(RequestKey.createKey(request)) == null) {
+        && log.getStorage().getIndex().findRequest(RequestKey.createKey(request)) == null) {
       submission.reply().accept(PendingCalls.createProblem(request, admission));
       return;
     }
@@ -180,7 +248,7 @@ final class CallHandler {
   private @Nullable Answer submitRequest(Submission submission) {
     SignedRequest signed = submission.request();
     RequestKey key = RequestKey.createKey(signed.request());
-    Location location = replica.head.getLog().getIndex().findRequest(key);
+    Location location = log.getStorage().getIndex().findRequest(key);
     Answer answer = findOutcome(location);
     if (answer == null) {
       answer = findRefusal(submission.escalate(), new Call.GetHead());
@@ -188,33 +256,33 @@ final class CallHandler {
     if (answer != null) {
       return answer;
     }
-    EpochSession session = Objects.requireNonNull(replica.findLiveSession());
-    if (location == null && session.proposer == null) {
+
+    if (location == null && !leadership.isLeading()) {
       // Without the whole history a member cannot tell whether the operator rightly omits the id.
-      if (replica.head.getLog().getState().backfillHeight() > 0) {
-        return createUnavailable("this member is fetching the history of ledger=" + replica.id);
+      if (log.getStorage().getState().backfillHeight() > 0) {
+        return createUnavailable(
+            "this member is fetching the history of ledger=" + log.getLedgerId());
       }
       Admission admission =
-          Objects.requireNonNull(replica.head.findLedger())
-              .checkRequest(signed.request(), context.chain());
+          Objects.requireNonNull(log.findLedger()).checkRequest(signed.request(), context.chain());
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);
       }
-      if (replica.escalations.isFull()) {
+      if (escalations.isFull()) {
         return createOverloaded();
       }
-      replica.escalations.addRequest(session.operator, signed);
+      escalations.addRequest(signed);
     }
-    replica.pendingCalls.awaitRequest(key, submission.reply());
-    if (location == null && session.proposer != null) {
-      session.proposer.addRequest(signed);
+    pendingCalls.awaitRequest(key, submission.reply());
+    if (location == null && leadership.isLeading()) {
+      queue.addRequest(signed);
     }
     return null;
   }
 
   private void getOutcome(RequestKey key, Consumer<Answer> reply) {
-    if (replica.head.getLog().getIndex().findRequest(key) != null) {
-      replica.pendingCalls.awaitRequest(key, reply);
+    if (log.getStorage().getIndex().findRequest(key) != null) {
+      pendingCalls.awaitRequest(key, reply);
     } else {
       reply.accept(createNotFound("this node holds no result for id=" + key.id()));
     }
@@ -224,17 +292,17 @@ final class CallHandler {
     CreditKey key = new CreditKey(get.source(), get.channelSequence());
     if (key.sequence() < 1
         || (key.sequence() <= ledger.getInboundSequence(key.source())
-            && replica.head.getLog().getIndex().findCredit(key) == null)) {
+            && log.getStorage().getIndex().findCredit(key) == null)) {
       reply.accept(createNotFound("channel message " + key.sequence() + " is no credit"));
       return;
     }
-    replica.inbound.expectMessages(key.source(), key.sequence(), -1);
-    replica.pendingCalls.awaitCredit(key, reply);
+    inbound.expectMessages(key.source(), key.sequence(), -1);
+    pendingCalls.awaitCredit(key, reply);
   }
 
   private Answer.Problem createNotFound(String detail) {
-    return replica.head.getLog().getState().backfillHeight() > 0
-        ? createUnavailable("this node is fetching the history of ledger=" + replica.id)
+    return log.getStorage().getState().backfillHeight() > 0
+        ? createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId())
         : Answer.Problem.createProblem(ProblemCode.NOT_FOUND, detail);
   }
 
@@ -243,24 +311,26 @@ final class CallHandler {
       return;
     }
     if (read.nonce() == null) {
-      replica.pendingCalls.readAtHead(read, reply, null);
+      pendingCalls.readAtHead(read, reply, null);
       return;
     }
     ReadNonce nonce = new ReadNonce(read.nonce());
-    EpochSession session = Objects.requireNonNull(replica.findLiveSession());
-    replica.pendingCalls.awaitNonce(nonce, read, reply);
-    if (session.proposer != null) {
-      session.proposer.addNonce(nonce);
+
+    pendingCalls.awaitNonce(nonce, read, reply);
+    if (leadership.isLeading()) {
+      queue.addNonce(nonce);
     } else {
-      replica.escalations.addNonce(session.operator, nonce);
+      escalations.addNonce(nonce);
     }
   }
 
   private boolean requireWallet(Ledger ledger, PublicKey wallet, Consumer<Answer> reply) {
     if (ledger.findWallet(wallet) == null) {
       reply.accept(
-          Answer.Problem.createProblem(
-              ProblemCode.NOT_FOUND, "the wallet is not open on ledger=" + replica.id));
+          !leadership.isReady()
+              ? createUnavailable("this node is syncing ledger=" + log.getLedgerId())
+              : Answer.Problem.createProblem(
+                  ProblemCode.NOT_FOUND, "the wallet is not open on ledger=" + log.getLedgerId()));
       return false;
     }
     return true;

@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,20 +24,23 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Location;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /** A ledger's log, the state at its head, and the proofs that they yield. */
-final class LedgerHead {
-  private static final int MAX_RECENT_UPDATES = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
+public final class LedgerHead {
+  /** How far the head may pass the highest proof, and the most updates in one response. */
+  public static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
   private static final int MAX_SAVED_UPDATES = 8;
   private static final int MAX_SAVED_RESULTS = 8192;
 
   private final NodeContext context;
   private final int ledgerId;
+  private final LedgerEpochs epochs;
   private final LedgerLog log;
   private final SnapshotStore snapshots;
 
@@ -50,18 +53,20 @@ final class LedgerHead {
   private @Nullable Ledger ledger;
   private @Nullable Certificate certificate;
   private int savedResultCount;
+  private boolean isClosed;
 
   private record SavedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
 
-  LedgerHead(NodeContext context, int ledgerId) {
+  public LedgerHead(NodeContext context, int ledgerId) {
     this.context = context;
     this.ledgerId = ledgerId;
+    this.epochs = new LedgerEpochs(context, ledgerId);
     this.log = new LedgerLog(context.store(), ledgerId);
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
   }
 
   /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
-  void loadState(Consumer<Execution> listener) {
+  public void loadState(Consumer<Execution> listener) {
     clearCaches();
     ledger = null;
     certificate = log.findCertificate(getCertifiedHeight());
@@ -105,7 +110,7 @@ final class LedgerHead {
         && log.getState().backfillHeight() == 0;
   }
 
-  void appendUpdate(Execution execution, Signature signature) {
+  public void appendUpdate(Execution execution, Signature signature) {
     Update update = new Update(execution.header(), signature, execution.body());
     log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
     cacheExecution(execution);
@@ -113,7 +118,7 @@ final class LedgerHead {
 
   private void cacheExecution(Execution execution) {
     recent.put(execution.id().height(), execution);
-    while (recent.size() > MAX_RECENT_UPDATES || recent.firstKey() < getCertifiedHeight()) {
+    while (recent.size() > WINDOW || recent.firstKey() < getCertifiedHeight()) {
       recent.pollFirstEntry();
       if (recent.isEmpty()) {
         break;
@@ -122,7 +127,7 @@ final class LedgerHead {
   }
 
   /** Stores a certificate above the certified height. Returns the executions that it saves. */
-  List<Execution> applyCertificate(Certificate next, boolean isOperator) {
+  public List<Execution> applyCertificate(Certificate next, boolean isOperator) {
     long height = next.header().height();
     List<Execution> executions =
         List.copyOf(recent.subMap(getCertifiedHeight(), false, height, true).values());
@@ -151,7 +156,7 @@ final class LedgerHead {
   }
 
   /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
-  void truncateLog(long height) {
+  public void truncateLog(long height) {
     SnapshotManifest manifest = snapshots.findManifest();
     if (manifest != null && manifest.header().height() > height) {
       snapshots.deleteSnapshot();
@@ -162,49 +167,58 @@ final class LedgerHead {
   }
 
   /** Replaces the state with a verified snapshot above the head. */
-  void installSnapshot(SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
+  public void installSnapshot(
+      SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
     log.skipTo(manifest.header());
     draft.commitSnapshot(manifest.header(), manifest.proof());
     clearCaches();
     ledger = restored;
   }
 
-  LedgerLog getLog() {
+  public int getLedgerId() {
+    return ledgerId;
+  }
+
+  public LedgerEpochs getEpochs() {
+    return epochs;
+  }
+
+  public LedgerLog getStorage() {
     return log;
   }
 
-  SnapshotStore getSnapshots() {
+  public SnapshotStore getSnapshots() {
     return snapshots;
   }
 
   /** Returns the state at the head, or null until a snapshot has been fetched. */
-  @Nullable Ledger findLedger() {
+  public @Nullable Ledger findLedger() {
     return ledger;
   }
 
-  UpdateId getId() {
+  public UpdateId getId() {
     return ledger == null ? UpdateId.createOrigin(ledgerId) : ledger.getHeadId();
   }
 
-  long getHeight() {
+  public long getHeight() {
     return log.getState().headHeight();
   }
 
-  long getCertifiedHeight() {
+  public long getCertifiedHeight() {
     return log.getState().certifiedHeight();
   }
 
   /** Returns the height up to which the log is known to be saved. */
-  long getFinalHeight() {
+  public long getFinalHeight() {
     SnapshotManifest manifest = snapshots.findManifest();
     return Math.max(getCertifiedHeight(), manifest == null ? 0 : manifest.header().height());
   }
 
-  @Nullable Certificate findCertificate() {
+  public @Nullable Certificate findCertificate() {
     return certificate;
   }
 
-  @Nullable UpdateId findId(long height) {
+  public @Nullable UpdateId findId(long height) {
     Execution execution = recent.get(height);
     if (execution != null) {
       return execution.id();
@@ -216,7 +230,7 @@ final class LedgerHead {
     return header == null ? null : header.computeId();
   }
 
-  @Nullable Header findHeader(long height) {
+  public @Nullable Header findHeader(long height) {
     Execution execution = recent.get(height);
     if (execution != null) {
       return execution.header();
@@ -227,7 +241,7 @@ final class LedgerHead {
   }
 
   /** Returns whether the state is at update or a descendant of it. */
-  boolean containsUpdate(UpdateId update) {
+  public boolean containsUpdate(UpdateId update) {
     if (ledger == null || update.height() > getHeight()) {
       return false;
     }
@@ -237,7 +251,7 @@ final class LedgerHead {
   }
 
   /** Returns the operator's attestation of the stored update at height. */
-  @Nullable SignedAttestation findProposal(long height) {
+  public @Nullable SignedAttestation findProposal(long height) {
     LedgerLog.SignedHeader signed = height < 1 ? null : log.findHeader(height);
     EpochRecord epoch =
         signed == null ? null : context.chain().findEpoch(ledgerId, signed.header().epoch());
@@ -248,7 +262,7 @@ final class LedgerHead {
         signed.header().computeId(), epoch.operator(), signed.signature());
   }
 
-  @Nullable HeaderProof findHeaderProof(long height) {
+  public @Nullable HeaderProof findHeaderProof(long height) {
     if (certificate == null || height > certificate.header().height()) {
       return null;
     }
@@ -263,7 +277,7 @@ final class LedgerHead {
   }
 
   /** Returns the proof of a saved result, or null if it is not saved or not yet backfilled. */
-  @Nullable ResultProof findProof(long height, int index) {
+  public @Nullable ResultProof findProof(long height, int index) {
     SavedResults cached = saved.get(height);
     HeaderProof header = cached == null ? findHeaderProof(height) : cached.header();
     Execution execution = recent.get(height);
@@ -279,5 +293,14 @@ final class LedgerHead {
     return index >= cached.results().size()
         ? null
         : new ResultProof(cached.results().get(index), cached.tree().getPath(index), header);
+  }
+
+  /** Records that this node has left the ledger, which outstanding callbacks must check. */
+  public void closeLog() {
+    isClosed = true;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
   }
 }

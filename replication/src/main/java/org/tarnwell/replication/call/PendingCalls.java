@@ -1,4 +1,4 @@
-package org.tarnwell.replication.replica;
+package org.tarnwell.replication.call;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,14 +23,16 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.WalletState;
-import org.tarnwell.replication.replica.Waiters.Waiter;
+import org.tarnwell.replication.call.Waiters.Waiter;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
 import org.tarnwell.replication.storage.Location;
 
 /** Answers calls, with proofs, when the update that they wait for is saved. */
-final class PendingCalls {
+public final class PendingCalls {
   private static final int WATCH_PAGE_ENTRIES = 100;
 
   /** Costs are in history entries. A slice takes a few milliseconds at most. */
@@ -59,7 +61,8 @@ final class PendingCalls {
     }
   }
 
-  private final Replica replica;
+  private final NodeContext context;
+  private final LedgerHead log;
   private final Waiters<RequestKey, RequestKey> requests = new Waiters<>();
   private final Waiters<CreditKey, CreditKey> credits = new Waiters<>();
   private final Waiters<ReadNonce, Call.Read> nonces = new Waiters<>();
@@ -74,16 +77,16 @@ final class PendingCalls {
 
   private boolean sliceScheduled;
 
-  PendingCalls(Replica replica) {
-    this.replica = replica;
+  public PendingCalls(NodeContext context, LedgerHead log) {
+    this.context = context;
+    this.log = log;
   }
 
   private <V> Waiter<V> createWaiter(V value, Consumer<Answer> reply) {
-    return new Waiter<>(
-        value, reply, replica.context.getTimeMicros() + replica.context.getBlockMicros());
+    return new Waiter<>(value, reply, context.getTimeMicros() + context.getBlockMicros());
   }
 
-  int getCount() {
+  public int getCount() {
     int count = duePages.size();
     for (Waiters<?, ?> table : tables) {
       count += table.getCount();
@@ -91,30 +94,29 @@ final class PendingCalls {
     return count;
   }
 
-  int getRequestCount() {
+  public int getRequestCount() {
     return requests.getCount();
   }
 
-  void awaitRequest(RequestKey key, Consumer<Answer> reply) {
+  public void awaitRequest(RequestKey key, Consumer<Answer> reply) {
     requests.addWaiter(key, createWaiter(key, reply));
   }
 
-  void awaitCredit(CreditKey key, Consumer<Answer> reply) {
+  public void awaitCredit(CreditKey key, Consumer<Answer> reply) {
     credits.addWaiter(key, createWaiter(key, reply));
   }
 
-  void awaitNonce(ReadNonce nonce, Call.Read read, Consumer<Answer> reply) {
+  public void awaitNonce(ReadNonce nonce, Call.Read read, Consumer<Answer> reply) {
     nonces.addWaiter(nonce, createWaiter(read, reply));
   }
 
-  void addWatch(Call.Watch watch, Consumer<Answer> reply) {
+  public void addWatch(Call.Watch watch, Consumer<Answer> reply) {
     addWatch(createWaiter(watch, reply));
   }
 
   private void addWatch(Waiter<Call.Watch> waiter) {
     Call.Watch watch = waiter.value();
-    WalletState state =
-        Objects.requireNonNull(replica.head.findLedger()).findWallet(watch.wallet());
+    WalletState state = Objects.requireNonNull(log.findLedger()).findWallet(watch.wallet());
     if (state != null && state.sequence() > watch.after()) {
       readAtHead(
           new Call.Read(watch.wallet(), null, watch.after(), WATCH_PAGE_ENTRIES),
@@ -126,24 +128,24 @@ final class PendingCalls {
   }
 
   /** Captures an open wallet's state at the head, and answers once the head is saved. */
-  void readAtHead(Call.Read read, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
-    Ledger ledger = Objects.requireNonNull(replica.head.findLedger());
+  public void readAtHead(Call.Read read, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
     CapturedRead capture =
         new CapturedRead(
             read,
             Objects.requireNonNull(ledger.findWallet(read.wallet())),
             ledger.getWalletPath(read.wallet()),
             noncePath);
-    long height = replica.head.getHeight();
-    if (height <= replica.head.getCertifiedHeight()) {
+    long height = log.getHeight();
+    if (height <= log.getCertifiedHeight()) {
       reply.accept(createPage(height, capture));
     } else {
       captured.addWaiter(height, createWaiter(capture, reply));
     }
   }
 
-  void onExecuted(Execution execution) {
-    replica.escalations.onExecuted(execution);
+  public void onExecuted(Execution execution) {
+
     List<ReadNonce> included = execution.body().nonces();
     for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
       for (Waiter<Call.Read> waiter : nonces.takeWaiters(included.get(index))) {
@@ -159,7 +161,7 @@ final class PendingCalls {
     }
   }
 
-  void onCertified(List<Execution> saved) {
+  public void onCertified(List<Execution> saved) {
     for (Execution execution : saved) {
       List<Result> results = execution.results();
       for (int index = 0;
@@ -171,7 +173,7 @@ final class PendingCalls {
       }
     }
     for (long height : captured.listKeys()) {
-      if (height <= replica.head.getCertifiedHeight()) {
+      if (height <= log.getCertifiedHeight()) {
         captured.takeWaiters(height).forEach(waiter -> duePages.add(new DuePage(height, waiter)));
       }
     }
@@ -190,8 +192,7 @@ final class PendingCalls {
     }
     if (!duePages.isEmpty() && !sliceScheduled) {
       sliceScheduled = true;
-      replica
-          .context
+      context
           .host()
           .scheduleTask(
               0,
@@ -218,8 +219,8 @@ final class PendingCalls {
   }
 
   /** Returns the outcome at location, or null if it is not saved yet. */
-  @Nullable Answer findOutcome(Location location) {
-    ResultProof proof = replica.head.findProof(location.height(), location.index());
+  public @Nullable Answer findOutcome(Location location) {
+    ResultProof proof = log.findProof(location.height(), location.index());
     if (proof == null) {
       return null;
     }
@@ -228,8 +229,7 @@ final class PendingCalls {
             && entry.type() == EntryType.DEBIT
             && entry.channelSequence() == 0;
     return new Answer.Outcome(
-        proof,
-        isLocalTransfer ? replica.head.findProof(location.height(), location.index() + 1) : null);
+        proof, isLocalTransfer ? log.findProof(location.height(), location.index() + 1) : null);
   }
 
   private Answer createPage(long height, CapturedRead capture) {
@@ -240,17 +240,17 @@ final class PendingCalls {
     List<HistoryRow> rows =
         through == after
             ? List.of()
-            : replica.head.getLog().getIndex().listHistory(read.wallet(), after, through);
-    HeaderProof header = replica.head.findHeaderProof(height);
+            : log.getStorage().getIndex().listHistory(read.wallet(), after, through);
+    HeaderProof header = log.findHeaderProof(height);
     boolean needsAnchor = !rows.isEmpty() && through < sequence;
     ResultProof anchor =
         needsAnchor
-            ? replica.head.findProof(
-                rows.getLast().location().height(), rows.getLast().location().index())
+            ? log.findProof(rows.getLast().location().height(), rows.getLast().location().index())
             : null;
     if (header == null || rows.size() != through - after || (needsAnchor && anchor == null)) {
       return Answer.Problem.createProblem(
-          ProblemCode.UNAVAILABLE, "this node is fetching the history of ledger=" + replica.id);
+          ProblemCode.UNAVAILABLE,
+          "this node is fetching the history of ledger=" + log.getLedgerId());
     }
     return new Answer.WalletPage(
         capture.state(),
@@ -262,7 +262,7 @@ final class PendingCalls {
   }
 
   /** Answers the calls for a request that an update did not admit. */
-  void refuseRequest(Request request, Admission admission) {
+  public void refuseRequest(Request request, Admission admission) {
     // A duplicate's calls are answered by the first copy's result.
     if (admission != Admission.DUPLICATE) {
       Answer problem = createProblem(request, admission);
@@ -272,7 +272,7 @@ final class PendingCalls {
     }
   }
 
-  static Answer.Problem createProblem(Request request, Admission admission) {
+  public static Answer.Problem createProblem(Request request, Admission admission) {
     return switch (admission) {
       case EXPIRED ->
           Answer.Problem.createProblem(
@@ -295,17 +295,20 @@ final class PendingCalls {
     };
   }
 
-  void expireWaiters() {
+  public void expireWaiters() {
     if (getCount() > 0) {
       Answer.Problem problem =
           Answer.Problem.createProblem(
               ProblemCode.TIMEOUT, "no result was saved within one block interval");
-      failCalls(replica.context.getTimeMicros(), problem);
+      failCalls(context.getTimeMicros(), problem);
     }
   }
 
-  void failAll(String detail) {
-    Answer.Problem problem = Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, detail);
+  public void failAll(String detail) {
+    failAll(Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, detail));
+  }
+
+  void failAll(Answer.Problem problem) {
     failCalls(Long.MAX_VALUE, problem);
   }
 }

@@ -1,0 +1,127 @@
+package org.tarnwell.replication.call;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tarnwell.ledger.Admission;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.UpdateBuilder;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.HistoryIndex;
+
+/** The verified requests and the read nonces that wait for the leader's next update. */
+public final class RequestQueue {
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final Leadership leadership;
+  private final PendingCalls pendingCalls;
+
+  /** Escalated requests go first, so that overload never looks like censorship. */
+  private final Map<HistoryIndex.RequestKey, SignedRequest> escalated = new LinkedHashMap<>();
+
+  private final Map<Integer, Integer> forwardedCounts = new HashMap<>();
+  private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
+  private final Deque<SignedRequest> requests = new ArrayDeque<>();
+  private final Deque<ReadNonce> nonces = new ArrayDeque<>();
+
+  public RequestQueue(
+      NodeContext context, LedgerHead log, Leadership leadership, PendingCalls pendingCalls) {
+    this.context = context;
+    this.log = log;
+    this.leadership = leadership;
+    this.pendingCalls = pendingCalls;
+  }
+
+  public int getLength() {
+    return requests.size() + nonces.size();
+  }
+
+  public boolean isEmpty() {
+    return getLength() == 0 && escalated.isEmpty() && escalatedNonces.isEmpty();
+  }
+
+  void addRequest(SignedRequest request) {
+    requests.add(request);
+    leadership.scheduleProposal();
+  }
+
+  void addNonce(ReadNonce nonce) {
+    nonces.add(nonce);
+    leadership.scheduleProposal();
+  }
+
+  public void onForward(int member, PeerMessage.Forward forward) {
+    int count = forward.requests().size() + forward.nonces().size();
+    if (forwardedCounts.merge(member, count, Integer::sum) > 4 * Escalations.MAX_OPEN) {
+      return;
+    }
+    Ledger ledger = log.findLedger();
+    for (SignedRequest signed : forward.requests()) {
+      HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
+      if (ledger != null
+          && !signed.equals(escalated.get(key))
+          && ledger.checkRequest(signed.request(), context.chain()) == Admission.APPLIED
+          && log.getStorage().getIndex().findRequest(key) == null
+          && context.settings().verifier().verifySignature(signed.createCheck())) {
+        escalated.put(key, signed);
+      }
+    }
+    if (escalatedNonces.size() < Limits.MAX_UPDATE_ENTRIES / 2) {
+      escalatedNonces.addAll(forward.nonces());
+    }
+    leadership.scheduleProposal();
+  }
+
+  public void onTick() {
+    forwardedCounts.clear();
+  }
+
+  public void addEscalatedRequests(UpdateBuilder builder) {
+    escalated.values().removeIf(request -> addEntry(builder, request));
+  }
+
+  public void addOtherRequests(UpdateBuilder builder) {
+    while (!requests.isEmpty() && addEntry(builder, requests.getFirst())) {
+      requests.removeFirst();
+    }
+  }
+
+  /** Returns false if the update has no room for the request, which then stays queued. */
+  private boolean addEntry(UpdateBuilder builder, SignedRequest request) {
+    Admission admission = builder.addEntry(new Entry.Submission(request));
+    if (admission != Admission.APPLIED && admission != Admission.UPDATE_FULL) {
+      pendingCalls.refuseRequest(request.request(), admission);
+    }
+    return admission != Admission.UPDATE_FULL;
+  }
+
+  /** Removes and returns as many nonces as fit in an update. */
+  public List<ReadNonce> takeNonces() {
+    List<ReadNonce> included = new ArrayList<>(escalatedNonces);
+    escalatedNonces.clear();
+    while (!nonces.isEmpty() && included.size() < Limits.MAX_UPDATE_ENTRIES) {
+      included.add(nonces.removeFirst());
+    }
+    return included;
+  }
+
+  void clearQueue() {
+    requests.clear();
+    nonces.clear();
+    escalated.clear();
+    escalatedNonces.clear();
+  }
+}

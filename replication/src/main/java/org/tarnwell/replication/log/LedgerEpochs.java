@@ -1,0 +1,90 @@
+package org.tarnwell.replication.log;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+
+/** The chain's records of one ledger's epochs, as of this node's newest block. */
+public final class LedgerEpochs {
+  /** How many ended epochs' participants are asked for data that the current ones lack. */
+  private static final int EPOCH_LOOKBACK = 4;
+
+  private final NodeContext context;
+  private final int ledgerId;
+  private List<Integer> participants = List.of();
+  private long participantsHeight = -1;
+
+  public LedgerEpochs(NodeContext context, int ledgerId) {
+    this.context = context;
+    this.ledgerId = ledgerId;
+  }
+
+  public static boolean isParticipant(EpochRecord epoch, int operator) {
+    return epoch.state() != EpochRecord.State.FORMING
+        && (epoch.operator() == operator || epoch.findSeat(operator) != null);
+  }
+
+  public LedgerRecord getRecord() {
+    return Objects.requireNonNull(context.chain().findLedger(ledgerId));
+  }
+
+  public @Nullable EpochRecord findEpoch(int epoch) {
+    return context.chain().findEpoch(ledgerId, epoch);
+  }
+
+  /** Returns the last update of an epoch once the chain has decided it. */
+  public @Nullable UpdateId findFinalUpdate(EpochRecord epoch) {
+    if (epoch.state() == EpochRecord.State.FROZEN) {
+      Takeover takeover = getRecord().takeover();
+      return takeover == null || takeover.outcome() == null ? null : takeover.outcome().base();
+    }
+    return epoch.end();
+  }
+
+  /** Returns whether the chain shows update as the end of the genesis or of an epoch. */
+  public boolean isRecordedOnChain(UpdateId update) {
+    EpochRecord epoch = findEpoch(Math.max(1, update.epoch()));
+    return epoch != null
+        && update.equals(update.epoch() == 0 ? epoch.start() : findFinalUpdate(epoch));
+  }
+
+  /** Returns the operators and members of the current and the pending epoch. */
+  public List<Integer> listParticipants() {
+    if (participantsHeight != context.chain().getHeight()) {
+      participantsHeight = context.chain().getHeight();
+      participants =
+          context.chain().listOpenEpochs(ledgerId).stream()
+              .flatMap(epoch -> epoch.listParticipants().stream())
+              .distinct()
+              .toList();
+    }
+    return participants;
+  }
+
+  /** Returns the peers that may hold the ledger's recent data, newest epochs first. */
+  public List<Integer> listHolders() {
+    return listHolders(getRecord().currentEpoch());
+  }
+
+  /** Returns the peers that may hold the data up to oldestEpoch, newest epochs first. */
+  public List<Integer> listHolders(int oldestEpoch) {
+    Set<Integer> holders = new LinkedHashSet<>(listParticipants());
+    int current = getRecord().currentEpoch();
+    for (int number = current - 1; number >= Math.max(1, oldestEpoch - EPOCH_LOOKBACK); number--) {
+      EpochRecord epoch = findEpoch(number);
+      if (epoch != null) {
+        holders.addAll(epoch.listParticipants());
+      }
+    }
+    holders.remove(context.self());
+    return new ArrayList<>(holders);
+  }
+}
