@@ -3,6 +3,8 @@ package org.tarnwell.lab.fault;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.trace.NodeTracer;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -18,13 +20,19 @@ final class FaultyHost implements NodeHost {
   private final DelayLine outbound;
   private final BitSet unreachablePeers = new BitSet();
   private final BitSet lossyPeers = new BitSet();
+  private final @Nullable NodeTracer tracer;
   private FaultState state;
 
-  FaultyHost(NodeHost host, FaultState initialState) {
+  FaultyHost(NodeHost host, FaultState initialState, @Nullable NodeTracer tracer) {
+    this.tracer = tracer;
     this.host = host;
     this.outbound = new DelayLine(host);
     this.state = initialState;
     initialState.unreachablePeers().forEach(unreachablePeers::set);
+  }
+
+  @Nullable NodeTracer getTracer() {
+    return tracer;
   }
 
   FaultState getState() {
@@ -48,6 +56,9 @@ final class FaultyHost implements NodeHost {
 
   @Override
   public void sendMessage(int peer, PeerMessage message) {
+    if (tracer != null) {
+      tracer.traceSend(message);
+    }
     if (unreachablePeers.get(peer)) {
       lossyPeers.set(peer);
     } else {
@@ -74,7 +85,7 @@ final class FaultyHost implements NodeHost {
 
   @Override
   public void syncStore(Runnable callback) {
-    host.syncStore(callback);
+    host.syncStore(tracer == null ? callback : tracer.traceSync(callback));
   }
 
   @Override

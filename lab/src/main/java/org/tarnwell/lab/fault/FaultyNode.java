@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.ByzantineNode;
+import org.tarnwell.lab.trace.NodeTracer;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.LedgerCall;
@@ -108,6 +109,11 @@ final class FaultyNode implements NodeEvents {
 
   @Override
   public void onCall(LedgerCall call, Consumer<Answer> reply) {
+    NodeTracer tracer = host.getTracer();
+    passCall(call, tracer == null ? reply : tracer.traceCall(call, reply));
+  }
+
+  private void passCall(LedgerCall call, Consumer<Answer> reply) {
     if (host.getState().isolated()) {
       abandonCall(reply);
       return;
@@ -137,6 +143,10 @@ final class FaultyNode implements NodeEvents {
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
+    NodeTracer tracer = host.getTracer();
+    if (tracer != null) {
+      tracer.traceReceive(peer, message);
+    }
     node.onPeerMessage(peer, message);
   }
 

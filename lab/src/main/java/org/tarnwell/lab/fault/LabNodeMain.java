@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.trace.NodeTracer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.server.NodeServer;
@@ -21,10 +22,12 @@ public final class LabNodeMain {
 
   public static void main(String[] arguments) throws Exception {
     Path configFile = Path.of(arguments[0]).toAbsolutePath();
+    Path directory = Objects.requireNonNull(configFile.getParent());
+    NodeTracer tracer = NodeTracer.createIfEnabled(String.valueOf(directory.getFileName()));
     AtomicReference<@Nullable FaultState> newState = new AtomicReference<>();
     AtomicReference<Runnable> stateListener = new AtomicReference<>(() -> {});
     FaultState initialState =
-        new FaultChannel(Objects.requireNonNull(configFile.getParent()))
+        new FaultChannel(directory)
             .startListening(
                 state -> {
                   newState.set(state);
@@ -42,7 +45,7 @@ public final class LabNodeMain {
               new FaultyNode(
                   settings.withTuning(tuning),
                   store,
-                  new FaultyHost(host, initialState),
+                  new FaultyHost(host, initialState, tracer),
                   newState,
                   () -> Runtime.getRuntime().halt(CRASH_AFTER_WIN_EXIT_CODE));
           stateListener.set(() -> ((NodeRuntime) host).postEvent(node::applyNewState));

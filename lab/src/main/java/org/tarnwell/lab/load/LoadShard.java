@@ -47,6 +47,7 @@ import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.report.Latencies;
 import org.tarnwell.lab.report.SampleCollector;
 import org.tarnwell.lab.report.ShardReport;
+import org.tarnwell.lab.trace.ClientTracer;
 import org.tarnwell.lab.transport.BatchCaller;
 import org.tarnwell.lab.transport.NettyTransport;
 import org.tarnwell.lab.workload.Workload;
@@ -111,6 +112,7 @@ public final class LoadShard implements AutoCloseable {
   private final Violations violations = new Violations();
   private final Map<Integer, LedgerTotals> openingTotals = new ConcurrentHashMap<>();
   private final int threadCount;
+  private final @Nullable ClientTracer tracer;
   private final ChainFaultTransport transport;
   private final NetworkClient trafficClient;
   private final NettyTransport checkTransport;
@@ -159,7 +161,11 @@ public final class LoadShard implements AutoCloseable {
                 List.of(
                     MIN_QUERY_TIMEOUT,
                     Duration.ofMillis((long) DRAIN_BLOCKS * network.blockIntervalMs()))));
-    trafficClient = new NetworkClient(descriptor, options.withTransport(transport));
+    tracer = ClientTracer.createIfEnabled(shard.index());
+    trafficClient =
+        new NetworkClient(
+            descriptor,
+            (tracer == null ? options : options.withListener(tracer)).withTransport(transport));
     checkTransport = new NettyTransport(ioThreadCount, Duration.ZERO);
     checkClient = new NetworkClient(descriptor, options.withTransport(checkTransport));
   }
@@ -224,7 +230,8 @@ public final class LoadShard implements AutoCloseable {
   public ShardReport runLoad(FaultPlan plan, RunClock clock, Consumer<ShardReport> onDrained)
       throws InterruptedException {
     WalletDriver driver =
-        new WalletDriver(trafficClient, record, workload, balances, violations, clock, maxInFlight);
+        new WalletDriver(
+            trafficClient, record, workload, balances, violations, clock, maxInFlight, tracer);
     List<ArrivalGenerator> generators =
         IntStream.range(0, threadCount)
             .mapToObj(

@@ -24,6 +24,7 @@ import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
 import org.tarnwell.lab.report.ShardReport.EpochService;
+import org.tarnwell.lab.trace.ClientTracer;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.update.Header;
@@ -51,6 +52,7 @@ final class WalletDriver {
   private final RunClock clock;
   private final long drainEndUs;
   private final int maxInFlight;
+  private final @Nullable ClientTracer tracer;
   private final AtomicInteger inFlightCount = new AtomicInteger();
 
   /** Each wallet's highest sequence in any verified answer. */
@@ -71,7 +73,9 @@ final class WalletDriver {
       SpendableBalances balances,
       Violations violations,
       RunClock clock,
-      int maxInFlight) {
+      int maxInFlight,
+      @Nullable ClientTracer tracer) {
+    this.tracer = tracer;
     this.client = client;
     this.record = record;
     this.seeds = new Seeds(workload.seed());
@@ -208,6 +212,12 @@ final class WalletDriver {
     if (status == Status.COMPLETED) {
       balances.addAmount(transfer.receiver(), transfer.amount());
       lastPayer = transfer.sender();
+      if (tracer != null) {
+        tracer.traceCompletion(
+            record.shard().createId(row),
+            transfer.phase(),
+            clock.getTimeUs() - transfer.scheduledUs());
+      }
     }
   }
 
