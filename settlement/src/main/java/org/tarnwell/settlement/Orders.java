@@ -1,5 +1,6 @@
 package org.tarnwell.settlement;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -47,7 +48,7 @@ final class Orders {
     // A later order may depend on its predecessors, so it is validated when its nonce is next.
     Runnable action =
         order.nonce() == account.nonce()
-            ? prepareInstruction(key, order.instruction())
+            ? prepareInstruction(key, null, order.instruction())
             : () -> {
               throw new IllegalStateException(
                   "order has nonce=" + order.nonce() + "; expected " + account.nonce());
@@ -80,7 +81,7 @@ final class Orders {
     }
     requireKnownAccount(order.account());
     signatures.requireValid(order.account(), order, transaction.signature());
-    Runnable action = prepareInstruction(order.account(), order.instruction());
+    Runnable action = prepareInstruction(order.account(), order.id(), order.instruction());
     return Effect.createEffect(
         Priority.ORDER,
         0,
@@ -105,7 +106,8 @@ final class Orders {
     }
   }
 
-  private Runnable prepareInstruction(PublicKey account, AccountOrder.Instruction instruction) {
+  private Runnable prepareInstruction(
+      PublicKey account, @Nullable UUID id, AccountOrder.Instruction instruction) {
     return switch (instruction) {
       case AccountOrder.Pay pay -> {
         requireSpendable(account, pay.amount());
@@ -122,7 +124,8 @@ final class Orders {
                   VaultEvent.Kind.DEPOSIT,
                   deposit.amount(),
                   account,
-                  deposit.wallet().key()));
+                  deposit.wallet().key(),
+                  id));
       case AccountOrder.AddLiquidity liquidity ->
           prepareVaultInflow(
               account,
@@ -131,7 +134,8 @@ final class Orders {
                   VaultEvent.Kind.ADD_LIQUIDITY,
                   liquidity.amount(),
                   account,
-                  null));
+                  null,
+                  id));
       case AccountOrder.RegisterOperator registration -> prepareRegistration(account, registration);
       case AccountOrder.OpenLedger opening -> formation.prepareOpenLedger(account, opening);
       case AccountOrder.RegisterNode _ ->

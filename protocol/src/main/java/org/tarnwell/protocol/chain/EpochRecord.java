@@ -21,7 +21,6 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param start the parent of its first update; null while REGISTERED
  * @param end its last update, or its start if it has none; null unless ENDED
  * @param operatorAccount the key that holds the operator's money, if that is not operatorKey
- * @param committedAt the height of its newest lottery commitment; 0 if all came with the epoch
  * @param endedAt the height at which it became ENDED; 0 if it has not, or did so in format 1
  */
 public record EpochRecord(
@@ -37,7 +36,6 @@ public record EpochRecord(
     @Nullable UpdateId start,
     @Nullable UpdateId end,
     @Since(2) @Nullable PublicKey operatorAccount,
-    @Since(2) long committedAt,
     @Since(2) long endedAt) {
   /** The order is part of the wire format. */
   public enum State {
@@ -76,7 +74,6 @@ public record EpochRecord(
         start,
         end,
         null,
-        0,
         0);
   }
 

@@ -67,10 +67,9 @@ public sealed interface Transaction {
   @Tag(13)
   record RequestEpoch(EpochRequest request, Signature signature) implements Transaction {}
 
-  /** Takes a frozen or vacated ledger, or passes. The reports, if any, apply first. */
+  /** Takes a vacated ledger, or passes. */
   @Tag(14)
-  record Succeed(List<SignedReport> reports, Succession succession, Signature signature)
-      implements Transaction {}
+  record Succeed(Succession succession, Signature signature) implements Transaction {}
 
   /** Records the lottery commitments of members of one epoch. */
   @Tag(15)

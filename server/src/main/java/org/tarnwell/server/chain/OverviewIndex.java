@@ -99,8 +99,11 @@ final class OverviewIndex {
         }
         case Transaction.Freeze freeze -> addReports(block, chain, freeze.reports());
         case Transaction.Claim claim -> addReports(block, chain, claim.reports());
-        case Transaction.Succeed succeed -> addReports(block, chain, succeed.reports());
-        case Transaction.Redeem _, Transaction.Accuse _, Transaction.Reveal _ -> {}
+
+        case Transaction.Succeed _,
+            Transaction.Redeem _,
+            Transaction.Accuse _,
+            Transaction.Reveal _ -> {}
         case Transaction.RequestEpoch _,
             Transaction.AcceptSeats _,
             Transaction.ProvePresence _,
