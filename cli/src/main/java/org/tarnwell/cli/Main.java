@@ -7,6 +7,7 @@ import org.tarnwell.cli.audit.AuditCommand;
 import org.tarnwell.cli.cluster.ClusterCommand;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.Errors;
+import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.demo.DemoCommand;
 import org.tarnwell.cli.operator.OperatorCommand;
 import org.tarnwell.cli.wallet.ReceiptCommand;
@@ -25,12 +26,7 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)
-public final class Main {
-  private static final int EXIT_FAILURE = 1;
-  private static final int EXIT_USAGE = 2;
-
-  private static final List<Class<?>> COMMANDS =
-      List.of(
+@Subcommands({
           DemoCommand.class,
           ClusterCommand.class,
           WalletCommand.class,
@@ -38,7 +34,10 @@ public final class Main {
           OperatorCommand.class,
           AuditCommand.class,
           ServerCommands.NodeCommand.class,
-          ServerCommands.ChainCommand.class);
+          ServerCommands.ChainCommand.class})
+public final class Main {
+  private static final int EXIT_FAILURE = 1;
+  private static final int EXIT_USAGE = 2;
 
   private Main() {}
 
@@ -53,22 +52,14 @@ public final class Main {
   /** Runs one command and returns its exit code. */
   public static int executeCommand(PrintWriter output, PrintWriter errors, String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
-    // Building a command's model dominates start-up, so only the one in use is built.
-    List<Class<?>> selected =
-        COMMANDS.stream()
-            .filter(
-                command ->
-                    arguments.length > 0
-                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
-            .toList();
-    (selected.isEmpty() ? COMMANDS : selected).forEach(commandLine::addSubcommand);
+    addSubcommands(commandLine, List.of(arguments));
     Arguments.registerConverters(commandLine);
     // Otherwise a memo such as "@notes" would be replaced by the content of a file.
     commandLine.setExpandAtFiles(false);
     commandLine.setOut(output).setErr(errors);
     commandLine.setParameterExceptionHandler(
         (exception, _) -> {
-          errors.println("tarnwell: " + exception.getMessage());
+          errors.println("tarnwell: " + Errors.describeError(exception));
           CommandLine.UnmatchedArgumentException.printSuggestions(exception, errors);
           CommandLine command = exception.getCommandLine();
           if (command.getSubcommands().isEmpty()) {
@@ -90,6 +81,24 @@ public final class Main {
     output.flush();
     errors.flush();
     return exitCode;
+  }
+
+  /** Adds the subcommand that the first argument names, or all of them if it names none. */
+  private static void addSubcommands(CommandLine parent, List<String> arguments) {
+    Subcommands declared = parent.getCommand().getClass().getAnnotation(Subcommands.class);
+    if (declared == null) {
+      return;
+    }
+    for (Class<?> type : declared.value()) {
+      if (!arguments.isEmpty()
+          && type.getAnnotation(Command.class).name().equals(arguments.getFirst())) {
+        CommandLine child = new CommandLine(type);
+        parent.addSubcommand(child);
+        addSubcommands(child, arguments.subList(1, arguments.size()));
+        return;
+      }
+    }
+    List.of(declared.value()).forEach(parent::addSubcommand);
   }
 
   /** Reports the version in the jar's manifest. */

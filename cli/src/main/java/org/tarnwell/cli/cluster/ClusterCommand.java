@@ -17,6 +17,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.settlement.SeatDraw;
 import picocli.CommandLine.ArgGroup;
+import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,8 +25,8 @@ import picocli.CommandLine.Option;
 /** The {@code cluster} commands. */
 @Command(
     name = "cluster",
-    description = "Run a network on this machine.",
-    subcommands = {
+    description = "Run a network on this machine.")
+@Subcommands({
       ClusterCommand.UpCommand.class,
       ClusterCommand.StatusCommand.class,
       ClusterCommand.FundCommand.class,

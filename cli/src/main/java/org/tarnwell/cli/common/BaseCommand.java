@@ -2,6 +2,8 @@ package org.tarnwell.cli.common;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.encoding.Json;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,6 +14,8 @@ import picocli.CommandLine.Spec;
 public abstract class BaseCommand implements Callable<Integer> {
   protected static final int EXIT_SUCCESS = 0;
   protected static final int EXIT_FAILURE = 1;
+
+  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   @Spec private CommandSpec spec;
 
@@ -28,9 +32,22 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** Prints document with --json and else text, and returns the exit code of success. */
   protected final int printResult(Object document, String text) {
-    getOutput().println(json ? Json.writeString(document) : text);
+    getOutput().println(json ? formatJson(document) : TextTable.escapeLines(text));
     flushOutput();
     return EXIT_SUCCESS;
+  }
+
+  /** Returns JSON in which every character that a terminal would interpret is an escape. */
+  protected static String formatJson(Object document) {
+    return CONTROL
+        .matcher(Json.writeString(document))
+        .replaceAll(
+            match ->
+                match
+                    .group()
+                    .chars()
+                    .mapToObj(unit -> "\\\\u%04x".formatted(unit))
+                    .collect(Collectors.joining()));
   }
 
   /** Prints a request's status, and returns the exit code that stands for it. */
@@ -51,7 +68,7 @@ public abstract class BaseCommand implements Callable<Integer> {
   }
 
   protected final void printDiagnostic(String text) {
-    spec.commandLine().getErr().println(text);
+    spec.commandLine().getErr().println(TextTable.escapeLines(text));
     spec.commandLine().getErr().flush();
   }
 }

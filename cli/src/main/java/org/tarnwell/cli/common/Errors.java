@@ -21,7 +21,12 @@ public final class Errors {
     return wrapper && error.getCause() != null ? unwrapCause(error.getCause()) : error;
   }
 
+  /** Returns a message without control characters other than line breaks. */
   public static String describeError(Throwable error) {
+    return TextTable.escapeLines(getMessage(error));
+  }
+
+  private static String getMessage(Throwable error) {
     return switch (unwrapCause(error)) {
       case NoSuchFileException missing -> missing.getFile() + " does not exist. Check the path.";
       case FileAlreadyExistsException present ->

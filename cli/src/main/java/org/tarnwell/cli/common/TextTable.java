@@ -3,6 +3,7 @@ package org.tarnwell.cli.common;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Left-aligned columns for a terminal. */
@@ -38,6 +39,13 @@ public final class TextTable {
               }
             });
     return escaped.toString();
+  }
+
+  /** As {@link #escapeControls}, but keeps line feeds. */
+  public static String escapeLines(String text) {
+    return Arrays.stream(text.split("\n", -1))
+        .map(TextTable::escapeControls)
+        .collect(Collectors.joining("\n"));
   }
 
   @Override

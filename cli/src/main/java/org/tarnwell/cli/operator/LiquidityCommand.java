@@ -11,14 +11,15 @@ import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "liquidity",
-    description = "Add to or release a ledger's headroom.",
-    subcommands = {LiquidityCommand.AddCommand.class, LiquidityCommand.ReleaseCommand.class})
+    description = "Add to or release a ledger's headroom.")
+@Subcommands({LiquidityCommand.AddCommand.class, LiquidityCommand.ReleaseCommand.class})
 final class LiquidityCommand {
   @Command(
       name = "add",

@@ -1,12 +1,13 @@
 package org.tarnwell.cli.operator;
 
+import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 
 /** The {@code operator} commands. */
 @Command(
     name = "operator",
-    description = "Set up and administer an operator's node.",
-    subcommands = {
+    description = "Set up and administer an operator's node.")
+@Subcommands({
       InitCommand.class,
       RegistryCommands.JoinCommand.class,
       StatusCommand.class,

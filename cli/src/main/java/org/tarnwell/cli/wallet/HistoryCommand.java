@@ -107,7 +107,7 @@ final class HistoryCommand extends WalletSubcommand {
     getOutput()
         .println(
             isJson()
-                ? Json.writeString(new History(List.of(row)))
+                ? formatJson(new History(List.of(row)))
                 : csv ? row.formatCsv() : row.formatText());
   }
 }

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,8 +26,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code receipt} commands. */
 @Command(
     name = "receipt",
-    description = "Verify the receipt of a payment.",
-    subcommands = ReceiptCommand.VerifyCommand.class)
+    description = "Verify the receipt of a payment.")
+@Subcommands(ReceiptCommand.VerifyCommand.class)
 public final class ReceiptCommand {
   /** What a valid receipt proves. A payee must compare it with what they expected. */
   public record Summary(

@@ -1,12 +1,13 @@
 package org.tarnwell.cli.wallet;
 
+import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 
 /** The {@code wallet} commands. */
 @Command(
     name = "wallet",
-    description = "Create a wallet, pay, and read its verified balance and history.",
-    subcommands = {
+    description = "Create a wallet, pay, and read its verified balance and history.")
+@Subcommands({
       KeyCommands.CreateCommand.class,
       KeyCommands.OpenCommand.class,
       KeyCommands.AddressCommand.class,

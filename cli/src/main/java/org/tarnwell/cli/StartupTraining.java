@@ -1,0 +1,95 @@
+package org.tarnwell.cli;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.transport.NetworkTrust;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Address;
+
+/**
+ * The run from which the launcher records the JVM's ahead-of-time cache (journal/launchers.md). It
+ * uses a temporary key, and contacts only its own loopback server, which refuses every request.
+ */
+public final class StartupTraining {
+  private static final String CLASS_SUFFIX = ".class";
+
+  private StartupTraining() {}
+
+  public static void main(String[] arguments) throws Exception {
+    loadClassesBeside(NetworkDescriptor.class);
+    loadClassesBeside(NetworkClient.class);
+    NetworkTrust.createContext(null).createSSLEngine();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(503, 1);
+          exchange.getResponseBody().write(0);
+          exchange.close();
+        });
+    server.start();
+    Path directory = Files.createTempDirectory("tarnwell-training-");
+    try {
+      runCommands(directory, "http://127.0.0.1:" + server.getAddress().getPort());
+    } finally {
+      server.stop(0);
+      FileTrees.deleteTree(directory);
+    }
+  }
+
+  private static void runCommands(Path directory, String chainUrl) throws IOException {
+    Path keyFile = directory.resolve("wallet.key");
+    Address address = new Address(0, KeyFiles.createKeyFile(keyFile, 0).getPublicKey());
+    Path networkFile =
+        Files.writeString(
+            directory.resolve("network.json"),
+            Json.writeIndented(
+                new NetworkDescriptor(
+                    NetworkDescriptor.VERSION, Hash.ZERO, address.key(), chainUrl, 1000)));
+    List<String> options =
+        List.of("--network=" + networkFile, "--key=" + keyFile, "--timeout=100ms", "--json");
+    PrintWriter discarded = new PrintWriter(Writer.nullWriter());
+    for (String command :
+        List.of(
+            "wallet address",
+            "wallet balance",
+            "wallet history",
+            "wallet pay --amount=1 --to=" + address + " --id=" + UUID.randomUUID())) {
+      Main.executeCommand(
+          discarded,
+          discarded,
+          Stream.concat(Stream.of(command.split(" ")), options.stream()).toArray(String[]::new));
+    }
+  }
+
+  /** Covers the classes that only a successful answer would load. */
+  private static void loadClassesBeside(Class<?> type)
+      throws IOException, URISyntaxException, ClassNotFoundException {
+    Path path = Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+    try (JarFile jar = new JarFile(path.toFile())) {
+      for (String name : jar.stream().map(JarEntry::getName).toList()) {
+        if (name.endsWith(CLASS_SUFFIX)) {
+          Class.forName(name.replace(CLASS_SUFFIX, "").replace('/', '.'));
+        }
+      }
+    }
+  }
+}

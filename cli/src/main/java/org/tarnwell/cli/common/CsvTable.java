@@ -1,0 +1,325 @@
+package org.tarnwell.cli.common;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV file of destinations and amounts, as a spreadsheet or a person writes it. A row is never
+ * skipped or guessed at: unless it is empty, it is either valid or an error that names its line.
+ */
+public final class CsvTable {
+  private static final long MAX_FILE_BYTES = 256L << 20;
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final int MAX_ROWS_BEFORE_HEADER = 20;
+  private static final int MAX_REPORTED_ERRORS = 20;
+  private static final int MAX_ERROR_CHARACTERS = 240;
+  private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Pattern PADDING = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
+  private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{64,}");
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+
+  /** A number with a thousands separator or a decimal comma. */
+  private static final Pattern NUMBER_WITH_COMMA =
+      Pattern.compile("[0-9]{1,3},[0-9]{3}(\\.[0-9]+)?|[0-9]+,[0-9]{2}");
+
+  /** A column, which the header may call by any one of names. */
+  public record Column(List<String> names) {
+    public Column(String... names) {
+      this(List.of(names));
+    }
+  }
+
+  /** The columns of one kind of file. Other columns are ignored. */
+  public record Layout(Column destination, Column amount, List<Column> optionalColumns) {
+    List<Column> listColumns() {
+      List<Column> columns = new ArrayList<>(List.of(destination, amount));
+      columns.addAll(optionalColumns);
+      return columns;
+    }
+  }
+
+  private record Position(int index, String name) {}
+
+  private record Header(
+      char delimiter, long recordNumber, Map<Column, Position> positions, int columnCount) {}
+
+  /** One row that is not empty. Its accessors throw {@link IllegalArgumentException}. */
+  public final class Row {
+    private final CSVRecord record;
+    private final long line;
+
+    private Row(CSVRecord record, long line) {
+      this.record = record;
+      this.line = line;
+    }
+
+    public long getLine() {
+      return line;
+    }
+
+    /** Returns the cell without padding; empty if the file lacks the column. */
+    public String getText(Column column) {
+      Position position = header.positions().get(column);
+      String cell = position == null ? "" : getCell(record, position.index());
+      if (cell.contains("\uFFFD")) {
+        throw new IllegalArgumentException(
+            getColumnName(column) + " is not valid UTF-8. Save the file as CSV in UTF-8.");
+      }
+      return cell;
+    }
+
+    public long getAmount(long minimum) {
+      return Arguments.parseAmount(getText(layout.amount()), minimum);
+    }
+
+    private String getCellAfterAmount() {
+      return getCell(record, amountIndex + 1);
+    }
+
+    /** Returns the amount and the next cell, if together they read as one unquoted number. */
+    private @Nullable String findSplitNumber() {
+      String number = getCell(record, amountIndex) + "," + getCellAfterAmount();
+      if (header.delimiter() != ',' || !NUMBER_WITH_COMMA.matcher(number).matches()) {
+        return null;
+      }
+      int start = (int) record.getCharacterPosition();
+      int index = text.indexOf(number, start, Math.min(text.length(), start + measureRow()));
+      return index < 0 ? null : number;
+    }
+
+    /** Returns a lower bound on the row's length, plus the quotes that its cells may have. */
+    private int measureRow() {
+      return record.stream().mapToInt(cell -> cell.length() + 3).sum();
+    }
+  }
+
+  private final String fileName;
+  private final String text;
+  private final Layout layout;
+  private final Header header;
+  private final int amountIndex;
+
+  /** Throws {@link CommandException} unless content has a header row for layout. */
+  public CsvTable(String fileName, String content, Layout layout) throws IOException {
+    int nulIndex = content.indexOf('\0');
+    if (nulIndex >= 0) {
+      throw new CommandException(
+          "%s:%d: the line has a NUL byte, as in UTF-16 or a workbook. Save the file as CSV in UTF-8."
+              .formatted(fileName, content.substring(0, nulIndex + 1).lines().count()));
+    }
+    this.fileName = fileName;
+    this.text = content.startsWith("\uFEFF") ? content.substring(1) : content;
+    this.layout = layout;
+    this.header = findHeader(fileName, text, layout);
+    this.amountIndex = Objects.requireNonNull(header.positions().get(layout.amount())).index();
+  }
+
+  /** Invalid UTF-8 is an error only in a column of layout. */
+  public static CsvTable readTable(Path file, Layout layout) throws IOException {
+    if (!Files.isRegularFile(file) || Files.size(file) > MAX_FILE_BYTES) {
+      throw new CommandException(
+          "%s is not a regular file of at most %d MiB".formatted(file, MAX_FILE_BYTES >> 20));
+    }
+    return new CsvTable(
+        file.toString(), new String(Files.readAllBytes(file), StandardCharsets.UTF_8), layout);
+  }
+
+  /** Returns the one of column's names that the header uses; empty if it has none. */
+  public String getColumnName(Column column) {
+    Position position = header.positions().get(column);
+    return position == null ? "" : position.name();
+  }
+
+  /**
+   * Returns every row's value, or throws {@link CommandException} with the line and cause of each
+   * error.
+   *
+   * @param parser throws {@link IllegalArgumentException} for an invalid row
+   */
+  public <T> List<T> parseRows(Function<Row, T> parser) throws IOException {
+    List<Row> rows = listRows();
+    boolean numbersFollowAmounts = hasNumericColumnAfterAmount(rows);
+    List<T> values = new ArrayList<>();
+    List<String> errors = new ArrayList<>();
+    for (Row row : rows) {
+      try {
+        requireIntactRow(row, numbersFollowAmounts);
+        values.add(parser.apply(row));
+      } catch (IllegalArgumentException invalid) {
+        errors.add(describeError(row.line, invalid));
+      }
+      if (errors.size() == MAX_REPORTED_ERRORS) {
+        errors.add("Stopped after " + MAX_REPORTED_ERRORS + " errors.");
+        break;
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw createRefusal(String.join("\n", errors));
+    }
+    if (values.isEmpty()) {
+      throw new CommandException(fileName + " has no rows after its header");
+    }
+    return values;
+  }
+
+  private List<Row> listRows() throws IOException {
+    List<Row> rows = new ArrayList<>();
+    long line = 1;
+    try (CSVParser parser = createParser(text, header.delimiter())) {
+      for (CSVRecord record : parser) {
+        if (record.getRecordNumber() > header.recordNumber() && countUsedColumns(record) > 0) {
+          rows.add(new Row(record, line));
+        }
+        line = parser.getCurrentLineNumber() + 1;
+      }
+    } catch (UncheckedIOException malformed) {
+      throw createRefusal(describeError(line, Objects.requireNonNull(malformed.getCause())));
+    }
+    if (!rows.isEmpty() && endsInsideAmount(rows.getLast())) {
+      throw createRefusal(
+          "%s:%d: the file ends in %s without a line break, so that number may be cut off. If it is complete, add a line break."
+              .formatted(fileName, rows.getLast().line, getColumnName(layout.amount())));
+    }
+    return rows;
+  }
+
+  private boolean endsInsideAmount(Row lastRow) {
+    return lastRow.record.size() == amountIndex + 1
+        && Character.isDigit(text.charAt(text.length() - 1));
+  }
+
+  /** Every row has digits after its amount, and in some row they cannot be part of that amount. */
+  private static boolean hasNumericColumnAfterAmount(List<Row> rows) {
+    return rows.stream().allMatch(row -> DIGITS.matcher(row.getCellAfterAmount()).matches())
+        && rows.stream().anyMatch(row -> row.findSplitNumber() == null);
+  }
+
+  private void requireIntactRow(Row row, boolean numbersFollowAmounts) {
+    String splitNumber = numbersFollowAmounts ? null : row.findSplitNumber();
+    if (splitNumber != null) {
+      throw new IllegalArgumentException(
+          "'%s' may be one number or two cells. Write %s in minor units without a comma, or put the next cell in quotes."
+              .formatted(splitNumber, getColumnName(layout.amount())));
+    }
+    if (countUsedColumns(row.record) > header.columnCount()) {
+      throw new IllegalArgumentException(
+          "the row has %d columns and the header %d. Remove separators from %s, and quote other cells."
+              .formatted(
+                  countUsedColumns(row.record),
+                  header.columnCount(),
+                  getColumnName(layout.amount())));
+    }
+  }
+
+  /** The delimiter is the one under which an early row names the destination and the amount. */
+  private static Header findHeader(String fileName, String text, Layout layout) throws IOException {
+    for (char delimiter : DELIMITERS) {
+      try (CSVParser parser = createParser(text, delimiter)) {
+        for (CSVRecord record : parser) {
+          Map<Column, List<Position>> matches = matchColumns(record, layout);
+          if (matches.containsKey(layout.destination()) && matches.containsKey(layout.amount())) {
+            Map<Column, Position> positions = new HashMap<>();
+            matches.forEach(
+                (column, found) -> {
+                  if (found.size() > 1) {
+                    throw new CommandException(
+                        "%s:%d: the header has both %s and %s. Rename the column that is not to be used."
+                            .formatted(
+                                fileName,
+                                parser.getCurrentLineNumber(),
+                                found.get(0).name(),
+                                found.get(1).name()));
+                  }
+                  positions.put(column, found.getFirst());
+                });
+            return new Header(
+                delimiter, record.getRecordNumber(), positions, countUsedColumns(record));
+          }
+          // A row of data above the header would be dropped silently.
+          if (record.getRecordNumber() > MAX_ROWS_BEFORE_HEADER
+              || record.stream().anyMatch(cell -> DESTINATION.matcher(cell).find())) {
+            break;
+          }
+        }
+      } catch (UncheckedIOException _) {
+        // Quotes are misplaced under a wrong delimiter.
+      }
+    }
+    throw new CommandException(
+        "%s:1: no header row precedes the data. Name the columns %s and %s, and save the file as CSV in UTF-8."
+            .formatted(
+                fileName,
+                layout.destination().names().getFirst(),
+                layout.amount().names().getFirst()));
+  }
+
+  private static Map<Column, List<Position>> matchColumns(CSVRecord record, Layout layout) {
+    Map<Column, List<Position>> matches = new HashMap<>();
+    for (int index = 0; index < record.size(); index++) {
+      for (Column column : layout.listColumns()) {
+        for (String name : column.names()) {
+          if (normalizeName(name).equals(normalizeName(record.get(index)))) {
+            matches.computeIfAbsent(column, _ -> new ArrayList<>()).add(new Position(index, name));
+          }
+        }
+      }
+    }
+    return matches;
+  }
+
+  private static String normalizeName(String name) {
+    return NAME_PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  private static CSVParser createParser(String text, char delimiter) throws IOException {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(delimiter)
+        .setIgnoreSurroundingSpaces(true)
+        .get()
+        .parse(new StringReader(text));
+  }
+
+  private static String getCell(CSVRecord record, int index) {
+    return index < record.size() ? PADDING.matcher(record.get(index)).replaceAll("") : "";
+  }
+
+  /** Returns the column count without trailing empty cells, which spreadsheets add. */
+  private static int countUsedColumns(CSVRecord record) {
+    int columnCount = record.size();
+    while (columnCount > 0 && getCell(record, columnCount - 1).isEmpty()) {
+      columnCount--;
+    }
+    return columnCount;
+  }
+
+  private String describeError(long line, Throwable error) {
+    String reason = String.valueOf(error.getMessage());
+    return "%s:%d: %s"
+        .formatted(
+            fileName,
+            line,
+            TextTable.escapeControls(
+                reason.substring(0, Math.min(reason.length(), MAX_ERROR_CHARACTERS))));
+  }
+
+  private static CommandException createRefusal(String errors) {
+    return new CommandException("nothing was sent:\n" + errors);
+  }
+}
