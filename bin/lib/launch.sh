@@ -11,7 +11,7 @@ require_platform() {
 # Prints a digest of every build input. Unlike modification times, it survives a copy of the tree.
 compute_source_digest() (
   cd "$root"
-  find pom.xml ./*/pom.xml ./*/src/main bin/build -type f -print0 | LC_ALL=C sort -z |
+  find pom.xml ./*/pom.xml ./*/src/main bin/build bin/lib/*.java -type f -print0 | LC_ALL=C sort -z |
     xargs -0 cksum | sha256sum | cut -c 1-16
 )
 

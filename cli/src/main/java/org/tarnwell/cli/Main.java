@@ -27,14 +27,15 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT)
 @Subcommands({
-          DemoCommand.class,
-          ClusterCommand.class,
-          WalletCommand.class,
-          ReceiptCommand.class,
-          OperatorCommand.class,
-          AuditCommand.class,
-          ServerCommands.NodeCommand.class,
-          ServerCommands.ChainCommand.class})
+  DemoCommand.class,
+  ClusterCommand.class,
+  WalletCommand.class,
+  ReceiptCommand.class,
+  OperatorCommand.class,
+  AuditCommand.class,
+  ServerCommands.NodeCommand.class,
+  ServerCommands.ChainCommand.class
+})
 public final class Main {
   private static final int EXIT_FAILURE = 1;
   private static final int EXIT_USAGE = 2;
@@ -42,6 +43,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("wallet")) {
+      WarmUp.startThreads();
+    }
     System.exit(
         executeCommand(
             new PrintWriter(System.out, false, StandardCharsets.UTF_8),

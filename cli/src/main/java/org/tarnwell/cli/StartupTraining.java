@@ -33,6 +33,7 @@ public final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] arguments) throws Exception {
+    WarmUp.startThreads();
     loadClassesBeside(NetworkDescriptor.class);
     loadClassesBeside(NetworkClient.class);
     NetworkTrust.createContext(null).createSSLEngine();

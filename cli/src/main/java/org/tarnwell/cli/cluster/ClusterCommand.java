@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TimeoutOption;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
@@ -17,21 +18,18 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.settlement.SeatDraw;
 import picocli.CommandLine.ArgGroup;
-import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code cluster} commands. */
-@Command(
-    name = "cluster",
-    description = "Run a network on this machine.")
+@Command(name = "cluster", description = "Run a network on this machine.")
 @Subcommands({
-      ClusterCommand.UpCommand.class,
-      ClusterCommand.StatusCommand.class,
-      ClusterCommand.FundCommand.class,
-      ClusterCommand.DownCommand.class
-    })
+  ClusterCommand.UpCommand.class,
+  ClusterCommand.StatusCommand.class,
+  ClusterCommand.FundCommand.class,
+  ClusterCommand.DownCommand.class
+})
 public final class ClusterCommand {
   private static final int MAX_OPERATORS = 1000;
   private static final Duration MIN_BLOCK_INTERVAL = Duration.ofMillis(100);

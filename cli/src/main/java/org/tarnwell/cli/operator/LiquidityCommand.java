@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
+import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.wallet.RequestSender;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
@@ -11,14 +12,11 @@ import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(
-    name = "liquidity",
-    description = "Add to or release a ledger's headroom.")
+@Command(name = "liquidity", description = "Add to or release a ledger's headroom.")
 @Subcommands({LiquidityCommand.AddCommand.class, LiquidityCommand.ReleaseCommand.class})
 final class LiquidityCommand {
   @Command(

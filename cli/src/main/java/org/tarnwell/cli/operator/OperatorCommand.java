@@ -4,18 +4,16 @@ import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 
 /** The {@code operator} commands. */
-@Command(
-    name = "operator",
-    description = "Set up and administer an operator's node.")
+@Command(name = "operator", description = "Set up and administer an operator's node.")
 @Subcommands({
-      InitCommand.class,
-      RegistryCommands.JoinCommand.class,
-      StatusCommand.class,
-      ImportCommand.class,
-      LiquidityCommand.class,
-      RegistryCommands.AddressCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ResignCommand.class
-    })
+  InitCommand.class,
+  RegistryCommands.JoinCommand.class,
+  StatusCommand.class,
+  ImportCommand.class,
+  LiquidityCommand.class,
+  RegistryCommands.AddressCommand.class,
+  BackupCommand.class,
+  RestoreCommand.class,
+  ResignCommand.class
+})
 public final class OperatorCommand {}

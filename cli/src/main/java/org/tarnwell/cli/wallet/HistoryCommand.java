@@ -9,7 +9,6 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
-import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Result;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

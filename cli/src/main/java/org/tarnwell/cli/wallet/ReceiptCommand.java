@@ -8,6 +8,7 @@ import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.cli.common.NetworkOptions;
+import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.update.Header;
@@ -18,15 +19,12 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.cli.common.Subcommands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The {@code receipt} commands. */
-@Command(
-    name = "receipt",
-    description = "Verify the receipt of a payment.")
+@Command(name = "receipt", description = "Verify the receipt of a payment.")
 @Subcommands(ReceiptCommand.VerifyCommand.class)
 public final class ReceiptCommand {
   /** What a valid receipt proves. A payee must compare it with what they expected. */

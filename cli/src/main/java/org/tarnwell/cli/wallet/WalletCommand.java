@@ -8,15 +8,15 @@ import picocli.CommandLine.Command;
     name = "wallet",
     description = "Create a wallet, pay, and read its verified balance and history.")
 @Subcommands({
-      KeyCommands.CreateCommand.class,
-      KeyCommands.OpenCommand.class,
-      KeyCommands.AddressCommand.class,
-      PaymentCommands.PayCommand.class,
-      PaymentCommands.StatusCommand.class,
-      BalanceCommand.class,
-      HistoryCommand.class,
-      AccountCommands.AccountCommand.class,
-      AccountCommands.DepositCommand.class,
-      AccountCommands.WithdrawCommand.class
-    })
+  KeyCommands.CreateCommand.class,
+  KeyCommands.OpenCommand.class,
+  KeyCommands.AddressCommand.class,
+  PaymentCommands.PayCommand.class,
+  PaymentCommands.StatusCommand.class,
+  BalanceCommand.class,
+  HistoryCommand.class,
+  AccountCommands.AccountCommand.class,
+  AccountCommands.DepositCommand.class,
+  AccountCommands.WithdrawCommand.class
+})
 public final class WalletCommand {}

@@ -19,6 +19,11 @@ public final class Encoding {
 
   private Encoding() {}
 
+  /** Generates the codec of type now, which otherwise happens on first use. */
+  public static void prepareCodec(Class<?> type) {
+    Codecs.CACHE.get(type);
+  }
+
   public static <T> byte[] encodeValue(Class<T> type, T value) {
     BinaryWriter writer = WRITER.get();
     try {
