@@ -15,7 +15,6 @@ import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.verification.VerificationException;
-import org.tarnwell.protocol.wallet.Address;
 
 /** Verified reads of wallets. Methods that do not return a future block a virtual thread. */
 final class HistoryReader {
@@ -33,9 +32,10 @@ final class HistoryReader {
 
   /** Fails with NOT_FOUND if a majority of the members does not know the wallet. */
   CompletableFuture<WalletView> readPage(
-      Address wallet, boolean linearizable, long after, int limit, long deadlineNs) {
+      WalletReader wallet, boolean linearizable, long after, int limit, long deadlineNs) {
     Call.Read read =
-        new Call.Read(wallet.key(), linearizable ? UUID.randomUUID() : null, after, limit);
+        new Call.Read(
+            wallet.address().key(), linearizable ? UUID.randomUUID() : null, after, limit);
     return startRead(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
   }
 
@@ -43,8 +43,9 @@ final class HistoryReader {
    * Returns the newest entries as of any header with chainHeight > expiry. The read is cached, so
    * members answer it even while a censor keeps their escalation slots full.
    */
-  CompletableFuture<WalletView> readAfterExpiry(Address wallet, long expiry, long deadlineNs) {
-    Call.Read read = new Call.Read(wallet.key(), null, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES);
+  CompletableFuture<WalletView> readAfterExpiry(WalletReader wallet, long expiry, long deadlineNs) {
+    Call.Read read =
+        new Call.Read(wallet.address().key(), null, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES);
     return startRead(
         wallet,
         read,
@@ -61,36 +62,42 @@ final class HistoryReader {
   }
 
   private CompletableFuture<WalletView> startRead(
-      Address wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler) {
+      WalletReader wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler) {
     return caller.startCall(
-        wallet.ledger(),
+        wallet.address().ledger(),
         read,
+        wallet.credentials(),
         deadlineNs,
         handler.withDisposition(
-            AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.NOT_FOUND));
+            AnswerHandler.Disposition.FAIL_IF_CONFIRMED,
+            ProblemCode.NOT_FOUND,
+            ProblemCode.UNAUTHORIZED));
   }
 
-  WalletView readLatest(Address wallet, long deadlineNs) throws InterruptedException {
+  WalletView readLatest(WalletReader wallet, long deadlineNs) throws InterruptedException {
     return Scheduler.awaitResult(
         readPage(wallet, true, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES, deadlineNs));
   }
 
   /** Returns whether the whole history as of latest has an entry for the wallet's request id. */
-  boolean containsRequest(Address wallet, UUID id, WalletView latest, long deadlineNs)
+  boolean containsRequest(WalletReader wallet, UUID id, WalletView latest, long deadlineNs)
       throws InterruptedException {
     List<Result.WalletEntry> entries = latest.entries();
-    while (entries.stream().noneMatch(entry -> OutcomeChecks.isOutcomeOf(wallet, id, entry))) {
+    while (entries.stream()
+        .noneMatch(entry -> OutcomeChecks.isOutcomeOf(wallet.address(), id, entry))) {
       if (entries.isEmpty() || entries.getFirst().sequence() == 1) {
         return false;
       }
       Result.WalletEntry oldest = entries.getFirst();
       int limit = (int) Math.min(Limits.MAX_HISTORY_PAGE_ENTRIES, oldest.sequence() - 1);
-      Call.Read read = new Call.Read(wallet.key(), null, oldest.sequence() - 1 - limit, limit);
+      Call.Read read =
+          new Call.Read(wallet.address().key(), null, oldest.sequence() - 1 - limit, limit);
       entries =
           Scheduler.awaitResult(
               caller.startCall(
-                  wallet.ledger(),
+                  wallet.address().ledger(),
                   read,
+                  wallet.credentials(),
                   deadlineNs,
                   answer -> {
                     // A cached page may be valid but older than latest; the link proves that none
@@ -110,7 +117,7 @@ final class HistoryReader {
    * read.
    */
   Result.WalletEntry followUntil(
-      Address wallet, long after, long deadlineNs, Predicate<Result.WalletEntry> visitor)
+      WalletReader wallet, long after, long deadlineNs, Predicate<Result.WalletEntry> visitor)
       throws InterruptedException {
     long cursor = after;
     boolean caughtUp = false;
@@ -131,19 +138,20 @@ final class HistoryReader {
     }
   }
 
-  private @Nullable WalletView watchWallet(Address wallet, long after, long deadlineNs)
+  private @Nullable WalletView watchWallet(WalletReader wallet, long after, long deadlineNs)
       throws InterruptedException {
-    Call.Watch watch = new Call.Watch(wallet.key(), after);
+    Call.Watch watch = new Call.Watch(wallet.address().key(), after);
     long watchDeadlineNs = Math.min(deadlineNs, System.nanoTime() + caller.getTiming().blockNs());
     try {
       return Scheduler.awaitResult(
           caller.startCall(
-              wallet.ledger(),
+              wallet.address().ledger(),
               watch,
+              wallet.credentials(),
               watchDeadlineNs,
               answer -> {
                 Answer.WalletPage page = AnswerHandler.requireType(Answer.WalletPage.class, answer);
-                PageChecks.verifyWatch(proofs, wallet.ledger(), watch, page);
+                PageChecks.verifyWatch(proofs, wallet.address().ledger(), watch, page);
                 return createView(page, after, false);
               }));
     } catch (ClientException exception) {
@@ -151,15 +159,15 @@ final class HistoryReader {
     }
   }
 
-  private WalletView verifyRead(Address wallet, Call.Read read, Answer answer) {
+  private WalletView verifyRead(WalletReader wallet, Call.Read read, Answer answer) {
     Answer.WalletPage page = AnswerHandler.requireType(Answer.WalletPage.class, answer);
-    PageChecks.verifyRead(proofs, wallet.ledger(), read, page);
+    PageChecks.verifyRead(proofs, wallet.address().ledger(), read, page);
     return createView(page, read.after(), read.nonce() != null);
   }
 
   private WalletView createView(Answer.WalletPage page, long after, boolean linearizable) {
     Header header = page.header().getHeader();
-    clock.observeHeight(header.chainHeight());
+    caller.recordCertificate(page.header().certificate());
     long cursor =
         !page.entries().isEmpty()
             ? page.entries().getLast().sequence()

@@ -4,88 +4,139 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.LedgerRoute.Node;
 import org.tarnwell.client.SubmissionWindow.Feedback;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.verification.UnknownEpochException;
 import org.tarnwell.protocol.verification.VerificationException;
 
 /**
- * Resends one call until an answer verifies or the deadline passes: to the operator with backoff,
- * and after the escalation delay to the members too. A node has at most one attempt outstanding.
- * Sending and completing happen outside the lock, because both can re-enter this class.
+ * Resends one call until an answer verifies or the deadline passes: to the presumed leader, and
+ * after the escalation delay to the members too. A node has at most one direct and one escalated
+ * attempt outstanding. Sending and completing happen outside the lock, because both can re-enter
+ * this class.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class LedgerCallTask<T> {
+final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
+  /** Bounds the attempts that a cycle of redirects or failures causes between two pauses. */
+  private static final int MAX_IMMEDIATE_RETRIES = 4;
+
+  private static final int MAX_DETAIL_LENGTH = 300;
+
   private final LedgerCaller caller;
   private final LedgerDirectory directory;
+  private final LeaderTracker leaders;
   private final Timing timing;
-  private final @Nullable SubmissionWindow window;
   private final Call call;
+  private final CredentialSource credentials;
   private final AnswerHandler<T> handler;
   private final long startNs = System.nanoTime();
+  private final long overdueNs;
   private final long deadlineNs;
   private final CompletableFuture<T> result;
 
   // Guarded by this.
   private final List<Target> outstanding = new ArrayList<>(2);
-  private final List<String> confirmingMembers = new ArrayList<>(0);
-  private long nextOperatorAttemptNs = startNs;
+  private final List<Node> confirmingMembers = new ArrayList<>(0);
+  private long nextDirectAttemptNs = startNs;
   private long nextEscalationNs;
   private int failureCount;
-  private boolean escalated;
-  private boolean waiting;
+  private int immediateRetryCount;
+  private boolean isEscalated;
+  private boolean isDelayed;
+  private boolean isRetrying;
   private String lastFailure = "no answer";
-  private boolean isOperatorOverloaded;
+  private boolean isLeaderOverloaded;
   private boolean isQueuedForPermit;
   private SubmissionWindow.@Nullable Permit permit;
   private CoarseTimers.@Nullable Timer timer;
 
-  private record Target(String nodeUrl, boolean isMember) {}
+  private record Target(Node node, boolean isEscalation) {}
+
+  /** How the next direct attempt follows a failed one. */
+  private enum Retry {
+    /** The node is not the leader. */
+    REROUTE,
+    BACK_OFF,
+    BACK_OFF_AND_ESCALATE
+  }
 
   LedgerCallTask(
       LedgerCaller caller,
       LedgerDirectory directory,
       Call call,
+      CredentialSource credentials,
       long deadlineNs,
       AnswerHandler<T> handler) {
     this.caller = caller;
     this.directory = directory;
+    this.leaders = directory.getLeaderTracker();
     this.timing = caller.getTiming();
-    this.window =
-        call instanceof Call.Submit ? caller.getSubmissionWindow(directory.getLedger()) : null;
     this.call = call;
+    this.credentials = credentials;
     this.handler = handler;
     this.deadlineNs = deadlineNs;
     this.result = caller.getScheduler().createFuture();
-    // An idle wallet's watch has no answer, which is no sign of a faulty operator.
-    this.nextEscalationNs =
-        call instanceof Call.Watch ? deadlineNs : startNs + timing.getEscalationDelayNs();
+    this.overdueNs =
+        startNs + (isWatch() ? LeaderTracker.WATCH_PROBE_INTERVAL_NS : leaders.getSilenceLimitNs());
+    this.nextEscalationNs = isWatch() ? deadlineNs : startNs + timing.getEscalationDelayNs();
   }
 
   CompletableFuture<T> startCall() {
     result.whenComplete((_, _) -> releaseResources());
     if (directory.findRoute() != null && directory.isOutdated()) {
       synchronized (this) {
-        nextOperatorAttemptNs = startNs + timing.getPollIntervalNs();
+        nextDirectAttemptNs = startNs + timing.getPollIntervalNs();
         nextEscalationNs += timing.getPollIntervalNs();
       }
-      directory.refreshRoute().whenComplete((_, _) -> onRouteChange());
+      directory.refreshRoute().whenComplete((_, _) -> onEpochChange());
     }
     advanceCall();
     return result;
   }
 
-  synchronized void onRouteChange() {
+  @Override
+  public long getStartNs() {
+    return startNs;
+  }
+
+  @Override
+  public boolean isWatch() {
+    return call instanceof Call.Watch;
+  }
+
+  @Override
+  public synchronized void onEpochChange() {
     failureCount = 0;
-    nextOperatorAttemptNs = System.nanoTime();
-    if (waiting) {
-      nextOperatorAttemptNs += timing.computeBackoffNs(0, directory.getWaitingCount());
+    nextDirectAttemptNs = System.nanoTime();
+    if (isRetrying) {
+      nextDirectAttemptNs += timing.computeBackoffNs(0, directory.getRetryingCount());
     }
-    setTimer(nextOperatorAttemptNs);
+    setTimer(nextDirectAttemptNs);
+  }
+
+  /** A call that is pausing keeps its pause, or an unstable choice of leader would defeat it. */
+  @Override
+  public void onLeaderChange() {
+    advanceOrFail();
+  }
+
+  @Override
+  public boolean sendProbe(Node node) {
+    Target target = new Target(node, false);
+    LedgerRoute route = directory.findRoute();
+    synchronized (this) {
+      if (route == null || outstanding.contains(target)) {
+        return false;
+      }
+      outstanding.add(target);
+    }
+    sendAttempt(route, target);
+    return true;
   }
 
   /** Timers share a thread's task, which an exception from one call's listener must not end. */
@@ -117,11 +168,22 @@ final class LedgerCallTask<T> {
       return;
     }
     for (Target target : selectTargets(route, nowNs)) {
-      LedgerCall ledgerCall = new LedgerCall(directory.getLedger(), target.isMember, call);
-      caller.sendAttempt(
-          target.nodeUrl,
-          new NodeBatcher.Attempt(ledgerCall, result, answer -> onAnswer(target, answer, true)));
+      sendAttempt(route, target);
     }
+  }
+
+  private void sendAttempt(LedgerRoute route, Target target) {
+    long sendNs = System.nanoTime();
+    Credential credential =
+        credentials.findCredential(
+            target.node.id(),
+            Math.max(caller.getClock().getVerifiedHeight(), route.fact().chainHeight()));
+    caller.sendAttempt(
+        target.node.url(),
+        new NodeBatcher.Attempt(
+            new LedgerCall(directory.getLedger(), target.isEscalation, call, credential),
+            result,
+            answer -> onAnswer(target, sendNs, answer, true)));
   }
 
   private void onFirstRoute(@Nullable Throwable failure) {
@@ -142,53 +204,58 @@ final class LedgerCallTask<T> {
   }
 
   private synchronized List<Target> selectTargets(LedgerRoute route, long nowNs) {
-    List<Target> targets = new ArrayList<>(1);
-    Target operator = new Target(directory.getOperatorUrl(route), false);
-    if (nowNs - nextOperatorAttemptNs >= 0 && !outstanding.contains(operator) && acquirePermit()) {
-      targets.add(operator);
+    // Registering precedes reading the leader, so that no change of leader is missed.
+    if (nowNs - overdueNs >= 0) {
+      markDelayed();
     }
-    if (nowNs - nextEscalationNs >= 0 && !escalated && outstanding.contains(operator)) {
+    List<Target> targets = new ArrayList<>(1);
+    Target leader = new Target(leaders.getLeader(), false);
+    if (nowNs - nextDirectAttemptNs >= 0 && !outstanding.contains(leader) && acquirePermit()) {
+      targets.add(leader);
+    }
+    if (nowNs - nextEscalationNs >= 0 && !isEscalated && outstanding.contains(leader)) {
       nextEscalationNs = Math.max(nextEscalationNs, startNs + directory.getEscalationDelayNs());
     }
     if (nowNs - nextEscalationNs >= 0
-        && isOperatorOverloaded
+        && isLeaderOverloaded
         && !directory.tryAcquireEscalation(nowNs)) {
       nextEscalationNs = nowNs + Timing.addJitter(timing.blockNs());
     }
     if (nowNs - nextEscalationNs >= 0) {
-      escalated = true;
-      markWaiting();
+      isEscalated = true;
+      markRetrying();
       nextEscalationNs =
           nowNs + Timing.addJitter(Math.max(timing.blockNs(), timing.getPollIntervalNs()));
       // A frozen quorum saves nothing, but its members still hold the results saved before.
       if (!route.isFrozen() || !(call instanceof Call.Read)) {
-        for (String memberUrl : route.memberUrls()) {
-          Target member = new Target(memberUrl, true);
-          if (!outstanding.contains(member)) {
-            targets.add(member);
+        for (Node member : route.members()) {
+          Target target = new Target(member, true);
+          if (!outstanding.contains(target)) {
+            targets.add(target);
           }
         }
       }
     }
     outstanding.addAll(targets);
+    long nextNs = isDelayed ? nextEscalationNs : Math.min(nextEscalationNs, overdueNs);
     setTimer(
-        outstanding.contains(operator) || isQueuedForPermit
-            ? nextEscalationNs
-            : Math.min(nextEscalationNs, nextOperatorAttemptNs));
+        outstanding.contains(leader) || isQueuedForPermit
+            ? nextNs
+            : Math.min(nextNs, nextDirectAttemptNs));
     return targets;
   }
 
-  /** Returns whether an attempt may go to the operator now. Otherwise the window will call back. */
+  /** Returns whether an attempt may go to the leader now. Otherwise the window will call back. */
   private synchronized boolean acquirePermit() {
-    if (window == null || permit != null) {
+    if (!(call instanceof Call.Submit) || permit != null) {
       return true;
     }
     // A finished call would never release a permit.
     if (!isQueuedForPermit && !result.isDone()) {
-      permit = window.acquirePermit(startNs, this::onPermit);
+      permit = directory.getSubmissionWindow().acquirePermit(startNs, this::onPermit);
       isQueuedForPermit = permit == null;
       if (isQueuedForPermit) {
-        setOperatorOverloaded(true);
+        setLeaderOverloaded(true);
       }
     }
     return permit != null;
@@ -206,53 +273,59 @@ final class LedgerCallTask<T> {
   }
 
   private synchronized void releasePermit(Feedback feedback) {
-    if (window != null && permit != null) {
-      window.releasePermit(permit, feedback);
+    if (permit != null) {
+      directory.getSubmissionWindow().releasePermit(permit, feedback);
       permit = null;
     }
   }
 
-  private void onAnswer(Target target, Answer answer, boolean mayResolveEpoch) {
+  private void onAnswer(Target target, long sendNs, Answer answer, boolean mayResolveEpoch) {
     if (result.isDone()) {
       return;
     }
     try {
       if (answer instanceof Answer.Problem problem) {
         onProblem(target, problem);
-      } else {
-        T value = handler.verifyAnswer(answer);
-        if (!target.isMember && !(call instanceof Call.Watch)) {
-          directory.recordAnswerLatency(System.nanoTime() - startNs);
-          releasePermit(Feedback.ANSWERED);
-        }
-        result.complete(value);
+        return;
       }
+      T value = handler.verifyAnswer(answer);
+      if (!target.isEscalation && needsUpdate()) {
+        leaders.recordProgress(target.node, Math.min(System.nanoTime() - sendNs, timing.blockNs()));
+        releasePermit(Feedback.ANSWERED);
+      }
+      result.complete(value);
     } catch (VerificationException exception) {
       if (exception instanceof UnknownEpochException unknown && mayResolveEpoch) {
         directory
             .resolveEpoch(unknown.getEpoch())
-            .whenComplete((_, _) -> onAnswer(target, answer, false));
+            .whenComplete((_, _) -> onAnswer(target, sendNs, answer, false));
         return;
       }
-      caller.getListener().onInvalidAnswer(target.nodeUrl, call, answer, exception);
-      recordFailure(target, "invalid answer: " + exception.getMessage(), true);
+      caller.getListener().onInvalidAnswer(target.node.url(), call, answer, exception);
+      recordFailure(
+          target, "invalid answer: " + exception.getMessage(), Retry.BACK_OFF_AND_ESCALATE);
     } catch (ClientException exception) {
-      recordFailure(target, "" + exception.getMessage(), false);
+      recordFailure(target, "" + exception.getMessage(), Retry.BACK_OFF);
     } catch (RuntimeException exception) {
       result.completeExceptionally(exception);
     }
+  }
+
+  /** A leader that has lost its quorum still answers the other calls. */
+  private boolean needsUpdate() {
+    return call instanceof Call.Submit
+        || call instanceof Call.GetCredit
+        || (call instanceof Call.Read read && read.nonce() != null);
   }
 
   private void onProblem(Target target, Answer.Problem problem) {
     AnswerHandler.Disposition disposition = handler.classifyProblem(problem);
     boolean needsConfirmation = disposition == AnswerHandler.Disposition.FAIL_IF_CONFIRMED;
     ProblemCode code = problem.code();
-    // The detail is a stranger's text that may reach a terminal.
     String description =
         code
             + " "
-            + Json.writeString(
-                problem.detail().substring(0, Math.min(problem.detail().length(), 300)));
+            + problem.detail().substring(0, Math.min(problem.detail().length(), MAX_DETAIL_LENGTH));
     if (disposition == AnswerHandler.Disposition.FAIL
         || (needsConfirmation && addConfirmation(target))) {
       result.completeExceptionally(
@@ -260,60 +333,94 @@ final class LedgerCallTask<T> {
               code, "ledger=" + directory.getLedger() + " answered " + description));
       return;
     }
-    if (!target.isMember && (code == ProblemCode.NOT_OPERATOR || code == ProblemCode.UNAVAILABLE)) {
-      directory.avoidOperator(target.nodeUrl);
+    if (code == ProblemCode.EXPIRED && !(call instanceof Call.Submit)) {
+      caller.renewClock(directory.getLedger()); // The credential has expired.
     }
-    if (!target.isMember) {
-      if (code == ProblemCode.OVERLOADED) {
-        releasePermit(Feedback.OVERLOADED);
+    Retry retry =
+        needsConfirmation || code == ProblemCode.MALFORMED
+            ? Retry.BACK_OFF_AND_ESCALATE
+            : Retry.BACK_OFF;
+    if (!target.isEscalation) {
+      if (target.node.equals(leaders.getLeader())) {
+        if (code == ProblemCode.OVERLOADED) {
+          releasePermit(Feedback.OVERLOADED);
+        }
+        setLeaderOverloaded(
+            code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE);
       }
-      setOperatorOverloaded(
-          code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE);
+      if (code == ProblemCode.NOT_OPERATOR) {
+        leaders.recordRedirect(target.node, problem.operatorUrl());
+        retry = Retry.REROUTE;
+      } else if (code == ProblemCode.UNAVAILABLE) {
+        leaders.recordFailure(target.node);
+        retry = Retry.REROUTE;
+      }
     }
-    recordFailure(target, description, needsConfirmation || code == ProblemCode.MALFORMED);
+    recordFailure(target, description, retry);
   }
 
   /** Escalating multiplies an overload, but a censor may claim overload forever: wait one block. */
-  private synchronized void setOperatorOverloaded(boolean isOverloaded) {
-    isOperatorOverloaded = isOverloaded;
-    if (isOverloaded && !escalated) {
+  private synchronized void setLeaderOverloaded(boolean isOverloaded) {
+    isLeaderOverloaded = isOverloaded;
+    if (isOverloaded && !isEscalated) {
       nextEscalationNs = Math.max(nextEscalationNs, startNs + timing.blockNs());
     }
   }
 
   /** Returns whether a majority of the current members has now confirmed a final problem. */
   private synchronized boolean addConfirmation(Target target) {
-    if (target.isMember && !confirmingMembers.contains(target.nodeUrl)) {
-      confirmingMembers.add(target.nodeUrl);
+    if (target.isEscalation && !confirmingMembers.contains(target.node)) {
+      confirmingMembers.add(target.node);
     }
     LedgerRoute route = directory.findRoute();
     return route != null
-        && confirmingMembers.stream().filter(route.currentMemberUrls()::contains).count()
-            >= route.fact().epochs().getFirst().getThresholds().majority();
+        && confirmingMembers.stream()
+                .filter(member -> route.getCurrentEpoch().findSeat(member.id()) != null)
+                .count()
+            >= route.getCurrentEpoch().getThresholds().majority();
   }
 
-  private synchronized void recordFailure(
-      Target target, String description, boolean escalateAtOnce) {
+  private synchronized void recordFailure(Target target, String description, Retry retry) {
     long nowNs = System.nanoTime();
     outstanding.remove(target);
-    lastFailure = target.nodeUrl + ": " + description;
-    if (target.isMember) {
+    if (target.isEscalation) {
+      lastFailure = target.node.url() + ": " + description;
       return;
     }
-    releasePermit(Feedback.NONE);
-    markWaiting();
-    nextOperatorAttemptNs =
-        nowNs + timing.computeBackoffNs(failureCount++, directory.getWaitingCount());
-    if (escalateAtOnce && !escalated && !(call instanceof Call.Watch)) {
+    markDelayed();
+    Node leader = leaders.getLeader();
+    if (!leader.equals(target.node) && outstanding.contains(new Target(leader, false))) {
+      return; // A probe, or an attempt at an earlier leader.
+    }
+    lastFailure = target.node.url() + ": " + description;
+    markRetrying();
+    if (retry != Retry.REROUTE) {
+      releasePermit(Feedback.NONE);
+      nextDirectAttemptNs =
+          nowNs + timing.computeBackoffNs(failureCount++, directory.getRetryingCount());
+    } else if (leaders.hasFailed(leader) || ++immediateRetryCount > MAX_IMMEDIATE_RETRIES) {
+      immediateRetryCount = 0;
+      nextDirectAttemptNs =
+          nowNs + timing.computeRoutingPauseNs(nowNs - startNs, directory.getRetryingCount());
+    }
+    if (retry == Retry.BACK_OFF_AND_ESCALATE && !isEscalated && !isWatch()) {
       nextEscalationNs = nowNs;
     }
-    setTimer(Math.min(nextOperatorAttemptNs, nextEscalationNs));
+    setTimer(Math.min(nextDirectAttemptNs, nextEscalationNs));
   }
 
-  private synchronized void markWaiting() {
-    if (!waiting && !result.isDone()) {
-      waiting = true;
-      directory.addWaitingCall(this);
+  private synchronized void markDelayed() {
+    if (!isDelayed && !result.isDone()) {
+      isDelayed = true;
+      leaders.addDelayedCall(this);
+    }
+  }
+
+  private synchronized void markRetrying() {
+    markDelayed();
+    if (!isRetrying && !result.isDone()) {
+      isRetrying = true;
+      directory.addRetryingCall();
     }
   }
 
@@ -339,8 +446,11 @@ final class LedgerCallTask<T> {
     if (timer != null) {
       timer.cancelTimer();
     }
-    if (waiting) {
-      directory.removeWaitingCall(this);
+    if (isDelayed) {
+      leaders.removeDelayedCall(this);
+    }
+    if (isRetrying) {
+      directory.removeRetryingCall();
     }
   }
 }

@@ -8,16 +8,23 @@ import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.verification.ProofVerifier;
 
-/** Owns the directories and batchers that all calls of one client share. Thread-safe. */
+/** Owns the directories, batchers and caches that all calls of one client share. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored")
 final class LedgerCaller {
   private final ChainClient chain;
   private final Transport transport;
   private final ClientOptions options;
   private final Scheduler scheduler;
   private final Timing timing;
+  private final ChainClock clock;
+  private final NodeUrlPolicy urlPolicy;
+  private final ProofVerifier proofs;
   private final Map<Integer, LedgerDirectory> directories = new ConcurrentHashMap<>();
-  private final Map<Integer, SubmissionWindow> submissionWindows = new ConcurrentHashMap<>();
+  private final Map<Integer, CompletableFuture<?>> clockRenewals = new ConcurrentHashMap<>();
   private final Map<String, NodeBatcher> directBatchers = new ConcurrentHashMap<>();
 
   /** Watches and escalations stay in flight for long, and must not space out payments. */
@@ -31,32 +38,76 @@ final class LedgerCaller {
       Transport transport,
       ClientOptions options,
       Scheduler scheduler,
-      Timing timing) {
+      Timing timing,
+      ChainClock clock,
+      Verifier verifier,
+      NodeUrlPolicy urlPolicy) {
     this.chain = chain;
     this.transport = transport;
     this.options = options;
     this.scheduler = scheduler;
     this.timing = timing;
+    this.clock = clock;
+    this.urlPolicy = urlPolicy;
+    this.proofs =
+        new ProofVerifier((ledger, epoch) -> getDirectory(ledger).findEpoch(epoch), verifier);
   }
 
   <T> CompletableFuture<T> startCall(
-      int ledger, Call call, long deadlineNs, AnswerHandler<T> handler) {
-    return new LedgerCallTask<>(this, getDirectory(ledger), call, deadlineNs, handler).startCall();
+      int ledger,
+      Call call,
+      CredentialSource credentials,
+      long deadlineNs,
+      AnswerHandler<T> handler) {
+    return new LedgerCallTask<>(this, getDirectory(ledger), call, credentials, deadlineNs, handler)
+        .startCall();
+  }
+
+  CompletableFuture<QuorumProof.Certificate> getHead(int ledger, long deadlineNs) {
+    return startCall(
+        ledger,
+        new Call.GetHead(),
+        CredentialSource.NONE,
+        deadlineNs,
+        answer -> {
+          QuorumProof.Certificate certificate =
+              AnswerHandler.requireType(Answer.Head.class, answer).certificate();
+          proofs.verifyCertificate(ledger, certificate);
+          recordCertificate(certificate);
+          return certificate;
+        });
+  }
+
+  /** Reads the chain height from ledger's head, with at most one such call in flight. */
+  void renewClock(int ledger) {
+    CompletableFuture<?> renewal = new CompletableFuture<>();
+    if (clockRenewals.putIfAbsent(ledger, renewal) == null) {
+      getHead(ledger, System.nanoTime() + timing.blockNs())
+          .whenComplete((_, _) -> clockRenewals.remove(ledger));
+    }
+  }
+
+  /** Takes note of a verified certificate. */
+  void recordCertificate(QuorumProof.Certificate certificate) {
+    clock.observeHeight(certificate.header().chainHeight());
+    getDirectory(certificate.header().ledger()).recordCertificate(certificate);
   }
 
   void sendAttempt(String nodeUrl, NodeBatcher.Attempt attempt) {
     boolean isLongPoll = attempt.call().escalate() || attempt.call().call() instanceof Call.Watch;
+    Map<String, NodeBatcher> batchers = isLongPoll ? longPollBatchers : directBatchers;
     AtomicInteger inFlightCount = isLongPoll ? longPollInFlightCount : directInFlightCount;
-    NodeBatcher batcher;
+    NodeBatcher batcher = batchers.get(nodeUrl);
     try {
-      batcher =
-          (isLongPoll ? longPollBatchers : directBatchers)
-              .computeIfAbsent(
-                  nodeUrl,
-                  url ->
-                      new NodeBatcher(url, transport, options, scheduler, timing, inFlightCount));
+      if (batcher == null) {
+        batcher =
+            batchers.computeIfAbsent(
+                nodeUrl,
+                url ->
+                    new NodeBatcher(
+                        url, urlPolicy, transport, options, scheduler, timing, inFlightCount));
+      }
     } catch (IllegalArgumentException exception) {
-      // Operators choose their own URLs.
       attempt
           .receiver()
           .accept(
@@ -75,10 +126,16 @@ final class LedgerCaller {
             ledger, id -> new LedgerDirectory(id, chain, scheduler, timing));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  SubmissionWindow getSubmissionWindow(int ledger) {
-    return submissionWindows.computeIfAbsent(
-        ledger, _ -> new SubmissionWindow(task -> scheduler.scheduleTask(0, task)));
+  ChainClient getChain() {
+    return chain;
+  }
+
+  ChainClock getClock() {
+    return clock;
+  }
+
+  ProofVerifier getProofs() {
+    return proofs;
   }
 
   Scheduler getScheduler() {

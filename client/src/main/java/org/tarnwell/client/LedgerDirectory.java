@@ -1,12 +1,15 @@
 package org.tarnwell.client;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
 
 /**
  * The cached route and epochs of one ledger. At most one route query is in flight, and queries
@@ -27,26 +30,31 @@ final class LedgerDirectory {
   private final Map<Integer, CompletableFuture<ChainFact.Epoch>> epochQueries =
       new ConcurrentHashMap<>();
 
-  /** Calls without a timely valid answer. While there are any, the route is polled. */
-  private final Set<LedgerCallTask<?>> waitingCalls = ConcurrentHashMap.newKeySet();
+  private final LeaderTracker leaderTracker;
+  private final SubmissionWindow submissionWindow;
+
+  /** Calls that failed or were escalated. While there are any, the route is polled. */
+  private final AtomicInteger retryingCount = new AtomicInteger();
 
   private volatile @Nullable LedgerRoute route;
   private volatile @Nullable CompletableFuture<LedgerRoute> routeQuery;
   private volatile long lastQueryEndNs;
-  private volatile boolean usesSuccessor;
-
-  /** A moving average over the operator's verified answers. A lost update is harmless. */
-  private volatile long answerLatencyNs;
+  private volatile QuorumProof.@Nullable Certificate newestCertificate;
 
   // Guarded by this.
   private long escalationWindowEndNs = System.nanoTime();
   private int escalationCount;
+  private QuorumProof.@Nullable Certificate submittedCertificate;
 
   LedgerDirectory(int ledger, ChainClient chain, Scheduler scheduler, Timing timing) {
     this.ledger = ledger;
     this.chain = chain;
     this.scheduler = scheduler;
     this.timing = timing;
+    this.leaderTracker =
+        new LeaderTracker(
+            (task, delayNs) -> scheduler.scheduleTask(delayNs, task), System::nanoTime);
+    this.submissionWindow = new SubmissionWindow(task -> scheduler.scheduleTask(0, task));
     this.lastQueryEndNs = System.nanoTime() - timing.getPollIntervalNs();
   }
 
@@ -67,21 +75,24 @@ final class LedgerDirectory {
     return System.nanoTime() - lastQueryEndNs > MAX_IDLE_BLOCKS * timing.blockNs();
   }
 
-  void recordAnswerLatency(long latencyNs) {
-    long averageNs = answerLatencyNs;
-    long sampleNs = Math.min(latencyNs, timing.blockNs());
-    answerLatencyNs = averageNs == 0 ? sampleNs : averageNs + (sampleNs - averageNs) / 8;
+  LeaderTracker getLeaderTracker() {
+    return leaderTracker;
+  }
+
+  SubmissionWindow getSubmissionWindow() {
+    return submissionWindow;
   }
 
   /**
-   * Returns how long a call waits for the operator alone. If the operator answers all calls slowly
-   * it is overloaded, and escalating would multiply its load. The limit is one block.
+   * Returns how long a call waits for the leader alone. If the leader answers all calls slowly it
+   * is overloaded, and escalating would multiply its load. The limit is one block.
    */
   long getEscalationDelayNs() {
-    return Math.clamp(4 * answerLatencyNs, timing.getEscalationDelayNs(), timing.blockNs());
+    return Math.clamp(
+        4 * leaderTracker.getLatencyNs(), timing.getEscalationDelayNs(), timing.blockNs());
   }
 
-  /** Returns whether a call that the operator refused for overload may be escalated now. */
+  /** Returns whether a call that the leader refused for overload may be escalated now. */
   synchronized boolean tryAcquireEscalation(long nowNs) {
     if (nowNs - escalationWindowEndNs >= 0) {
       escalationWindowEndNs = nowNs + timing.blockNs();
@@ -90,17 +101,55 @@ final class LedgerDirectory {
     return ++escalationCount <= OVERLOAD_ESCALATIONS_PER_BLOCK;
   }
 
-  String getOperatorUrl(LedgerRoute currentRoute) {
-    String successorUrl = currentRoute.successorUrl();
-    return usesSuccessor && successorUrl != null ? successorUrl : currentRoute.operatorUrl();
+  /** Keeps the newest verified certificate, which a takeover must not drop. */
+  void recordCertificate(QuorumProof.Certificate certificate) {
+    if (isNewest(certificate)) {
+      synchronized (this) {
+        if (isNewest(certificate)) {
+          newestCertificate = certificate;
+        }
+      }
+      submitCertificateIfFrozen();
+    }
   }
 
-  /** Switches between the current and the pending operator, since a handover precedes its block. */
-  void avoidOperator(String nodeUrl) {
+  private boolean isNewest(QuorumProof.Certificate certificate) {
+    QuorumProof.Certificate newest = newestCertificate;
+    Header header = certificate.header();
+    return newest == null
+        || header.epoch() > newest.header().epoch()
+        || (header.epoch() == newest.header().epoch()
+            && header.height() > newest.header().height());
+  }
+
+  /** The members that signed the certificate may all be dead or dishonest. */
+  private void submitCertificateIfFrozen() {
     LedgerRoute currentRoute = route;
-    if (currentRoute != null && currentRoute.successorUrl() != null) {
-      usesSuccessor = nodeUrl.equals(currentRoute.operatorUrl());
+    QuorumProof.Certificate certificate = newestCertificate;
+    if (currentRoute == null
+        || !currentRoute.isFrozen()
+        || certificate == null
+        || certificate.header().epoch() != currentRoute.getCurrentEpoch().epoch()) {
+      return;
     }
+    synchronized (this) {
+      if (certificate.equals(submittedCertificate)) {
+        return;
+      }
+      submittedCertificate = certificate;
+    }
+    chain
+        .submitTransaction(new Transaction.AddCertificate(certificate))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && Scheduler.unwrapFailure(failure) instanceof ClientException exception
+                  && exception.getCode().isRetryable()) {
+                synchronized (this) {
+                  submittedCertificate = null;
+                }
+              }
+            });
   }
 
   CompletableFuture<LedgerRoute> refreshRoute() {
@@ -122,17 +171,17 @@ final class LedgerDirectory {
     }
   }
 
-  void addWaitingCall(LedgerCallTask<?> call) {
-    waitingCalls.add(call);
+  void addRetryingCall() {
+    retryingCount.incrementAndGet();
     refreshRoute();
   }
 
-  void removeWaitingCall(LedgerCallTask<?> call) {
-    waitingCalls.remove(call);
+  void removeRetryingCall() {
+    retryingCount.decrementAndGet();
   }
 
-  int getWaitingCount() {
-    return waitingCalls.size();
+  int getRetryingCount() {
+    return retryingCount.get();
   }
 
   @Nullable EpochRecord findEpoch(int epoch) {
@@ -190,7 +239,7 @@ final class LedgerDirectory {
               } else {
                 query.completeExceptionally(failure);
               }
-              if (!waitingCalls.isEmpty()) {
+              if (retryingCount.get() > 0) {
                 refreshRoute();
               }
             });
@@ -239,16 +288,10 @@ final class LedgerDirectory {
                     && cached.epoch().state() != EpochRecord.State.ENDED
                     && cached.epoch().state() != EpochRecord.State.CANCELLED);
     LedgerRoute newRoute = LedgerRoute.createRoute(fact);
+    // A call that finds a route must also find a leader.
+    leaderTracker.setParticipants(fact.ledger().currentEpoch(), newRoute.participants());
     route = newRoute;
-    if (newRoute.successorUrl() == null) {
-      usesSuccessor = false;
-    }
-    if (oldRoute != null
-        && (oldRoute.fact().ledger().currentEpoch() != fact.ledger().currentEpoch()
-            || !oldRoute.operatorUrl().equals(newRoute.operatorUrl()))) {
-      answerLatencyNs = 0;
-      waitingCalls.forEach(LedgerCallTask::onRouteChange);
-    }
+    submitCertificateIfFrozen();
     return newRoute;
   }
 }

@@ -5,13 +5,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.JdkTransport;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Answer;
@@ -20,6 +23,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Json;
@@ -51,6 +55,8 @@ public final class NetworkClient implements AutoCloseable {
   private final ProofVerifier proofs;
   private final HistoryReader history;
   private final RequestTracker requests;
+  private final Map<Address, WalletReader> readers = new ConcurrentHashMap<>();
+  private volatile @Nullable Signer defaultViewKey;
 
   public NetworkClient(NetworkDescriptor network, ClientOptions options) {
     if (network.version() != NetworkDescriptor.VERSION || network.blockIntervalMs() <= 0) {
@@ -68,13 +74,19 @@ public final class NetworkClient implements AutoCloseable {
     Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());
     this.clock = new ChainClock(timing);
     this.chain = new ChainClient(network, transport, options, verifier, scheduler, timing, clock);
-    LedgerCaller ledgerCaller = new LedgerCaller(chain, transport, options, scheduler, timing);
-    this.caller = ledgerCaller;
-    this.proofs =
-        new ProofVerifier(
-            (ledger, epoch) -> ledgerCaller.getDirectory(ledger).findEpoch(epoch), verifier);
+    this.caller =
+        new LedgerCaller(
+            chain,
+            transport,
+            options,
+            scheduler,
+            timing,
+            clock,
+            verifier,
+            new NodeUrlPolicy(network.chainUrl()));
+    this.proofs = caller.getProofs();
     this.history = new HistoryReader(caller, proofs, clock);
-    this.requests = new RequestTracker(caller, history, proofs, verifier, clock);
+    this.requests = new RequestTracker(caller, history, proofs, verifier, clock, this::getReader);
   }
 
   public static NetworkClient openNetwork(Path networkFile) throws IOException {
@@ -111,11 +123,46 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   public Wallet getWallet(int ledger, Signer signer) {
+    return getWallet(new Address(ledger, signer.getPublicKey()), signer);
+  }
+
+  /**
+   * Returns a wallet whose signing, view or recovery key is signer. From now on this client also
+   * reads address with that key, until {@link #removeWallet}.
+   */
+  public Wallet getWallet(Address address, Signer signer) {
+    requireNetwork(signer);
+    WalletReader reader = new WalletReader(address, new ReadKey(signer, address.ledger()));
+    readers.put(address, reader);
+    return new Wallet(this, reader, signer);
+  }
+
+  /** Forgets the key that reads address. Its {@link Wallet} objects keep their own. */
+  public void removeWallet(Address address) {
+    readers.remove(address);
+  }
+
+  /** Sets the view key for every address of which this client has created no {@link Wallet}. */
+  public void setDefaultViewKey(Signer signer) {
+    requireNetwork(signer);
+    defaultViewKey = signer;
+  }
+
+  private WalletReader getReader(Address address) {
+    WalletReader reader = readers.get(address);
+    Signer viewKey = defaultViewKey;
+    return reader != null
+        ? reader
+        : new WalletReader(
+            address,
+            viewKey == null ? CredentialSource.NONE : new ReadKey(viewKey, address.ledger()));
+  }
+
+  private void requireNetwork(Signer signer) {
     if (!signer.getNetworkId().equals(network.networkId())) {
       throw new IllegalArgumentException(
           "signer has networkId=" + signer.getNetworkId() + "; expected " + network.networkId());
     }
-    return new Wallet(this, new Address(ledger, signer.getPublicKey()), signer);
   }
 
   /** Caches every ledger's route, so that no payment needs the chain. Returns the ledger count. */
@@ -213,14 +260,14 @@ public final class NetworkClient implements AutoCloseable {
    * Reads the operator's newest saved state, which may be stale: see {@link WalletView#ageBlocks}.
    */
   public CompletableFuture<WalletView> getCachedBalance(Address wallet) {
-    return history.readPage(wallet, false, Call.Read.LATEST, 0, computeDeadlineNs());
+    return history.readPage(getReader(wallet), false, Call.Read.LATEST, 0, computeDeadlineNs());
   }
 
   /**
    * Reads linearizably up to limit entries past after, or the newest for {@link Call.Read#LATEST}.
    */
   public CompletableFuture<WalletView> getHistory(Address wallet, long after, int limit) {
-    return history.readPage(wallet, true, after, limit, computeDeadlineNs());
+    return history.readPage(getReader(wallet), true, after, limit, computeDeadlineNs());
   }
 
   /**
@@ -237,7 +284,7 @@ public final class NetworkClient implements AutoCloseable {
     return scheduler.runBlocking(
         () ->
             history.followUntil(
-                wallet,
+                getReader(wallet),
                 after,
                 deadlineNs,
                 entry -> {
@@ -276,17 +323,7 @@ public final class NetworkClient implements AutoCloseable {
 
   /** Returns a verified certificate of the ledger, which need not be its newest. */
   public CompletableFuture<QuorumProof.Certificate> getHead(int ledger) {
-    return caller.startCall(
-        ledger,
-        new Call.GetHead(),
-        computeDeadlineNs(),
-        answer -> {
-          QuorumProof.Certificate certificate =
-              AnswerHandler.requireType(Answer.Head.class, answer).certificate();
-          proofs.verifyCertificate(ledger, certificate);
-          clock.observeHeight(certificate.header().chainHeight());
-          return certificate;
-        });
+    return caller.getHead(ledger, computeDeadlineNs());
   }
 
   /**
@@ -294,7 +331,27 @@ public final class NetworkClient implements AutoCloseable {
    * is not a problem, and throws {@link VerificationException} to have other nodes asked.
    */
   public <T> CompletableFuture<T> callLedger(int ledger, Call call, Function<Answer, T> verifier) {
-    return caller.startCall(ledger, call, computeDeadlineNs(), verifier::apply);
+    PublicKey wallet =
+        switch (call) {
+          case Call.Read read -> read.wallet();
+          case Call.Watch watch -> watch.wallet();
+          case Call.GetOutcome get -> get.wallet();
+          default -> null;
+        };
+    CredentialSource credentials =
+        wallet == null
+            ? CredentialSource.NONE
+            : getReader(new Address(ledger, wallet)).credentials();
+    return caller.startCall(ledger, call, credentials, computeDeadlineNs(), verifier::apply);
+  }
+
+  /**
+   * As {@link #callLedger(int, Call, Function)}, authorized by reader, such as an auditor's key.
+   */
+  public <T> CompletableFuture<T> callLedger(
+      int ledger, Call call, Signer reader, Function<Answer, T> verifier) {
+    return caller.startCall(
+        ledger, call, new ReadKey(reader, ledger), computeDeadlineNs(), verifier::apply);
   }
 
   /**

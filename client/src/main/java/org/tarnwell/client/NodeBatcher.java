@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -41,7 +42,11 @@ final class NodeBatcher {
 
   private static final int RESERVED_BATCHES = 4;
 
+  /** A third of the time for which the JDK caches a name's addresses. */
+  private static final long URL_CHECK_INTERVAL_NS = 10_000_000_000L;
+
   private final String nodeUrl;
+  private final NodeUrlPolicy urlPolicy;
   private final URI batchUri;
   private final Transport transport;
   private final ClientOptions options;
@@ -55,6 +60,9 @@ final class NodeBatcher {
   private int inFlightCount;
   private long lastSendNs = System.nanoTime();
   private boolean flushScheduled;
+  private boolean isUrlChecked;
+  private long nextUrlCheckNs = System.nanoTime();
+  private volatile @Nullable String urlRefusal;
 
   /**
    * One transmission of a call.
@@ -67,6 +75,7 @@ final class NodeBatcher {
 
   NodeBatcher(
       String nodeUrl,
+      NodeUrlPolicy urlPolicy,
       Transport transport,
       ClientOptions options,
       Scheduler scheduler,
@@ -74,6 +83,9 @@ final class NodeBatcher {
       AtomicInteger sharedInFlightCount) {
     this.sharedInFlightCount = sharedInFlightCount;
     this.nodeUrl = nodeUrl;
+    this.urlPolicy = urlPolicy;
+    this.isUrlChecked = urlPolicy.isChainHost(nodeUrl);
+    this.urlRefusal = isUrlChecked ? urlPolicy.findRefusal(nodeUrl) : null;
     this.batchUri = resolveUri(nodeUrl, "/v1/batch");
     this.transport = transport;
     this.options = options;
@@ -113,6 +125,15 @@ final class NodeBatcher {
       return List.of();
     }
     long nowNs = System.nanoTime();
+    if (nowNs - nextUrlCheckNs >= 0) {
+      nextUrlCheckNs = nowNs + URL_CHECK_INTERVAL_NS;
+      if (!urlPolicy.isChainHost(nodeUrl)) {
+        Thread.startVirtualThread(this::checkUrl);
+      }
+    }
+    if (!isUrlChecked) {
+      return List.of();
+    }
     double sharedLoad = (double) sharedInFlightCount.get() / SHARED_BATCH_THRESHOLD;
     long spacingFactor = Math.max(1, (long) (sharedLoad * sharedLoad));
     long waitNs = lastSendNs + spacingNs * inFlightCount * spacingFactor - nowNs;
@@ -138,6 +159,15 @@ final class NodeBatcher {
     return batch;
   }
 
+  /** Only the first check delays calls. */
+  private void checkUrl() {
+    urlRefusal = urlPolicy.findRefusal(nodeUrl);
+    synchronized (this) {
+      isUrlChecked = true;
+    }
+    sendBatches(takeBatch());
+  }
+
   private void onFlushTimer() {
     synchronized (this) {
       flushScheduled = false;
@@ -154,6 +184,12 @@ final class NodeBatcher {
         if (attempt.call.call() instanceof Call.GetUpdates) {
           maxItemBytes = Json.MAX_DOCUMENT_BYTES;
         }
+      }
+      String refusal = urlRefusal;
+      if (refusal != null) {
+        new BatchResponse(batch, 0)
+            .endBatch(Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, refusal));
+        continue;
       }
       byte[] body = options.format().encodeValue(Batch.class, new Batch(calls));
       transport.sendExchange(
@@ -220,6 +256,11 @@ final class NodeBatcher {
     }
 
     private void finishBatch(Answer.Problem problem) {
+      endBatch(problem);
+      sendBatches(takeBatch());
+    }
+
+    private void endBatch(Answer.Problem problem) {
       synchronized (NodeBatcher.this) {
         inFlightCount--;
         sharedInFlightCount.decrementAndGet();
@@ -229,7 +270,6 @@ final class NodeBatcher {
           index = answered.nextClearBit(index + 1)) {
         deliverAnswer(attempts.get(index), problem);
       }
-      sendBatches(takeBatch());
     }
   }
 }

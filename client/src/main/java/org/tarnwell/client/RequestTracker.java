@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Result;
@@ -29,13 +30,16 @@ final class RequestTracker {
   private final Verifier verifier;
   private final ChainClock clock;
   private final Scheduler scheduler;
+  private final Function<Address, WalletReader> readers;
 
   RequestTracker(
       LedgerCaller caller,
       HistoryReader history,
       ProofVerifier proofs,
       Verifier verifier,
-      ChainClock clock) {
+      ChainClock clock,
+      Function<Address, WalletReader> readers) {
+    this.readers = readers;
     this.caller = caller;
     this.history = history;
     this.proofs = proofs;
@@ -49,7 +53,11 @@ final class RequestTracker {
     Submission submission = new Submission(signed, deadlineNs);
     CompletableFuture<Answer.Outcome> saved =
         caller.startCall(
-            request.wallet().ledger(), new Call.Submit(signed), deadlineNs, submission);
+            request.wallet().ledger(),
+            new Call.Submit(signed),
+            CredentialSource.NONE,
+            deadlineNs,
+            submission);
     submission.expiryProof.whenComplete((_, _) -> saved.cancel(false));
     saved.whenComplete((_, _) -> submission.finished.complete(true));
     return saved
@@ -104,6 +112,7 @@ final class RequestTracker {
         .startCall(
             wallet.ledger(),
             new Call.GetOutcome(wallet.key(), id),
+            readers.apply(wallet).credentials(),
             deadlineNs,
             handler.withDisposition(AnswerHandler.Disposition.FAIL, ProblemCode.NOT_FOUND))
         .exceptionallyCompose(
@@ -132,6 +141,7 @@ final class RequestTracker {
                         caller.startCall(
                             wallet.ledger(),
                             call,
+                            readers.apply(wallet).credentials(),
                             deadlineNs,
                             handler.withDisposition(
                                 AnswerHandler.Disposition.FAIL, ProblemCode.NOT_FOUND)));
@@ -139,13 +149,18 @@ final class RequestTracker {
                 if (exception.getCode() != ProblemCode.NOT_FOUND) {
                   throw exception;
                 }
-                WalletView latest = history.readLatest(wallet, deadlineNs);
-                if (!history.containsRequest(wallet, id, latest, deadlineNs)) {
+                WalletView latest = history.readLatest(readers.apply(wallet), deadlineNs);
+                if (!history.containsRequest(readers.apply(wallet), id, latest, deadlineNs)) {
                   return Scheduler.awaitResult(onAbsent.apply(latest));
                 }
                 outcome =
                     Scheduler.awaitResult(
-                        caller.startCall(wallet.ledger(), call, deadlineNs, handler));
+                        caller.startCall(
+                            wallet.ledger(),
+                            call,
+                            readers.apply(wallet).credentials(),
+                            deadlineNs,
+                            handler));
               }
               if (request != null) {
                 requireSameContent(request, outcome);
@@ -171,11 +186,13 @@ final class RequestTracker {
         .startCall(
             OutcomeChecks.getRecipient(entry).ledger(),
             call,
+            (_, _) -> Credential.Payment.findCredential(wallet.ledger(), entry),
             deadlineNs,
             answer -> {
               ResultProof decision =
                   AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
               OutcomeChecks.verifyDecision(proofs, proof, decision);
+              caller.recordCertificate(decision.header().certificate());
               return decision;
             })
         .thenCompose(
@@ -197,7 +214,7 @@ final class RequestTracker {
       long deadlineNs)
       throws InterruptedException {
     history.followUntil(
-        wallet,
+        readers.apply(wallet),
         debit.sequence(),
         deadlineNs,
         entry -> entry.type() == EntryType.REFUND && entry.id().equals(debit.id()));
@@ -207,7 +224,7 @@ final class RequestTracker {
   private Answer.Outcome verifyOutcome(Address wallet, UUID id, Answer answer) {
     Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
     OutcomeChecks.verifyOutcome(proofs, wallet, id, outcome);
-    clock.observeHeight(outcome.proof().header().certificate().header().chainHeight());
+    caller.recordCertificate(outcome.proof().header().certificate());
     return outcome;
   }
 
@@ -268,7 +285,7 @@ final class RequestTracker {
           problem.code() == ProblemCode.EXPIRED || clock.getVerifiedHeight() > request.expiry();
       if (mayBeExpired && checkingExpiry.compareAndSet(false, true)) {
         CompletableFuture<WalletView> read =
-            history.readAfterExpiry(request.wallet(), request.expiry(), deadlineNs);
+            history.readAfterExpiry(readers.apply(request.wallet()), request.expiry(), deadlineNs);
         finished.thenRun(() -> read.cancel(false));
         read.thenCompose(latest -> scheduler.runBlocking(() -> scanHistory(latest)))
             .whenComplete((_, failure) -> checkingExpiry.set(failure == null));
@@ -278,7 +295,8 @@ final class RequestTracker {
 
     /** Returns whether the request expired. If it has an entry, Submit will fetch its proof. */
     private boolean scanHistory(WalletView latest) throws InterruptedException {
-      return !history.containsRequest(request.wallet(), request.id(), latest, deadlineNs)
+      return !history.containsRequest(
+              readers.apply(request.wallet()), request.id(), latest, deadlineNs)
           && expiryProof.complete(createAbsent(request.id(), request, latest));
     }
   }

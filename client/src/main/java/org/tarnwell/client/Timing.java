@@ -31,6 +31,16 @@ record Timing(long blockNs) {
     return addJitter(Math.min(maxNs, initialNs << Math.min(failureCount, 16)));
   }
 
+  /**
+   * Returns the delay before a call that found no leader asks again. It starts short, because a
+   * failover takes less than a second, and limits waitingCount calls to 20,000 attempts a second.
+   */
+  long computeRoutingPauseNs(long callAgeNs, int waitingCount) {
+    return Math.max(
+        Math.max(LeaderTracker.PROBE_INTERVAL_NS, Math.min(callAgeNs / 8, getPollIntervalNs())),
+        Math.min(waitingCount * MILLISECOND_NS / 20, blockNs / 2));
+  }
+
   static long addJitter(long delayNs) {
     return java.util.concurrent.ThreadLocalRandom.current().nextLong(delayNs / 2, delayNs + 1);
   }

@@ -18,11 +18,13 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 public final class Wallet {
   private final NetworkClient client;
   private final Address address;
+  private final WalletReader reader;
   private final Signer signer;
 
-  Wallet(NetworkClient client, Address address, Signer signer) {
+  Wallet(NetworkClient client, WalletReader reader, Signer signer) {
+    this.reader = reader;
     this.client = client;
-    this.address = address;
+    this.address = reader.address();
     this.signer = signer;
   }
 
@@ -119,7 +121,7 @@ public final class Wallet {
                 return client
                     .getHistoryReader()
                     .followUntil(
-                        address,
+                        reader,
                         after,
                         deadlineNs,
                         entry ->

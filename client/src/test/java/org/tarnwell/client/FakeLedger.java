@@ -87,14 +87,22 @@ final class FakeLedger {
     currentEpoch = epoch;
   }
 
+  void freezeEpoch() {
+    epochs.put(currentEpoch, stopEpoch(epochs.get(currentEpoch), EpochRecord.State.FROZEN, null));
+  }
+
   static EpochRecord endEpoch(EpochRecord epoch, UpdateId end) {
+    return stopEpoch(epoch, EpochRecord.State.ENDED, end);
+  }
+
+  private static EpochRecord stopEpoch(EpochRecord epoch, EpochRecord.State state, UpdateId end) {
     return new EpochRecord(
         epoch.ledger(),
         epoch.epoch(),
         epoch.operator(),
         epoch.operatorKey(),
         epoch.members(),
-        EpochRecord.State.ENDED,
+        state,
         1,
         100,
         Hash.ZERO,

@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -41,7 +43,7 @@ import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
- * A chain and six nodes behind one loopback HTTP server. Nodes 0 and 1 operate two ledgers; 2 to 4
+ * A chain and six nodes, each on its own loopback port. Nodes 0 and 1 operate two ledgers; 2 to 4
  * are members.
  */
 final class FakeNetwork implements AutoCloseable {
@@ -58,14 +60,49 @@ final class FakeNetwork implements AutoCloseable {
   final AtomicInteger routeQueryCount = new AtomicInteger();
   volatile Signer factSigner = CHAIN;
   volatile boolean chainDown;
+
+  /** The node that answers each ledger's direct calls; the others redirect to it. */
+  final Map<Integer, Integer> leaders = new ConcurrentHashMap<>(Map.of(0, 0, 1, 1));
+
+  /** Replaces the URLs that routes publish. */
+  final Map<Integer, String> publishedUrls = new ConcurrentHashMap<>();
+
   private final HttpServer server;
+  private final List<HttpServer> nodeServers = new ArrayList<>();
 
   FakeNetwork() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/nodes", this::serveBatch);
-    server.createContext("/v1", this::serveChain);
-    server.start();
+    server = startServer(this::serveChain);
+    for (int index = 0; index < 6; index++) {
+      int node = index;
+      nodeServers.add(startServer(exchange -> serveBatch(node, exchange)));
+    }
+  }
+
+  private static HttpServer startServer(HttpHandler handler) throws IOException {
+    HttpServer started =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+    started.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    started.createContext("/v1", handler);
+    started.start();
+    return started;
+  }
+
+  /** Closes the node's connections, and refuses new ones. */
+  void stopNode(int node) {
+    nodeServers.get(node).stop(0);
+  }
+
+  String getNodeUrl(int node) {
+    return "http://127.0.0.1:" + nodeServers.get(node).getAddress().getPort();
+  }
+
+  Answer createRedirect(int leader) {
+    return new Answer.Problem(ProblemCode.NOT_OPERATOR, "scripted", getNodeUrl(leader));
+  }
+
+  private Answer answerByRole(int node, LedgerCall call) {
+    int leader = leaders.get(call.ledger());
+    return node == leader || call.escalate() ? answerHonestly(call) : createRedirect(leader);
   }
 
   NetworkClient openClient(int blockIntervalMs, ClientOptions options) {
@@ -126,14 +163,14 @@ final class FakeNetwork implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    nodeServers.forEach(nodeServer -> nodeServer.stop(0));
   }
 
   private String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
-  private void serveBatch(HttpExchange exchange) throws IOException {
-    int node = Integer.parseInt(exchange.getRequestURI().getPath().split("/")[2]);
+  private void serveBatch(int node, HttpExchange exchange) throws IOException {
     WireFormat format = getFormat(exchange);
     byte[] body = exchange.getRequestBody().readAllBytes();
     List<LedgerCall> calls = format.decodeValue(Batch.class, body, 0, body.length).calls();
@@ -143,7 +180,8 @@ final class FakeNetwork implements AutoCloseable {
     DataOutputStream output = new DataOutputStream(exchange.getResponseBody());
     boolean isComplete = true;
     for (int index = calls.size() - 1; index >= 0; index--) {
-      Answer answer = behaviors.getOrDefault(node, this::answerHonestly).apply(calls.get(index));
+      Answer answer =
+          behaviors.getOrDefault(node, call -> answerByRole(node, call)).apply(calls.get(index));
       isComplete &= answer != null;
       if (answer != null) {
         output.write(encodeItem(format, new Batch.Item(index, answer)));
@@ -217,7 +255,7 @@ final class FakeNetwork implements AutoCloseable {
                         id,
                         FakeLedger.NODES.get(id).getPublicKey(),
                         "",
-                        getUrl() + "/nodes/" + id,
+                        publishedUrls.getOrDefault(id, getNodeUrl(id)),
                         false,
                         1,
                         1))

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.client.FakeNetwork.createProblem;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -14,11 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tarnwell.client.RequestResult.Status;
@@ -28,7 +23,6 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
@@ -38,36 +32,7 @@ import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
-@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class NetworkClientTest {
-  private static final int SHORT_BLOCK_MS = 400;
-
-  /** No escalation timer fires within a test, so every escalation has another cause. */
-  private static final int LONG_BLOCK_MS = 3_600_000;
-
-  private static final Signer SENDER = FakeLedger.createSigner(10);
-  private static final Address RECIPIENT =
-      new Address(1, FakeLedger.createSigner(11).getPublicKey());
-  private static final UUID ID = new UUID(1, 2);
-
-  private FakeNetwork network;
-  private FakeLedger source;
-  private NetworkClient client;
-  private Wallet wallet;
-
-  @BeforeEach
-  void startNetwork() throws IOException {
-    network = new FakeNetwork();
-    source = network.ledgers.getFirst();
-    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
-  }
-
-  @AfterEach
-  void stopNetwork() {
-    client.close();
-    network.close();
-  }
-
+class NetworkClientTest extends NetworkFixture {
   @ParameterizedTest
   @EnumSource(WireFormat.class)
   void reportsEachFinalStatus(WireFormat format) {
@@ -207,6 +172,7 @@ class NetworkClientTest {
         .forEach(node -> network.behaviors.put(node, _ -> createProblem(ProblemCode.UNAVAILABLE)));
     List<CompletableFuture<RequestResult>> results =
         IntStream.range(0, 200).mapToObj(_ -> wallet.sendPayment(RECIPIENT, 5, "")).toList();
+    network.leaders.put(0, 5);
     source.startEpoch(5, List.of(1, 3, 4));
     assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
     long pollCount =
@@ -217,6 +183,7 @@ class NetworkClientTest {
   @Test
   void verifiesOutcomeOfAnEndedEpoch() {
     RequestResult first = client.sendRequest(signPayment(130)).join();
+    network.leaders.put(0, 5);
     source.startEpoch(5, List.of(1, 3, 4));
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
     assertThat(wallet.getStatus(ID).join()).isEqualTo(first);
@@ -369,6 +336,43 @@ class NetworkClientTest {
   }
 
   @Test
+  void neverSendsToAUrlWithAPath() {
+    IntStream.range(0, 6)
+        .forEach(node -> network.publishedUrls.put(node, network.getNodeUrl(node) + "/v1/other"));
+    RequestResult result = client.sendRequest(signPayment(130), Duration.ofSeconds(2)).join();
+    assertThat(result.detail()).contains("is not of the form");
+    assertThat(network.batchCount).hasValue(0);
+  }
+
+  @Test
+  void escapesANodesControlCharacters() {
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(2)));
+    // U+009B is the C1 control sequence introducer, and U+202E a bidirectional override.
+    Answer problem =
+        Answer.Problem.createProblem(
+            ProblemCode.UNAVAILABLE, (char) 0x9b + "2J" + (char) 0x202e + "text");
+    IntStream.range(0, 6).forEach(node -> network.behaviors.put(node, _ -> problem));
+    String escaped = "\\u009b2J\\u202etext";
+    assertThatThrownBy(wallet.getBalance()::join).hasMessageEndingWith(escaped);
+    assertThat(client.sendRequest(signPayment(130)).join().detail()).endsWith(escaped);
+  }
+
+  @Test
+  void submitsItsNewestCertificateOfAFrozenEpochOnce() {
+    wallet.sendPayment(RECIPIENT, 5, "").join();
+    RequestResult newest = client.sendRequest(signPayment(130)).join();
+    source.freezeEpoch();
+    int queryCount = network.routeQueryCount.get();
+    waitUntil(
+        () ->
+            client.getRoute(0).isDone()
+                && !network.receivedTransactions.isEmpty()
+                && network.routeQueryCount.get() > queryCount + 2);
+    assertThat(network.receivedTransactions)
+        .containsExactly(new Transaction.AddCertificate(newest.outcome().header().certificate()));
+  }
+
+  @Test
   void refusesItsOwnBadSignature() {
     network.behaviors.put(0, _ -> createProblem(ProblemCode.BAD_SIGNATURE));
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
@@ -399,18 +403,6 @@ class NetworkClientTest {
     assertThat(network.batchCount).hasValue(2);
   }
 
-  private void openClient(int blockIntervalMs, ClientOptions options) {
-    if (client != null) {
-      client.close();
-    }
-    client = network.openClient(blockIntervalMs, options);
-    wallet = client.getWallet(0, SENDER);
-  }
-
-  private SignedRequest signPayment(long expiry) {
-    return wallet.signRequest(ID, expiry, new Action.Transfer(RECIPIENT, 5, 1, ""));
-  }
-
   private List<Status> sendPayments(int count, Duration timeout) {
     Action action = new Action.Transfer(RECIPIENT, 1, 1, "");
     List<CompletableFuture<RequestResult>> results =
@@ -423,19 +415,5 @@ class NetworkClientTest {
 
   private static boolean isCachedRead(LedgerCall call) {
     return call.call() instanceof Call.Read read && read.nonce() == null;
-  }
-
-  private Stream<SignedRequest> listSubmissions() {
-    return network.receivedCalls.stream()
-        .map(LedgerCall::call)
-        .filter(Call.Submit.class::isInstance)
-        .map(call -> ((Call.Submit) call).request());
-  }
-
-  private static void assertFailsWith(CompletableFuture<?> future, ProblemCode code) {
-    assertThatThrownBy(future::join)
-        .cause()
-        .isInstanceOfSatisfying(
-            ClientException.class, exception -> assertThat(exception.getCode()).isEqualTo(code));
   }
 }

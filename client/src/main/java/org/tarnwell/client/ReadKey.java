@@ -1,0 +1,29 @@
+package org.tarnwell.client;
+
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.crypto.Signer;
+
+/** Signs one key's read credentials for one ledger, and reuses the latest. Thread-safe. */
+final class ReadKey implements CredentialSource {
+  private final Signer signer;
+  private final int ledger;
+  private volatile Credential.@Nullable Reader latest;
+
+  ReadKey(Signer signer, int ledger) {
+    this.signer = signer;
+    this.ledger = ledger;
+  }
+
+  @Override
+  public Credential findCredential(int node, long chainHeight) {
+    Credential.Reader credential = latest;
+    if (credential == null
+        || credential.node() != node
+        || credential.expiry() != Credential.Reader.computeExpiry(chainHeight)) {
+      credential = Credential.Reader.createCredential(signer, ledger, node, chainHeight);
+      latest = credential;
+    }
+    return credential;
+  }
+}

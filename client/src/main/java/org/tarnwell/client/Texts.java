@@ -1,0 +1,28 @@
+package org.tarnwell.client;
+
+/** Makes text from another party safe for a terminal or a log. */
+public final class Texts {
+  private Texts() {}
+
+  /** Replaces each control, format and line separator character by its Java escape. */
+  public static String escapeControls(String text) {
+    StringBuilder escaped = new StringBuilder(text.length());
+    text.codePoints()
+        .forEach(
+            codePoint -> {
+              switch (Character.getType(codePoint)) {
+                case Character.CONTROL,
+                    Character.FORMAT,
+                    Character.LINE_SEPARATOR,
+                    Character.PARAGRAPH_SEPARATOR,
+                    Character.SURROGATE -> {
+                  for (char unit : Character.toChars(codePoint)) {
+                    escaped.append("\\u%04x".formatted((int) unit));
+                  }
+                }
+                default -> escaped.appendCodePoint(codePoint);
+              }
+            });
+    return escaped.toString();
+  }
+}

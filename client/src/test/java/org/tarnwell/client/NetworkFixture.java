@@ -1,0 +1,87 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** A client and a wallet on ledger 0 of a {@link FakeNetwork}. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class NetworkFixture {
+  static final int SHORT_BLOCK_MS = 400;
+
+  /** No escalation timer fires within a test, so every escalation has another cause. */
+  static final int LONG_BLOCK_MS = 3_600_000;
+
+  static final Signer SENDER = FakeLedger.createSigner(10);
+  static final Signer RECIPIENT_KEY = FakeLedger.createSigner(11);
+  static final Address RECIPIENT = new Address(1, RECIPIENT_KEY.getPublicKey());
+  static final UUID ID = new UUID(1, 2);
+
+  FakeNetwork network;
+  FakeLedger source;
+  NetworkClient client;
+  Wallet wallet;
+
+  @BeforeEach
+  void startNetwork() throws IOException {
+    network = new FakeNetwork();
+    source = network.ledgers.getFirst();
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    client.close();
+    network.close();
+  }
+
+  void openClient(int blockIntervalMs, ClientOptions options) {
+    if (client != null) {
+      client.close();
+    }
+    client = network.openClient(blockIntervalMs, options);
+    wallet = client.getWallet(0, SENDER);
+  }
+
+  SignedRequest signPayment(long expiry) {
+    return wallet.signRequest(ID, expiry, new Action.Transfer(RECIPIENT, 5, 1, ""));
+  }
+
+  Stream<SignedRequest> listSubmissions() {
+    return network.receivedCalls.stream()
+        .map(LedgerCall::call)
+        .filter(Call.Submit.class::isInstance)
+        .map(call -> ((Call.Submit) call).request());
+  }
+
+  /** The test's timeout bounds the wait. */
+  static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      LockSupport.parkNanos(2_000_000);
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    }
+  }
+
+  static void assertFailsWith(CompletableFuture<?> future, ProblemCode code) {
+    assertThatThrownBy(future::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            ClientException.class, exception -> assertThat(exception.getCode()).isEqualTo(code));
+  }
+}
