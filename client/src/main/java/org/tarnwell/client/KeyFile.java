@@ -6,21 +6,27 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.wallet.Address;
 
 /**
- * The content of a key file.
+ * The decrypted content of a key file.
  *
  * @param seed the 32-byte Ed25519 secret
- * @param ledger the wallet's ledger; null for a key that is not a wallet
+ * @param ledger the wallet's ledger; null for a key that is not a wallet's
+ * @param walletKey the key in the wallet's address; null if that is this key
  */
-public record KeyFile(int version, Bytes seed, @Nullable Integer ledger) {
-  public static final int VERSION = 1;
+public record KeyFile(
+    Bytes seed, @Nullable Integer ledger, @Nullable PublicKey walletKey, Role role) {
   public static final int SEED_BYTES = 32;
 
+  /** What the key may do for its wallet. The ledger enforces it. */
+  public enum Role {
+    SIGNING,
+    VIEW,
+    RECOVERY
+  }
+
   public KeyFile {
-    if (version != VERSION) {
-      throw new IllegalArgumentException("key file version=" + version + "; expected " + VERSION);
-    }
     if (seed.getLength() != SEED_BYTES) {
       throw new IllegalArgumentException(
           "seed has " + seed.getLength() + " bytes; expected " + SEED_BYTES);
@@ -28,6 +34,17 @@ public record KeyFile(int version, Bytes seed, @Nullable Integer ledger) {
     if (ledger != null && ledger < 0) {
       throw new IllegalArgumentException("ledger=" + ledger + " must not be negative");
     }
+  }
+
+  /** Generates the signing key of a new wallet on ledger, or with null a key of no wallet. */
+  public static KeyFile generateKey(@Nullable Integer ledger) {
+    return new KeyFile(Bytes.wrapArray(KeyFiles.generateSeed()), ledger, null, Role.SIGNING);
+  }
+
+  /** Generates a further key for wallet, which has no effect until the wallet names it. */
+  public static KeyFile generateKey(Address wallet, Role role) {
+    return new KeyFile(
+        Bytes.wrapArray(KeyFiles.generateSeed()), wallet.ledger(), wallet.key(), role);
   }
 
   public Signer createSigner(Hash networkId) {
@@ -38,9 +55,16 @@ public record KeyFile(int version, Bytes seed, @Nullable Integer ledger) {
     return Ed25519.SCHEME.deriveKeyPair(seed.getArray()).getPublicKey();
   }
 
+  /** Returns the wallet's address, or null if the key names no ledger. */
+  public @Nullable Address getAddress() {
+    return ledger == null
+        ? null
+        : new Address(ledger, walletKey == null ? getPublicKey() : walletKey);
+  }
+
   /** Omits the seed, so that it never reaches a log. */
   @Override
   public String toString() {
-    return "KeyFile[ledger=" + ledger + "]";
+    return "KeyFile[ledger=" + ledger + ", role=" + role + "]";
   }
 }

@@ -1,23 +1,73 @@
 package org.tarnwell.client;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.Set;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.KeyFile.Role;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.wallet.Address;
 
-/** Reads and writes key files. */
+/** Reads and writes key files (docs/client.md). No error message quotes a file's content. */
 public final class KeyFiles {
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** What a key file shows without its passphrase. The fields are as in {@link KeyFile}. */
+  public record PublicPart(
+      @Nullable Integer ledger,
+      @Nullable PublicKey walletKey,
+      PublicKey publicKey,
+      Role role,
+      boolean encrypted) {
+    /** Returns the wallet's address, or null if the key names no ledger. */
+    public @Nullable Address getAddress() {
+      return ledger == null ? null : new Address(ledger, walletKey == null ? publicKey : walletKey);
+    }
+  }
+
+  /** The JSON document. Version 1 has only a seed and a ledger. */
+  record Document(
+      int version,
+      @Nullable Bytes seed,
+      @Nullable Integer ledger,
+      @Nullable PublicKey walletKey,
+      @Nullable Role role,
+      @Nullable PublicKey publicKey,
+      PassphraseCipher.@Nullable Sealed encryptedSeed) {
+    Document {
+      boolean isValid =
+          switch (version) {
+            case 1 ->
+                seed != null
+                    && walletKey == null
+                    && role == null
+                    && publicKey == null
+                    && encryptedSeed == null;
+            case 2 ->
+                role != null && publicKey != null && (seed == null) != (encryptedSeed == null);
+            default -> false;
+          };
+      if (!isValid
+          || (ledger != null && ledger < 0)
+          || (seed != null && seed.getLength() != KeyFile.SEED_BYTES)) {
+        throw new IllegalArgumentException("the fields do not match version=" + version);
+      }
+    }
+
+    KeyFile createKey(Bytes plainSeed) {
+      return new KeyFile(
+          plainSeed, ledger, walletKey, Objects.requireNonNullElse(role, Role.SIGNING));
+    }
+  }
 
   private KeyFiles() {}
 
@@ -27,47 +77,140 @@ public final class KeyFiles {
     return seed;
   }
 
-  /** Generates a key and writes it as {@link #writeKeyFile} does. */
+  /** Generates a signing key and writes it without encryption. */
   public static KeyFile createKeyFile(Path file, @Nullable Integer ledger) throws IOException {
-    return writeKeyFile(file, generateSeed(), ledger);
+    return writeKeyFile(file, KeyFile.generateKey(ledger), null);
+  }
+
+  /** Writes the signing key of seed without encryption. */
+  public static KeyFile writeKeyFile(Path file, byte[] seed, @Nullable Integer ledger)
+      throws IOException {
+    return writeKeyFile(
+        file, new KeyFile(Bytes.wrapArray(seed.clone()), ledger, null, Role.SIGNING), null);
   }
 
   /**
-   * Durably creates file with mode 0600.
+   * Durably creates file with mode 0600, encrypted unless passphrase is null.
    *
    * @throws java.nio.file.FileAlreadyExistsException if file exists; a key is never overwritten
    */
-  public static KeyFile writeKeyFile(Path file, byte[] seed, @Nullable Integer ledger)
+  public static KeyFile writeKeyFile(Path file, KeyFile key, char @Nullable [] passphrase)
       throws IOException {
-    KeyFile key = new KeyFile(KeyFile.VERSION, Bytes.wrapArray(seed.clone()), ledger);
-    ByteBuffer content = StandardCharsets.UTF_8.encode(Json.writeIndented(key));
-    try (FileChannel channel =
-        FileChannel.open(
-            file,
-            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      while (content.hasRemaining()) {
-        channel.write(content);
-      }
-      channel.force(true);
+    PrivateFiles.createFile(file, encodeKey(key, passphrase));
+    return key;
+  }
+
+  /** Atomically changes the passphrase of file, which must hold key. */
+  public static void replaceKeyFile(Path file, KeyFile key, char @Nullable [] passphrase)
+      throws IOException {
+    if (!readPublicPart(file).publicKey().equals(key.getPublicKey())) {
+      throw new IllegalArgumentException(
+          file + " holds another key, which must not be overwritten");
     }
-    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
-      directory.force(true);
+    PrivateFiles.replaceFile(file.toRealPath(), encodeKey(key, passphrase));
+  }
+
+  /** Reads an unencrypted key file; an encrypted one throws {@link PassphraseException}. */
+  public static KeyFile readKeyFile(Path file) throws IOException {
+    return readKeyFile(
+        file,
+        () -> {
+          throw new PassphraseException(file + " is encrypted and needs its passphrase");
+        });
+  }
+
+  /**
+   * Reads a key file, and calls passphrase only if it is encrypted.
+   *
+   * @throws IOException also if other users have any permission on file
+   * @throws MalformedException if file is not a key file
+   */
+  public static KeyFile readKeyFile(Path file, Supplier<char[]> passphrase) throws IOException {
+    Document document = readDocument(file);
+    PassphraseCipher.Sealed sealed = document.encryptedSeed;
+    KeyFile key =
+        document.createKey(
+            sealed == null
+                ? Objects.requireNonNull(document.seed)
+                : Bytes.wrapArray(
+                    PassphraseCipher.decryptBytes(
+                        sealed, passphrase.get(), encodeAssociatedData(getPublicPart(document)))));
+    if (document.publicKey != null && !document.publicKey.equals(key.getPublicKey())) {
+      throw new MalformedException(file + " is damaged: its seed does not match its public_key");
     }
     return key;
   }
 
-  /**
-   * Reads a key file, or throws {@link MalformedException} with a message that omits its content.
-   */
-  public static KeyFile readKeyFile(Path file) throws IOException {
+  public static PublicPart readPublicPart(Path file) throws IOException {
+    Document document = readDocument(file);
+    if (document.encryptedSeed == null) {
+      readKeyFile(file); // Checks the seed against the public key.
+    }
+    return getPublicPart(document);
+  }
+
+  private static PublicPart getPublicPart(Document document) {
+    return new PublicPart(
+        document.ledger,
+        document.walletKey,
+        Objects.requireNonNullElseGet(
+            document.publicKey,
+            () -> document.createKey(Objects.requireNonNull(document.seed)).getPublicKey()),
+        Objects.requireNonNullElse(document.role, Role.SIGNING),
+        document.encryptedSeed != null);
+  }
+
+  private static Document readDocument(Path file) throws IOException {
+    Document document;
     try {
-      return Json.readValue(KeyFile.class, Files.readAllBytes(file));
-    } catch (MalformedException exception) {
+      document = Json.readValue(Document.class, Files.readAllBytes(file));
+    } catch (MalformedException _) {
       // The parser's message may quote the secret.
       throw new MalformedException(
           file
-              + " is not a key file; expected JSON with version=1, a seed of 64 hexadecimal digits and an optional ledger");
+              + " is not a key file; expected JSON of version 1 or 2 with a seed of 64 hexadecimal digits or an encrypted_seed");
     }
+    String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+    if (!mode.endsWith("------")) {
+      throw new IOException(
+          "key file %s has mode=%s, which gives other users access; run: chmod 600 %s"
+              .formatted(file, mode, file));
+    }
+    return document;
+  }
+
+  private static byte[] encodeKey(KeyFile key, char @Nullable [] passphrase) {
+    Document document;
+    if (passphrase == null && key.walletKey() == null && key.role() == Role.SIGNING) {
+      document = new Document(1, key.seed(), key.ledger(), null, null, null, null);
+    } else {
+      PublicPart part =
+          new PublicPart(
+              key.ledger(), key.walletKey(), key.getPublicKey(), key.role(), passphrase != null);
+      document =
+          new Document(
+              2,
+              passphrase == null ? key.seed() : null,
+              part.ledger,
+              part.walletKey,
+              part.role,
+              part.publicKey,
+              passphrase == null
+                  ? null
+                  : PassphraseCipher.encryptBytes(
+                      key.seed().getArray(), passphrase, encodeAssociatedData(part)));
+    }
+    return Json.writeIndented(document).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static byte[] encodeAssociatedData(PublicPart part) {
+    return String.join(
+            ":",
+            "tarnwell-key/2",
+            Objects.toString(part.ledger, ""),
+            Objects.toString(part.walletKey, ""),
+            part.role.name().toLowerCase(Locale.ROOT),
+            part.publicKey.toString())
+        .getBytes(StandardCharsets.US_ASCII);
   }
 }

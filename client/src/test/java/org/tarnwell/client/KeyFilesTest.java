@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.wallet.Address;
 
 class KeyFilesTest {
   @TempDir Path directory;
@@ -25,6 +29,56 @@ class KeyFilesTest {
         .isInstanceOf(FileAlreadyExistsException.class);
     assertThat(KeyFiles.readKeyFile(file)).isEqualTo(key);
     assertThat(key.toString()).doesNotContain(key.seed().toString());
+  }
+
+  @Test
+  void readsAFileOfVersion1() throws IOException {
+    Path file = directory.resolve("old.key");
+    PrivateFiles.createFile(
+        file,
+        ("{\"version\": 1, \"seed\": \"" + "07".repeat(32) + "\", \"ledger\": 2}")
+            .getBytes(StandardCharsets.UTF_8));
+    KeyFile key = KeyFiles.readKeyFile(file);
+    assertThat(key.seed().toString()).isEqualTo("07".repeat(32));
+    assertThat(key.getAddress()).isEqualTo(new Address(2, key.getPublicKey()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rw-r-----", "rw----r--", "rw--w----"})
+  void refusesAFileThatOthersCanAccess(String mode) throws IOException {
+    Path file = directory.resolve("wallet.key");
+    KeyFiles.createKeyFile(file, 3);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file)).hasMessageContaining("chmod 600");
+  }
+
+  @Test
+  void encryptedFileNeedsItsPassphraseAndAuthenticatesItsAddress() throws IOException {
+    Path file = directory.resolve("view.key");
+    KeyFile key = KeyFile.generateKey(NetworkFixture.RECIPIENT, KeyFile.Role.VIEW);
+    KeyFiles.writeKeyFile(file, key, "café".toCharArray());
+    assertThat(Files.readString(file)).doesNotContain(key.seed().toString());
+    assertThat(KeyFiles.readPublicPart(file).getAddress()).isEqualTo(NetworkFixture.RECIPIENT);
+    assertThat(KeyFiles.readKeyFile(file, ("cafe" + (char) 0x301)::toCharArray)).isEqualTo(key);
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file)).isInstanceOf(PassphraseException.class);
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file, "cafe"::toCharArray))
+        .isInstanceOf(PassphraseException.class);
+    Files.writeString(file, Files.readString(file).replace("\"ledger\": 1", "\"ledger\": 2"));
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file, "café"::toCharArray))
+        .isInstanceOf(PassphraseException.class);
+  }
+
+  @Test
+  void replacesAFileOnlyWithItsOwnKey() throws IOException {
+    Path file = directory.resolve("wallet.key");
+    KeyFile key = KeyFiles.createKeyFile(file, 3);
+    assertThatThrownBy(() -> KeyFiles.replaceKeyFile(file, KeyFile.generateKey(3), null))
+        .hasMessageContaining("another key");
+    assertThatThrownBy(() -> KeyFiles.replaceKeyFile(file, key, new char[0]))
+        .isInstanceOf(PassphraseException.class);
+    KeyFiles.replaceKeyFile(file, key, "secret".toCharArray());
+    assertThat(KeyFiles.readPublicPart(file).encrypted()).isTrue();
+    assertThat(KeyFiles.readKeyFile(file, "secret"::toCharArray)).isEqualTo(key);
   }
 
   @Test

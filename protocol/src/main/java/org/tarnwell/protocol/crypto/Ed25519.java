@@ -54,6 +54,28 @@ public final class Ed25519 implements SignatureScheme {
 
   private Ed25519() {}
 
+  /**
+   * Returns key, or throws {@link IllegalArgumentException} if no signature can be valid for it.
+   */
+  public static PublicKey requireValidKey(PublicKey key) {
+    if (isForbiddenKey(key.getArray())) {
+      throw new IllegalArgumentException("key=" + key + " has small order or is not canonical");
+    }
+    try {
+      // Unlike the native provider, the JDK's decodes the point before it has a signature.
+      java.security.Signature.getInstance(ALGORITHM, "SunEC")
+          .initVerify(
+              KeyFactory.getInstance(ALGORITHM, "SunEC")
+                  .generatePublic(
+                      new X509EncodedKeySpec(
+                          concatenateArrays(PUBLIC_KEY_HEADER, key.getArray()))));
+      return key;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalArgumentException(
+          "key=" + key + " is not an Ed25519 curve point", exception);
+    }
+  }
+
   @Override
   public KeyPair deriveKeyPair(byte[] seed) {
     if (seed.length != SEED_LENGTH) {

@@ -1,0 +1,55 @@
+package org.tarnwell.client;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.UUID;
+
+/** Durable writes of files with mode 0600. */
+final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Throws {@link java.nio.file.FileAlreadyExistsException} if file exists. */
+  static void createFile(Path file, byte[] content) throws IOException {
+    writeNewFile(file, content);
+    syncParent(file);
+  }
+
+  /** Creates or replaces file atomically. */
+  static void replaceFile(Path file, byte[] content) throws IOException {
+    Path partial = file.resolveSibling(UUID.randomUUID() + ".partial");
+    try {
+      writeNewFile(partial, content);
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+    syncParent(file);
+  }
+
+  static void syncParent(Path file) throws IOException {
+    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
+      directory.force(true);
+    }
+  }
+
+  private static void writeNewFile(Path file, byte[] content) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      ByteBuffer remaining = ByteBuffer.wrap(content);
+      while (remaining.hasRemaining()) {
+        channel.write(remaining);
+      }
+      channel.force(true);
+    }
+  }
+}
