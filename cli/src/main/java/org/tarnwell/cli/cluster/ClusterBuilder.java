@@ -71,6 +71,10 @@ public final class ClusterBuilder {
     ClusterGenesis genesis = ClusterGenesis.createGenesis(spec, Ed25519.SCHEME, assigned);
     Files.writeString(
         directory.resolve(LocalCluster.NETWORK_FILE), Json.writeIndented(genesis.network()));
+    KeyFiles.writeKeyFile(
+        directory.resolve(LocalCluster.AUDITOR_KEY_FILE),
+        genesis.keys().auditorSeed().getArray(),
+        null);
     writeChain(LocalCluster.getChainFiles(directory), genesis, assigned);
     runInParallel(
         index -> writeNode(LocalCluster.getNodeFiles(directory, index), index, genesis, assigned));

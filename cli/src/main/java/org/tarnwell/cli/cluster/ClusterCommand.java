@@ -16,7 +16,6 @@ import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.settlement.SeatDraw;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,9 +30,7 @@ import picocli.CommandLine.Option;
   ClusterCommand.DownCommand.class
 })
 public final class ClusterCommand {
-  private static final int MAX_OPERATORS = 1000;
-  private static final Duration MIN_BLOCK_INTERVAL = Duration.ofMillis(100);
-  private static final Duration MAX_BLOCK_INTERVAL = Duration.ofHours(1);
+  private static final int DEFAULT_OPERATOR_COUNT = 8;
 
   abstract static class ClusterSubcommand extends BaseCommand {
     @Option(
@@ -60,17 +57,7 @@ public final class ClusterCommand {
         description = "Operators of a new cluster, one ledger each. Default: 8.")
     private @Nullable Integer operatorCount;
 
-    @Option(
-        names = "--quorum-size",
-        paramLabel = "N",
-        description = "Members per ledger of a new cluster: 3, 5 or 7. Default: 5.")
-    private @Nullable Integer quorumSize;
-
-    @Option(
-        names = "--block-interval",
-        paramLabel = "DURATION",
-        description = "The block interval of a new cluster. Default: 10s.")
-    private @Nullable Duration blockInterval;
+    @Mixin private ProtocolOptions protocol;
 
     @Option(
         names = "--timeout",
@@ -82,14 +69,17 @@ public final class ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       boolean isNew = !LocalCluster.isCluster(directory);
-      if (!isNew && (operatorCount != null || quorumSize != null || blockInterval != null)) {
+      if (!isNew && (operatorCount != null || protocol.hasAnyValue())) {
         printDiagnostic(
-            directory
-                + " holds a cluster already, which keeps its operators, quorum size and block interval.");
+            directory + " holds a cluster already, which keeps its operators and settings.");
       }
       LocalCluster cluster =
           isNew
-              ? new ClusterBuilder(createSpec()).buildCluster(directory)
+              ? new ClusterBuilder(
+                      protocol.createSpec(
+                          "--operators",
+                          Objects.requireNonNullElse(operatorCount, DEFAULT_OPERATOR_COUNT)))
+                  .buildCluster(directory)
               : LocalCluster.openCluster(directory);
       try {
         cluster.startAll(timeout);
@@ -101,28 +91,6 @@ public final class ClusterCommand {
         throw failure;
       }
       return printStatus(cluster);
-    }
-
-    private ClusterSpec createSpec() {
-      int operators = Objects.requireNonNullElse(operatorCount, 8);
-      int members = Objects.requireNonNullElse(quorumSize, 5);
-      Duration interval =
-          Objects.requireNonNullElse(
-              blockInterval, Duration.ofMillis(ClusterSpec.DEFAULT_BLOCK_INTERVAL_MS));
-      if (!SeatDraw.isValidQuorumSize(members)) {
-        throw new CommandException("--quorum-size " + members + " must be 3, 5 or 7");
-      }
-      if (operators <= members || operators > MAX_OPERATORS) {
-        throw new CommandException(
-            "--operators %d must be within %d..%d: each ledger needs its operator and --quorum-size %d others"
-                .formatted(operators, members + 1, MAX_OPERATORS, members));
-      }
-      if (interval.compareTo(MIN_BLOCK_INTERVAL) < 0
-          || interval.compareTo(MAX_BLOCK_INTERVAL) > 0) {
-        throw new CommandException("--block-interval must be within 100ms..1h");
-      }
-      return ClusterSpec.createSpec(operators, members)
-          .withBlockIntervalMs((int) interval.toMillis());
     }
   }
 

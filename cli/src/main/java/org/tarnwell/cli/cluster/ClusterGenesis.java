@@ -3,9 +3,12 @@ package org.tarnwell.cli.cluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.GenesisUpdates;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureScheme;
@@ -49,27 +52,47 @@ public record ClusterGenesis(
               + operatorCount);
     }
     ClusterKeys keys = ClusterKeys.createKeys(spec);
+    List<GenesisOperator> operators = new ArrayList<>();
+    for (ClusterAddresses.NodeAddresses node : addresses.nodes()) {
+      PublicKey key = keys.createOperatorSigner(scheme, operators.size()).getPublicKey();
+      operators.add(new GenesisOperator(key, node.peer(), node.getApiUrl()));
+    }
+    return createGenesis(spec, scheme, keys, operators, addresses.getChainUrl(), null);
+  }
+
+  /**
+   * Creates a genesis from registry rows, whose node keys are those of keys.
+   *
+   * @param authorityPem the network's own certificate authority, if it has one
+   */
+  public static ClusterGenesis createGenesis(
+      ClusterSpec spec,
+      SignatureScheme scheme,
+      ClusterKeys keys,
+      List<GenesisOperator> operators,
+      String chainUrl,
+      @Nullable String authorityPem) {
+    int operatorCount = spec.getOperatorCount();
     List<Signer> signers =
         IntStream.range(0, operatorCount)
             .mapToObj(index -> keys.createOperatorSigner(scheme, index))
+            .toList();
+    List<PublicKey> accountKeys =
+        operators.stream()
+            .map(row -> Objects.requireNonNullElse(row.account(), row.key()))
             .toList();
     List<List<Update>> updates =
         IntStream.range(0, operatorCount)
             .parallel()
             .mapToObj(
                 ledger ->
-                    createUpdates(
-                        ledger, spec.ledgers().get(ledger), signers.get(ledger).getPublicKey()))
+                    createUpdates(ledger, spec.ledgers().get(ledger), accountKeys.get(ledger)))
             .toList();
 
-    List<GenesisOperator> operators = new ArrayList<>();
     List<GenesisAccount> accounts = new ArrayList<>(spec.accounts());
     List<GenesisLedger> ledgers = new ArrayList<>();
     for (int index = 0; index < operatorCount; index++) {
-      PublicKey key = signers.get(index).getPublicKey();
-      ClusterAddresses.NodeAddresses node = addresses.nodes().get(index);
-      operators.add(new GenesisOperator(key, node.peer(), node.getApiUrl()));
-      accounts.add(new GenesisAccount(key, spec.getOperatorAccountBalance()));
+      accounts.add(new GenesisAccount(accountKeys.get(index), spec.getOperatorAccountBalance()));
       ledgers.add(
           createLedger(
               index, spec.ledgers().get(index), signers, updates.get(index).getLast().header()));
@@ -80,8 +103,9 @@ public record ClusterGenesis(
             NetworkDescriptor.VERSION,
             keys.networkId(),
             keys.createChainSigner(scheme).getPublicKey(),
-            addresses.getChainUrl(),
-            spec.blockIntervalMs()),
+            chainUrl,
+            spec.blockIntervalMs(),
+            authorityPem),
         new Genesis(
             Genesis.VERSION,
             keys.networkId(),
@@ -90,7 +114,10 @@ public record ClusterGenesis(
             spec.stakeAmount(),
             operators,
             accounts,
-            ledgers),
+            ledgers,
+            NetworkParameters.createDefaults(spec.stakeAmount())
+                .withSilenceBlocks(spec.silenceBlocks())
+                .withAuditors(List.of(keys.createAuditorSigner(scheme).getPublicKey()))),
         updates);
   }
 

@@ -11,13 +11,15 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Bytes;
 
 /** The network id and the secret seeds of a new network. */
-public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorSeeds) {
+public record ClusterKeys(
+    Hash networkId, Bytes chainSeed, Bytes auditorSeed, List<Bytes> operatorSeeds) {
 
   /** Returns the same keys for the same spec if it has a seed, and else random ones. */
   public static ClusterKeys createKeys(ClusterSpec spec) {
     return new ClusterKeys(
         Hash.wrapArray(createSeed(spec, "network").getArray()),
         createSeed(spec, "chain"),
+        createSeed(spec, "auditor"),
         IntStream.range(0, spec.getOperatorCount())
             .mapToObj(index -> createSeed(spec, "operator/" + index))
             .toList());
@@ -25,6 +27,10 @@ public record ClusterKeys(Hash networkId, Bytes chainSeed, List<Bytes> operatorS
 
   public Signer createChainSigner(SignatureScheme scheme) {
     return new Signer(scheme, networkId, chainSeed.getArray());
+  }
+
+  public Signer createAuditorSigner(SignatureScheme scheme) {
+    return new Signer(scheme, networkId, auditorSeed.getArray());
   }
 
   public Signer createOperatorSigner(SignatureScheme scheme, int operator) {

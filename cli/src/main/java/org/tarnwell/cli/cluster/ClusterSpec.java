@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.settlement.GenesisAccount;
 
 /**
@@ -11,6 +12,7 @@ import org.tarnwell.settlement.GenesisAccount;
  *
  * @param ledgers one per operator, in order of id
  * @param accounts funded chain accounts beside the operators' own
+ * @param silenceBlocks how long an operator may be silent before it loses its ledger
  * @param seed derives all keys and the network id, for tests only; null draws them securely
  */
 public record ClusterSpec(
@@ -19,7 +21,8 @@ public record ClusterSpec(
     int blockCapacity,
     long stakeAmount,
     List<GenesisAccount> accounts,
-    @Nullable Long seed) {
+    @Nullable Long seed,
+    int silenceBlocks) {
   public static final int DEFAULT_BLOCK_INTERVAL_MS = 10_000;
   public static final int DEFAULT_BLOCK_CAPACITY = 50;
   public static final long DEFAULT_STAKE_AMOUNT = 1_000_000_000L;
@@ -44,6 +47,24 @@ public record ClusterSpec(
         }
       }
     }
+  }
+
+  /** Creates a spec with the default silenceBlocks. */
+  public ClusterSpec(
+      List<LedgerSpec> ledgers,
+      int blockIntervalMs,
+      int blockCapacity,
+      long stakeAmount,
+      List<GenesisAccount> accounts,
+      @Nullable Long seed) {
+    this(
+        ledgers,
+        blockIntervalMs,
+        blockCapacity,
+        stakeAmount,
+        accounts,
+        seed,
+        NetworkParameters.createDefaults(stakeAmount).silenceBlocks());
   }
 
   /** Returns a network of the given ledgers with default chain parameters and random keys. */
@@ -78,23 +99,38 @@ public record ClusterSpec(
   public ClusterSpec withLedger(int ledger, LedgerSpec spec) {
     List<LedgerSpec> changed = new ArrayList<>(ledgers);
     changed.set(ledger, spec);
-    return new ClusterSpec(changed, blockIntervalMs, blockCapacity, stakeAmount, accounts, seed);
+    return new ClusterSpec(
+        changed, blockIntervalMs, blockCapacity, stakeAmount, accounts, seed, silenceBlocks);
   }
 
   public ClusterSpec withBlockIntervalMs(int intervalMs) {
-    return new ClusterSpec(ledgers, intervalMs, blockCapacity, stakeAmount, accounts, seed);
+    return new ClusterSpec(
+        ledgers, intervalMs, blockCapacity, stakeAmount, accounts, seed, silenceBlocks);
   }
 
   public ClusterSpec withBlockCapacity(int capacity) {
-    return new ClusterSpec(ledgers, blockIntervalMs, capacity, stakeAmount, accounts, seed);
+    return new ClusterSpec(
+        ledgers, blockIntervalMs, capacity, stakeAmount, accounts, seed, silenceBlocks);
   }
 
   public ClusterSpec withAccounts(List<GenesisAccount> newAccounts) {
-    return new ClusterSpec(ledgers, blockIntervalMs, blockCapacity, stakeAmount, newAccounts, seed);
+    return new ClusterSpec(
+        ledgers, blockIntervalMs, blockCapacity, stakeAmount, newAccounts, seed, silenceBlocks);
   }
 
   public ClusterSpec withSeed(long newSeed) {
-    return new ClusterSpec(ledgers, blockIntervalMs, blockCapacity, stakeAmount, accounts, newSeed);
+    return new ClusterSpec(
+        ledgers, blockIntervalMs, blockCapacity, stakeAmount, accounts, newSeed, silenceBlocks);
+  }
+
+  public ClusterSpec withSilenceBlocks(int blockCount) {
+    return new ClusterSpec(
+        ledgers, blockIntervalMs, blockCapacity, stakeAmount, accounts, seed, blockCount);
+  }
+
+  public ClusterSpec withStakeAmount(long amount) {
+    return new ClusterSpec(
+        ledgers, blockIntervalMs, blockCapacity, amount, accounts, seed, silenceBlocks);
   }
 
   public int getOperatorCount() {

@@ -36,6 +36,7 @@ import org.tarnwell.protocol.encoding.Json;
  */
 public final class LocalCluster {
   public static final String NETWORK_FILE = "network.json";
+  public static final String AUDITOR_KEY_FILE = "auditor.key";
   public static final String MANIFEST_FILE = "cluster.json";
 
   private static final String CHAIN_MAIN_CLASS = "org.tarnwell.cli.ChainMain";
