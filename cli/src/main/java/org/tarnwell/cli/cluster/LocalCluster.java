@@ -1,6 +1,7 @@
 package org.tarnwell.cli.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.encoding.Json;
 
@@ -144,7 +149,7 @@ public final class LocalCluster {
                   .map(ChainQueries::getCurrentEpoch)
                   // A ledger that joined later has its node elsewhere.
                   .filter(epoch -> epoch.operator() < nodes.size())
-                  .map(epoch -> client.getBalance(ChainQueries.getOperatorWallet(epoch)))
+                  .map(epoch -> loadOperatorWallet(client, epoch).getBalance())
                   .toArray(CompletableFuture<?>[]::new));
       while (!serving.isDone()) {
         for (ManagedProcess process : listProcesses()) {
@@ -161,6 +166,15 @@ public final class LocalCluster {
           "a ledger does not serve: %s. The logs are %s/operators/*/process.log"
               .formatted(Errors.describeError(failure), directory),
           failure);
+    }
+  }
+
+  private Wallet loadOperatorWallet(NetworkClient client, EpochRecord epoch) {
+    try {
+      KeyFile key = KeyFiles.readKeyFile(getNode(epoch.operator()).getFiles().getKeyFile());
+      return client.getWallet(epoch.ledger(), key.createSigner(network.networkId()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -157,7 +157,7 @@ final class RegistryCommands {
               "every drawn member accepts its seat",
               current -> current.state() == EpochRecord.State.ACTIVE);
       Address wallet = new Address(ledger, signer.getPublicKey());
-      client.getBalance(wallet).join();
+      client.getWallet(ledger, signer).getBalance().join();
       return printResult(
           new Joined(epoch.operator(), ledger, epoch.listMembers(), wallet),
           "Operator %d runs ledger %d with members %s.\nIts wallet is %s"
