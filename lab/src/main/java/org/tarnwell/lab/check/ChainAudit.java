@@ -2,7 +2,6 @@ package org.tarnwell.lab.check;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.Verdict;
 
 /**
  * What the chain's blocks show about a run.
@@ -11,23 +10,23 @@ import org.tarnwell.protocol.chain.Verdict;
  * @param handoversAtMs for each completed rotation, the time of the block that ended its old epoch
  */
 public record ChainAudit(
-    long height,
-    List<TakeoverRecord> takeovers,
-    int rotationCount,
-    List<Long> handoversAtMs,
-    long honestStakeLost) {
+    long height, List<TakeoverRecord> takeovers, List<Long> handoversAtMs, long honestStakeLost) {
   /**
-   * One freeze whose report window closed.
+   * One freeze whose report window closed, or one vacancy without a freeze.
    *
-   * @param epoch the frozen epoch
-   * @param faultAtMs when the fault that explains it began; without one, when the chain froze it
-   * @param claimedAtMs when the next epoch was on the chain; null if it never was
+   * @param epoch the frozen or vacated epoch
+   * @param faultAtMs when the fault that explains it began; without one, when the chain acted
+   * @param endedAtMs when the chain activated the epoch after the freeze, or the successor's; null
+   *     if it never did
+   * @param successor the operator of that epoch
    */
   public record TakeoverRecord(
       int ledger,
       int epoch,
-      Verdict verdict,
+      String verdict,
+      boolean frozen,
       long faultAtMs,
-      @Nullable Long claimedAtMs,
+      @Nullable Long endedAtMs,
+      @Nullable Integer successor,
       int chainTransactions) {}
 }

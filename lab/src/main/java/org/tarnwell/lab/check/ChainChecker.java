@@ -1,9 +1,7 @@
 package org.tarnwell.lab.check;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.tarnwell.lab.check.ChainAudit.TakeoverRecord;
 import org.tarnwell.lab.fault.FaultImpact;
 import org.tarnwell.lab.record.ChainState;
@@ -11,9 +9,8 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
-import org.tarnwell.protocol.chain.TakeoverOutcome;
-import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
 
@@ -52,7 +49,8 @@ public final class ChainChecker {
         sumVaults(state)
             + summary.poolBalance()
             + summary.accountBalances()
-            + summary.stakeBalances();
+            + summary.stakeBalances()
+            + summary.burned();
     if (supply != genesisSupply) {
       violations.addViolation(
           "P4",
@@ -68,43 +66,51 @@ public final class ChainChecker {
   public ChainAudit auditBlocks() {
     ChainState state = new ChainState();
     state.applyBlock(blocks.getFirst());
-    long genesisReserves = sumVaults(state) + blocks.getFirst().poolBalance();
+    long expectedReserves = sumVaults(state) + blocks.getFirst().poolBalance();
+    TakeoverFinder finder = new TakeoverFinder(blocks, impact, startAtMs);
     List<TakeoverRecord> takeovers = new ArrayList<>();
-    int rotationCount = 0;
     List<Long> handoversAtMs = new ArrayList<>();
     long honestStakeLost = 0;
     for (Block block : blocks.subList(1, blocks.size())) {
       if (block.timestampMs() >= startAtMs) {
-        for (TakeoverOutcome outcome : block.outcomes()) {
-          takeovers.add(
-              describeTakeover(state.getCurrentEpoch(outcome.base().ledger()), outcome, block));
-        }
-        rotationCount +=
-            (int)
-                block.transactions().stream()
-                    .filter(Transaction.Rotation.class::isInstance)
-                    .count();
+        takeovers.addAll(finder.listTakeovers(state, block));
         honestStakeLost += sumHonestForfeits(block);
         block.epochs().stream()
             .filter(epoch -> isHandedOver(epoch, takeovers))
             .forEach(_ -> handoversAtMs.add(block.timestampMs()));
       }
       state.applyBlock(block);
-      // No workload deposits or withdraws, so value may move only between the vaults and the pool.
+      // No workload deposits or withdraws, so only operators' liquidity may change the sum.
+      expectedReserves +=
+          block.vaultEvents().stream()
+              .filter(event -> event.kind() == VaultEvent.Kind.ADD_LIQUIDITY)
+              .mapToLong(VaultEvent::amount)
+              .sum();
       long reserves = sumVaults(state) + block.poolBalance();
-      if (reserves != genesisReserves) {
+      if (reserves != expectedReserves) {
         violations.addViolation(
             "P4",
-            "vaults and pool hold "
-                + reserves
-                + " at block "
-                + block.height()
-                + ", expected "
-                + genesisReserves);
+            "vaults and pool hold %d at block %d, expected %d"
+                .formatted(reserves, block.height(), expectedReserves));
       }
     }
+    // A vacancy that a freeze of the same epoch accompanies is part of that takeover.
+    List<TakeoverRecord> distinctTakeovers =
+        takeovers.stream()
+            .filter(
+                takeover ->
+                    takeover.frozen()
+                        || takeovers.stream().noneMatch(other -> isFreezeFor(other, takeover)))
+            .toList();
     return new ChainAudit(
-        blocks.getLast().height(), takeovers, rotationCount, handoversAtMs, honestStakeLost);
+        blocks.getLast().height(), distinctTakeovers, handoversAtMs, honestStakeLost);
+  }
+
+  private static boolean isFreezeFor(TakeoverRecord freeze, TakeoverRecord vacancy) {
+    return freeze.frozen()
+        && freeze.ledger() == vacancy.ledger()
+        && freeze.epoch() == vacancy.epoch()
+        && freeze.verdict().equals(vacancy.verdict());
   }
 
   private static boolean isHandedOver(EpochRecord epoch, List<TakeoverRecord> takeovers) {
@@ -112,7 +118,9 @@ public final class ChainChecker {
         && takeovers.stream()
             .noneMatch(
                 takeover ->
-                    takeover.ledger() == epoch.ledger() && takeover.epoch() == epoch.epoch());
+                    takeover.frozen()
+                        && takeover.ledger() == epoch.ledger()
+                        && takeover.epoch() == epoch.epoch());
   }
 
   private static long sumVaults(ChainState state) {
@@ -132,77 +140,5 @@ public final class ChainChecker {
       }
     }
     return amount;
-  }
-
-  private TakeoverRecord describeTakeover(
-      EpochRecord epoch, TakeoverOutcome outcome, Block closingBlock) {
-    Long claimedAtMs =
-        blocks.stream()
-            .filter(
-                block ->
-                    block.height() >= closingBlock.height()
-                        && block.ledgers().stream()
-                            .anyMatch(
-                                ledger ->
-                                    ledger.id() == epoch.ledger()
-                                        && ledger.currentEpoch() > epoch.epoch()))
-            .map(Block::timestampMs)
-            .findFirst()
-            .orElse(null);
-    long transactionCount =
-        blocks.stream()
-            .flatMap(block -> block.transactions().stream())
-            .filter(transaction -> isTakeoverTransaction(transaction, epoch))
-            .count();
-    long frozenAtMs =
-        epoch.stoppedAt() == 0 ? closingBlock.timestampMs() : getTimestampMs(epoch.stoppedAt());
-    return new TakeoverRecord(
-        epoch.ledger(),
-        epoch.epoch(),
-        outcome.verdict(),
-        findFaultTimeMs(epoch, frozenAtMs),
-        claimedAtMs,
-        (int) transactionCount);
-  }
-
-  /** Blames the last fault of the operator, else of a member, that began before the freeze. */
-  private long findFaultTimeMs(EpochRecord epoch, long frozenAtMs) {
-    long epochStartMs = getTimestampMs(Math.max(1, epoch.registeredAt()));
-    for (List<Integer> suspects : List.of(List.of(epoch.operator()), epoch.listMembers())) {
-      Optional<Long> faultAtMs =
-          suspects.stream()
-              .flatMap(impact::listFaults)
-              .map(fault -> startAtMs + Math.round(fault.atS() * 1000))
-              .filter(timeMs -> timeMs <= frozenAtMs)
-              .max(Comparator.naturalOrder());
-      if (faultAtMs.isPresent()) {
-        return Math.max(faultAtMs.get(), epochStartMs);
-      }
-    }
-    return frozenAtMs;
-  }
-
-  private long getTimestampMs(long height) {
-    return blocks.get(Math.toIntExact(height - 1)).timestampMs();
-  }
-
-  private static boolean isTakeoverTransaction(Transaction transaction, EpochRecord epoch) {
-    List<Integer> position =
-        switch (transaction) {
-          case Transaction.Freeze freeze ->
-              List.of(
-                  freeze.reports().getFirst().report().ledger(),
-                  freeze.reports().getFirst().report().epoch());
-          case Transaction.Claim claim ->
-              List.of(
-                  claim.configuration().configuration().ledger(),
-                  claim.configuration().configuration().previousEpoch());
-          case Transaction.AddCertificate addition ->
-              List.of(
-                  addition.certificate().header().ledger(),
-                  addition.certificate().header().epoch());
-          default -> List.of();
-        };
-    return position.equals(List.of(epoch.ledger(), epoch.epoch()));
   }
 }

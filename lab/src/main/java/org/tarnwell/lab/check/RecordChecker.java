@@ -88,9 +88,11 @@ public final class RecordChecker {
    *
    * @param audited the wallets whose whole history was replayed; the rest are on unavailable
    *     ledgers
+   * @param overloadedLedgers those with more load than capacity, whose transfers are timed only
+   *     from their debit
    * @return for each ledger, what this shard's transfers changed
    */
-  public List<LedgerBooks.Flows> checkTransfers(IntPredicate audited) {
+  public List<LedgerBooks.Flows> checkTransfers(IntPredicate audited, BitSet overloadedLedgers) {
     TransferLog log = record.transfers();
     long[] netInflows = new long[layout.getLedgerCount()];
     long[] paidFees = new long[layout.getLedgerCount()];
@@ -101,15 +103,25 @@ public final class RecordChecker {
       boolean debited = sightings.hasEntry(EntryType.DEBIT, row);
       boolean credited = sightings.hasEntry(EntryType.CREDIT, row);
       boolean refunded = sightings.hasEntry(EntryType.REFUND, row);
-      if (senderAudited && !debited && log.getSequence(row, Side.DEBIT) != 0) {
+      if (senderAudited && !debited && log.isAcknowledged(row, Side.DEBIT)) {
         addViolation("P1", row, "its acknowledged debit is missing from the sender's history");
       }
-      if (receiverAudited && !credited && log.getSequence(row, Side.CREDIT) != 0) {
+      if (receiverAudited && !credited && log.isAcknowledged(row, Side.CREDIT)) {
         addViolation("P1", row, "its acknowledged credit is missing from the receiver's history");
       }
       if (senderAudited && receiverAudited) {
         checkAtomicity(row, transfer, debited, credited, refunded);
         checkAnswer(row, transfer, debited, credited, refunded);
+        if (!overloadedLedgers.get(layout.getLedger(transfer.sender()))
+            && !overloadedLedgers.get(layout.getLedger(transfer.receiver()))
+            && log.getStatus(row) != Status.UNRESOLVED) {
+          checkDuration(
+              row,
+              transfer,
+              "submitted",
+              liveBlocks.getHeightAt(log.getSentUs(row)),
+              liveBlocks.getHeightAt(log.getFinishedUs(row)));
+        }
       }
       if (debited && !refunded) {
         netInflows[layout.getLedger(transfer.sender())] -= transfer.amount() + record.fee();
@@ -131,32 +143,24 @@ public final class RecordChecker {
     } else if (debited && !credited && !refunded) {
       addViolation("P2", row, "debited, but neither credited nor refunded");
     } else if (debited) {
-      int source = layout.getLedger(transfer.sender());
-      int destination = layout.getLedger(transfer.receiver());
-      long debitHeight = sightings.getChainHeight(EntryType.DEBIT, row);
-      long endHeight =
-          sightings.getChainHeight(credited ? EntryType.CREDIT : EntryType.REFUND, row);
-      int liveCount = 0;
-      for (long height = debitHeight; height < endHeight; height++) {
-        liveCount =
-            liveBlocks.wasLive(source, height) && liveBlocks.wasLive(destination, height)
-                ? liveCount + 1
-                : 0;
-        if (liveCount > ATOMICITY_BLOCKS) {
-          addViolation(
-              "P2",
-              row,
-              "debited at chain height "
-                  + debitHeight
-                  + " and ended at "
-                  + endHeight
-                  + ", although both ledgers saved updates at every height from "
-                  + (height - ATOMICITY_BLOCKS)
-                  + " to "
-                  + height);
-          return;
-        }
-      }
+      checkDuration(
+          row,
+          transfer,
+          "debited",
+          sightings.getChainHeight(EntryType.DEBIT, row),
+          sightings.getChainHeight(credited ? EntryType.CREDIT : EntryType.REFUND, row));
+    }
+  }
+
+  private void checkDuration(
+      int row, Transfer transfer, String startEvent, long startHeight, long endHeight) {
+    int liveCount = liveBlocks.countConsecutiveLive(transfer, startHeight, endHeight);
+    if (liveCount > ATOMICITY_BLOCKS) {
+      addViolation(
+          "P2",
+          row,
+          "%s at chain height %d and ended at %d, although both ledgers saved updates at %d consecutive heights"
+              .formatted(startEvent, startHeight, endHeight, liveCount));
     }
   }
 

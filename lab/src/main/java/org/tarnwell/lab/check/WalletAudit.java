@@ -5,6 +5,7 @@ import org.tarnwell.lab.record.ClientRecord;
 import org.tarnwell.lab.record.ReadLog.Read;
 import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.record.TransferLog.Side;
+import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result.WalletEntry;
@@ -30,6 +31,10 @@ public final class WalletAudit {
   private long balance;
   private long chainHeight;
   private Hash head = Hash.ZERO;
+
+  /** The latest time at which a replayed transfer or read was sent. */
+  private long latestSentUs = Long.MIN_VALUE;
+
   private boolean consistent = true;
 
   WalletAudit(
@@ -132,45 +137,39 @@ public final class WalletAudit {
         addViolation("P2", "refund at sequence=" + sequence + " precedes the debit of " + transfer);
       }
     } else {
-      checkPosition(row, credit ? Side.CREDIT : Side.DEBIT);
+      checkPosition(row, credit ? Side.CREDIT : Side.DEBIT, entry);
     }
     sightings.addEntry(type, row, entry.chainHeight());
   }
 
-  private void checkPosition(int row, Side side) {
+  private void checkPosition(int row, Side side, WalletEntry entry) {
     TransferLog log = record.transfers();
-    long acknowledged = log.getSequence(row, side);
-    if (acknowledged != 0
-        && (acknowledged != sequence
-            || log.getDigest(row, side) != TransferLog.computeDigest(head))) {
-      addViolation(
-          "P3",
-          side
-              + " of row="
-              + row
-              + " was acknowledged at sequence="
-              + acknowledged
-              + ", but the history has it at "
-              + sequence
-              + " or with another hash");
+    String position = side + " of row=" + row + " is at sequence=" + sequence;
+    if (log.isAcknowledged(row, side)) {
+      // The hash commits to the entry's sequence, predecessor and balance.
+      if (log.getDigest(row, side) != TransferLog.computeDigest(entry.computeHash())) {
+        addViolation("P3", position + ", but was acknowledged with another hash");
+      }
+      if (log.getStatus(row) != Status.UNRESOLVED && log.getFinishedUs(row) < latestSentUs) {
+        addViolation(
+            "P3", position + ", after an operation that was sent when it was already acknowledged");
+      }
     }
     if (sequence <= log.getFloor(row, side)) {
       addViolation(
           "P3",
-          side
-              + " of row="
-              + row
-              + " is at sequence="
-              + sequence
+          position
               + ", but sequence="
               + log.getFloor(row, side)
-              + " was acknowledged before it was signed");
+              + " was read before it was signed");
     }
+    latestSentUs = Math.max(latestSentUs, log.getSentUs(row));
   }
 
   private void checkReads() {
     while (!reads.isEmpty() && reads.getFirst().sequence() == sequence) {
       Read read = reads.removeFirst();
+      latestSentUs = Math.max(latestSentUs, read.sentUs());
       if (read.balance() != balance || read.headDigest() != TransferLog.computeDigest(head)) {
         addViolation(
             "P3", read + " is not a prefix of the final history, which has balance=" + balance);

@@ -126,7 +126,11 @@ public final class FaultInjector {
     logEvent(timeS, fault.action().getKey());
     if (fault.action().isKilling()) {
       expectedRunning = false;
-      process.killProcess();
+      if (fault.action() == FaultAction.STOP) {
+        process.stopProcess();
+      } else {
+        process.killProcess();
+      }
     }
     switch (fault.action()) {
       case WIPE_DISK -> DiskFaults.wipeDirectory(dataDirectory);

@@ -19,6 +19,7 @@ import org.tarnwell.lab.workload.Workload;
  * @param sendDelayUs added to everything that it sends: half the round trip, plus delay faults
  * @param walletDelayUs added to the calls that wallets send to it
  * @param chainDelayUs added to the blocks that the chain sends to it
+ * @param cpuPercent the share of the time in which the node's thread may run
  * @param resignCount the resign faults so far; each increase starts a handover
  */
 public record FaultState(
@@ -29,9 +30,10 @@ public record FaultState(
     long sendDelayUs,
     long walletDelayUs,
     long chainDelayUs,
+    int cpuPercent,
     List<Behavior> behaviors,
     int resignCount) {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   public FaultState {
     if (version != VERSION || sendDelayUs < 0 || walletDelayUs < 0 || chainDelayUs < 0) {
@@ -51,6 +53,7 @@ public record FaultState(
     boolean isolated = false;
     boolean chainIsolated = false;
     int resignCount = 0;
+    int cpuPercent = 100;
     Set<Integer> unreachablePeers = new TreeSet<>();
     Set<Behavior> behaviors = EnumSet.noneOf(Behavior.class);
     for (ResolvedFault resolved : faults) {
@@ -75,6 +78,8 @@ public record FaultState(
       } else if (fault.action() == FaultAction.DELAY) {
         sendDelayUs += targeted ? Math.round(fault.delayMs() * 1000) : 0;
         chainDelayUs += chainTargeted ? Math.round(fault.delayMs() * 1000) : 0;
+      } else if (targeted && fault.action() == FaultAction.THROTTLE_CPU) {
+        cpuPercent = Math.min(cpuPercent, fault.cpuPercent());
       } else if (targeted && fault.action() == FaultAction.CRASH_AFTER_WIN) {
         behaviors.add(
             fault.afterClaim() ? Behavior.CRASH_AFTER_CLAIM : Behavior.CRASH_BEFORE_CLAIM);
@@ -90,6 +95,7 @@ public record FaultState(
         sendDelayUs,
         oneWayUs,
         chainDelayUs,
+        cpuPercent,
         List.copyOf(behaviors),
         resignCount);
   }

@@ -3,6 +3,7 @@ package org.tarnwell.lab.fault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
@@ -22,6 +23,9 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** A node behind a faulty network, with switchable Byzantine behaviors. */
 final class FaultyNode implements NodeEvents {
+  /** The default period of Linux's CPU bandwidth control. */
+  private static final long THROTTLE_PERIOD_US = 100_000;
+
   private final FaultyHost host;
   private final ByzantineNode node;
   private final AtomicReference<@Nullable FaultState> newState;
@@ -32,6 +36,7 @@ final class FaultyNode implements NodeEvents {
   /** Blocks that arrived while the chain was unreachable. They are delivered when it is healed. */
   private final List<BlockPage> withheldPages = new ArrayList<>();
 
+  private boolean isThrottling;
   private int delayedPageCount;
   private long receivedChainHeight;
 
@@ -54,6 +59,30 @@ final class FaultyNode implements NodeEvents {
     node.startNode(genesis);
     host.getState().behaviors().forEach(behavior -> node.setBehavior(behavior, true));
     applyNewState();
+    startThrottling();
+  }
+
+  private void startThrottling() {
+    if (!isThrottling) {
+      throttleThread();
+    }
+  }
+
+  /** Blocks the node's thread for the part of each period that exceeds its share. */
+  private void throttleThread() {
+    long runUs = THROTTLE_PERIOD_US * host.getState().cpuPercent() / 100;
+    isThrottling = runUs < THROTTLE_PERIOD_US;
+    if (isThrottling) {
+      host.scheduleTask(
+          runUs,
+          () -> {
+            long endUs = host.getTimeMicros() + THROTTLE_PERIOD_US - runUs;
+            for (long nowUs = host.getTimeMicros(); nowUs < endUs; nowUs = host.getTimeMicros()) {
+              LockSupport.parkNanos((endUs - nowUs) * 1000);
+            }
+            throttleThread();
+          });
+    }
   }
 
   void applyNewState() {
@@ -66,6 +95,7 @@ final class FaultyNode implements NodeEvents {
   private void applyState(FaultState state) {
     FaultState previous = host.getState();
     host.replaceState(state).stream().forEach(node::onPeerReset);
+    startThrottling();
     for (Behavior behavior : Behavior.values()) {
       if (state.behaviors().contains(behavior) != previous.behaviors().contains(behavior)) {
         node.setBehavior(behavior, state.behaviors().contains(behavior));

@@ -136,9 +136,10 @@ final class FinalCheck {
   }
 
   /** Checks the transfers, and returns each available ledger's books. Call it after the audits. */
-  List<LedgerBooks> closeBooks(ChainState state, Map<Integer, LedgerTotals> openingTotals)
+  List<LedgerBooks> closeBooks(
+      ChainState state, Map<Integer, LedgerTotals> openingTotals, BitSet overloadedLedgers)
       throws InterruptedException {
-    List<LedgerBooks.Flows> flows = checker.checkTransfers(this::isAvailable);
+    List<LedgerBooks.Flows> flows = checker.checkTransfers(this::isAvailable, overloadedLedgers);
     Predicate<Address> needsHistory =
         LedgerTotals.findCheaterParties(client, state, totals::containsKey);
     QuerySweep.runQueries(

@@ -112,6 +112,7 @@ public final class LoadShard implements AutoCloseable {
   private final Violations violations = new Violations();
   private final Map<Integer, LedgerTotals> openingTotals = new ConcurrentHashMap<>();
   private final int threadCount;
+  private final OverloadObserver overloads;
   private final @Nullable ClientTracer tracer;
   private final ChainFaultTransport transport;
   private final NetworkClient trafficClient;
@@ -162,10 +163,9 @@ public final class LoadShard implements AutoCloseable {
                     MIN_QUERY_TIMEOUT,
                     Duration.ofMillis((long) DRAIN_BLOCKS * network.blockIntervalMs()))));
     tracer = ClientTracer.createIfEnabled(shard.index());
+    overloads = new OverloadObserver(tracer);
     trafficClient =
-        new NetworkClient(
-            descriptor,
-            (tracer == null ? options : options.withListener(tracer)).withTransport(transport));
+        new NetworkClient(descriptor, options.withListener(overloads).withTransport(transport));
     checkTransport = new NettyTransport(ioThreadCount, Duration.ZERO);
     checkClient = new NetworkClient(descriptor, options.withTransport(checkTransport));
   }
@@ -310,8 +310,12 @@ public final class LoadShard implements AutoCloseable {
               PROGRESS_INTERVAL_S,
               TimeUnit.SECONDS);
       check.probeLedgers(observer.replayState(), impact);
-      check.auditWallets(model, driver::getVerifiedSequence);
-      List<LedgerBooks> books = check.closeBooks(observer.replayState(), openingTotals);
+      check.auditWallets(model, driver::getKnownSequence);
+      List<LedgerBooks> books =
+          check.closeBooks(
+              observer.replayState(),
+              openingTotals,
+              overloads.listOverloadedLedgers(impact.listAffectedLedgers(observer.replayState())));
       ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
       return new Verdict(
           violations.listViolations(),
@@ -364,6 +368,10 @@ public final class LoadShard implements AutoCloseable {
         collector.countStatuses(),
         phases,
         collector.collectTimeline(workload.getDurationS()),
+        collector.listLongestWaits(workload.phases()),
+        verdict.chain().takeovers().stream()
+            .map(takeover -> collector.findTakeoverWait(takeover, traffic.clock().getStartAtMs()))
+            .toList(),
         verdict.books(),
         verdict.unavailableLedgers(),
         verdict.chain(),

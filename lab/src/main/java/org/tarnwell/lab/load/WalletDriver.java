@@ -55,8 +55,10 @@ final class WalletDriver {
   private final @Nullable ClientTracer tracer;
   private final AtomicInteger inFlightCount = new AtomicInteger();
 
-  /** Each wallet's highest sequence in any verified answer. */
-  private final AtomicIntegerArray verifiedSequences;
+  /** Each wallet's highest sequence in any read. A receipt shows no sequence. */
+  private final AtomicIntegerArray readSequences;
+
+  private final AtomicIntegerArray verifiedEntryCounts;
 
   /** Slots are never replaced: busy wallets come first, and eviction would only create garbage. */
   private final AtomicReferenceArray<@Nullable CachedWallet> walletCache =
@@ -84,7 +86,8 @@ final class WalletDriver {
     this.clock = clock;
     this.drainEndUs = Math.round(LoadShard.getDrainEndS(workload) * 1e6);
     this.maxInFlight = maxInFlight;
-    verifiedSequences = new AtomicIntegerArray(workload.network().wallets());
+    readSequences = new AtomicIntegerArray(workload.network().wallets());
+    verifiedEntryCounts = new AtomicIntegerArray(workload.network().wallets());
   }
 
   /** Returns the sender of the transfer that completed last, or -1. */
@@ -92,8 +95,9 @@ final class WalletDriver {
     return lastPayer;
   }
 
-  int getVerifiedSequence(int wallet) {
-    return verifiedSequences.get(wallet);
+  /** Returns a lower bound of the length of the wallet's history. */
+  int getKnownSequence(int wallet) {
+    return Math.max(readSequences.get(wallet), verifiedEntryCounts.get(wallet));
   }
 
   int appendTransfer(Transfer transfer) {
@@ -101,8 +105,9 @@ final class WalletDriver {
         .transfers()
         .appendTransfer(
             transfer,
-            getVerifiedSequence(transfer.sender()),
-            getVerifiedSequence(transfer.receiver()));
+            clock.getTimeUs(),
+            readSequences.get(transfer.sender()),
+            readSequences.get(transfer.receiver()));
   }
 
   /** Signs and sends an appended transfer; if duplicated, twice at once. */
@@ -135,7 +140,10 @@ final class WalletDriver {
   }
 
   void sendRead(int phase, int wallet, long scheduledUs, boolean withHistory) {
-    int row = record.reads().appendRead(phase, wallet, scheduledUs, getVerifiedSequence(wallet));
+    int row =
+        record
+            .reads()
+            .appendRead(phase, wallet, scheduledUs, clock.getTimeUs(), readSequences.get(wallet));
     if (inFlightCount.get() >= maxInFlight) {
       return;
     }
@@ -148,7 +156,8 @@ final class WalletDriver {
         .thenAccept(
             view -> {
               record.reads().recordAnswer(row, view.state(), clock.getTimeUs());
-              raiseSequence(wallet, view.state().sequence());
+              readSequences.accumulateAndGet(
+                  wallet, Math.toIntExact(view.state().sequence()), Math::max);
               checkSolvency(view.header());
             })
         .whenComplete((_, failure) -> finishOperation(failure));
@@ -225,10 +234,8 @@ final class WalletDriver {
     if (proof == null || !(proof.result() instanceof Result.WalletEntry entry)) {
       return;
     }
-    record
-        .transfers()
-        .recordEntry(row, side, entry.sequence(), TransferLog.computeDigest(entry.computeHash()));
-    raiseSequence(wallet, entry.sequence());
+    record.transfers().recordEntry(row, side, TransferLog.computeDigest(entry.computeHash()));
+    verifiedEntryCounts.incrementAndGet(wallet);
     Header header = proof.header().getHeader();
     checkSolvency(header);
     if (header.epoch() > 1) {
@@ -236,10 +243,6 @@ final class WalletDriver {
           new ServiceKey(header.ledger(), header.epoch(), side),
           _ -> clock.getStartAtMs() + clock.getTimeUs() / 1000);
     }
-  }
-
-  private void raiseSequence(int wallet, long sequence) {
-    verifiedSequences.accumulateAndGet(wallet, Math.toIntExact(sequence), Math::max);
   }
 
   private void checkSolvency(Header header) {

@@ -13,6 +13,7 @@ import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.record.RunClock;
 import org.tarnwell.lab.record.Tasks;
 import org.tarnwell.lab.report.HostReport;
+import org.tarnwell.lab.report.LeaderChange;
 import org.tarnwell.lab.workload.Fault;
 import org.tarnwell.lab.workload.FaultAction;
 import org.tarnwell.lab.workload.Workload;
@@ -69,10 +70,18 @@ public final class Host {
     for (FaultInjector injector : injectors) {
       injector.checkRunning();
     }
+    List<LeaderChange> leaderChanges = new ArrayList<>();
+    for (int index : indexes) {
+      leaderChanges.addAll(
+          LeaderChange.readLog(
+              SharedFiles.getProcess(cluster, index).getFiles().getLogFile(),
+              clock.getStartAtMs()));
+    }
     return new HostReport(
         HostReport.VERSION,
         clock.getStartAtMs(),
         samplers.stream().map(UsageSampler::getUsage).toList(),
+        leaderChanges,
         violations.listViolations());
   }
 

@@ -7,12 +7,13 @@ public final class ReadLog {
   /**
    * One read. The fields after finishedUs are meaningful only if it was answered.
    *
-   * @param floor the wallet's highest sequence that clients had verified when the read was sent
+   * @param floor the wallet's highest sequence that reads had returned when this one was sent
    */
   public record Read(
       int phase,
       int wallet,
       long scheduledUs,
+      long sentUs,
       long floor,
       long finishedUs,
       long sequence,
@@ -26,6 +27,7 @@ public final class ReadLog {
   private enum Column {
     PHASE_AND_WALLET,
     SCHEDULED_US,
+    SENT_US,
     FLOOR,
     FINISHED_US,
     SEQUENCE,
@@ -39,10 +41,11 @@ public final class ReadLog {
     table = new Table<>(Column.class, capacity);
   }
 
-  public int appendRead(int phase, int wallet, long scheduledUs, long floor) {
+  public int appendRead(int phase, int wallet, long scheduledUs, long sentUs, long floor) {
     int row = table.appendRow();
     table.setCell(row, Column.PHASE_AND_WALLET, (long) phase << 32 | wallet);
     table.setCell(row, Column.SCHEDULED_US, scheduledUs);
+    table.setCell(row, Column.SENT_US, sentUs);
     table.setCell(row, Column.FLOOR, floor);
     table.setCell(row, Column.FINISHED_US, -1);
     return row;
@@ -65,6 +68,7 @@ public final class ReadLog {
         (int) (phaseAndWallet >>> 32),
         (int) phaseAndWallet,
         table.getCell(row, Column.SCHEDULED_US),
+        table.getCell(row, Column.SENT_US),
         table.getCell(row, Column.FLOOR),
         table.getCell(row, Column.FINISHED_US),
         table.getCell(row, Column.SEQUENCE),

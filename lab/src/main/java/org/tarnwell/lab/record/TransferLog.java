@@ -41,14 +41,13 @@ public final class TransferLog {
     PARTIES,
     AMOUNT,
     SCHEDULED_US,
+    SENT_US,
     FINISHED_US,
     STATUS,
     PARTNER,
     DEBIT_FLOOR,
-    DEBIT_SEQUENCE,
     DEBIT_DIGEST,
     CREDIT_FLOOR,
-    CREDIT_SEQUENCE,
     CREDIT_DIGEST
   }
 
@@ -61,19 +60,20 @@ public final class TransferLog {
     table = new Table<>(Column.class, capacity);
   }
 
-  /** Shortens a hash for storage. Two different entries collide with probability 2^-64. */
+  /** Shortens a hash for storage. It is never 0, and two entries collide with probability 2^-63. */
   public static long computeDigest(Hash hash) {
-    return ByteBuffer.wrap(hash.getArray()).getLong();
+    return ByteBuffer.wrap(hash.getArray()).getLong() | 1;
   }
 
-  /** The floors are the highest sequences of sender and receiver that clients had verified. */
-  public int appendTransfer(Transfer transfer, long debitFloor, long creditFloor) {
+  /** The floors are the highest sequences of sender and receiver that reads had returned. */
+  public int appendTransfer(Transfer transfer, long sentUs, long debitFloor, long creditFloor) {
     int row = table.appendRow();
     table.setCell(
         row, Column.KIND_AND_PHASE, (long) transfer.kind().ordinal() << 32 | transfer.phase());
     table.setCell(row, Column.PARTIES, (long) transfer.sender() << 32 | transfer.receiver());
     table.setCell(row, Column.AMOUNT, transfer.amount());
     table.setCell(row, Column.SCHEDULED_US, transfer.scheduledUs());
+    table.setCell(row, Column.SENT_US, sentUs);
     table.setCell(row, Column.DEBIT_FLOOR, debitFloor);
     table.setCell(row, Column.CREDIT_FLOOR, creditFloor);
     return row;
@@ -85,9 +85,7 @@ public final class TransferLog {
   }
 
   /** Records the history entry that a verified proof showed for one side. */
-  public void recordEntry(int row, Side side, long sequence, long digest) {
-    table.setCell(
-        row, side == Side.DEBIT ? Column.DEBIT_SEQUENCE : Column.CREDIT_SEQUENCE, sequence);
+  public void recordEntry(int row, Side side, long digest) {
     table.setCell(row, side == Side.DEBIT ? Column.DEBIT_DIGEST : Column.CREDIT_DIGEST, digest);
   }
 
@@ -116,6 +114,11 @@ public final class TransferLog {
     return STATUSES[(int) table.getCell(row, Column.STATUS)];
   }
 
+  /** Returns a time at or before the first submission. */
+  public long getSentUs(int row) {
+    return table.getCell(row, Column.SENT_US);
+  }
+
   public long getFinishedUs(int row) {
     return table.getCell(row, Column.FINISHED_US);
   }
@@ -128,9 +131,9 @@ public final class TransferLog {
     return table.getCell(row, side == Side.DEBIT ? Column.DEBIT_FLOOR : Column.CREDIT_FLOOR);
   }
 
-  /** Returns 0 if the client verified no entry for the side. */
-  public long getSequence(int row, Side side) {
-    return table.getCell(row, side == Side.DEBIT ? Column.DEBIT_SEQUENCE : Column.CREDIT_SEQUENCE);
+  /** Returns whether the client verified an entry for the side. */
+  public boolean isAcknowledged(int row, Side side) {
+    return getDigest(row, side) != 0;
   }
 
   public long getDigest(int row, Side side) {

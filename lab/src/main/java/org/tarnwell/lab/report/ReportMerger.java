@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -27,7 +26,9 @@ import org.tarnwell.lab.report.RunReport.TakeoverReport;
 import org.tarnwell.lab.report.RunReport.TransferCounts;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.report.ShardReport.EpochService;
+import org.tarnwell.lab.report.ShardReport.LedgerWait;
 import org.tarnwell.lab.report.ShardReport.PhaseSamples;
+import org.tarnwell.lab.report.ShardReport.TakeoverWait;
 
 /** Combines the shard and host reports of one run, and checks the sums that span shards. */
 public final class ReportMerger {
@@ -107,7 +108,15 @@ public final class ReportMerger {
                 processes.stream().mapToDouble(this::sumTimedCpuS).sum() * 1e6 / completedCount),
         nodeRssMib.isEmpty() ? 0 : roundValue(nodeRssMib.getLast()),
         chain.takeovers().stream().map(this::mergeTakeover).toList(),
-        chain.rotationCount(),
+        IntStream.range(0, first.longestWaits().size())
+            .mapToObj(
+                ledger ->
+                    Collections.max(
+                        shards.stream().map(shard -> shard.longestWaits().get(ledger)).toList(),
+                        LedgerWait.BY_WAIT))
+            .toList(),
+        LeaderChange.mergeChanges(hosts.stream().flatMap(host -> host.leaderChanges().stream())),
+        chain.handoversAtMs().size(),
         chain.handoversAtMs().stream()
             .map(timeMs -> (timeMs - first.startAtMs()) / 1000.0)
             .toList(),
@@ -189,14 +198,32 @@ public final class ReportMerger {
         latencies.getCount(),
         shards.stream().mapToLong(shard -> shard.timeline().get(second).completedCount()).sum(),
         latencies.getQuantileMs(0.5),
-        latencies.getQuantileMs(0.99));
+        latencies.getQuantileMs(0.99),
+        latencies.getQuantileMs(1));
   }
 
-  /** The outage ends when clients have verified a debit and a credit of a later epoch. */
+  /**
+   * A freeze's outage ends when clients have verified a debit and a credit of a later epoch.
+   * Without a freeze, the outage is the longest wait.
+   */
   private TakeoverReport mergeTakeover(TakeoverRecord takeover) {
     Double outageBlocks = null;
-    Long claimedAtMs = takeover.claimedAtMs();
-    if (claimedAtMs != null && !listUnavailableLedgers().contains(takeover.ledger())) {
+    Long endedAtMs = takeover.endedAtMs();
+    Double maxWaitMs =
+        shards.stream()
+            .flatMap(shard -> shard.takeoverWaits().stream())
+            .filter(
+                wait ->
+                    wait.longest().ledger() == takeover.ledger()
+                        && wait.epoch() == takeover.epoch()
+                        && wait.frozen() == takeover.frozen())
+            .map(TakeoverWait::longest)
+            .max(LedgerWait.BY_WAIT)
+            .orElseThrow()
+            .maxWaitMs();
+    if (!takeover.frozen()) {
+      outageBlocks = maxWaitMs == null ? null : roundValue(maxWaitMs / first.blockIntervalMs());
+    } else if (endedAtMs != null && !listUnavailableLedgers().contains(takeover.ledger())) {
       List<EpochService> laterEpochs =
           shards.stream()
               .flatMap(shard -> shard.epochs().stream())
@@ -204,28 +231,32 @@ public final class ReportMerger {
                   service ->
                       service.ledger() == takeover.ledger() && service.epoch() > takeover.epoch())
               .toList();
-      // A direction without any later traffic is taken to have resumed with the claim.
+      // A direction without any later traffic is taken to have resumed with the new epoch.
       long resumedAtMs =
           Math.max(
               laterEpochs.stream()
                   .map(EpochService::firstDebitAtMs)
                   .filter(Objects::nonNull)
                   .min(Long::compare)
-                  .orElse(claimedAtMs),
+                  .orElse(endedAtMs),
               laterEpochs.stream()
                   .map(EpochService::firstCreditAtMs)
                   .filter(Objects::nonNull)
                   .min(Long::compare)
-                  .orElse(claimedAtMs));
+                  .orElse(endedAtMs));
       outageBlocks =
           roundValue((double) (resumedAtMs - takeover.faultAtMs()) / first.blockIntervalMs());
     }
     return new TakeoverReport(
         takeover.ledger(),
-        takeover.verdict().name().toLowerCase(Locale.ROOT),
+        takeover.verdict(),
         outageBlocks,
         takeover.chainTransactions(),
-        takeover.epoch());
+        takeover.epoch(),
+        takeover.frozen(),
+        maxWaitMs,
+        endedAtMs == null ? null : (endedAtMs - first.startAtMs()) / 1000.0,
+        takeover.successor());
   }
 
   private double sumTimedPhases(ToDoubleFunction<PhaseSamples> value) {

@@ -9,6 +9,8 @@ import org.tarnwell.lab.check.Violation;
 
 /** Formats a report for a terminal. */
 public final class ReportText {
+  private static final int MAX_LISTED_ITEMS = 8;
+
   private ReportText() {}
 
   public static String formatReport(RunReport report) {
@@ -37,14 +39,46 @@ public final class ReportText {
     }
     for (RunReport.TakeoverReport takeover : report.takeovers()) {
       lines.add(
-          "takeover of ledger %d, epoch %d: %s, outage %s blocks, %d chain transactions"
+          "%s of ledger %d, epoch %d: %s, outage %s blocks, longest wait %s ms, %d chain transactions, %s"
               .formatted(
+                  takeover.frozen() ? "freeze" : "reassignment",
                   takeover.ledger(),
                   takeover.epoch(),
                   takeover.verdict(),
                   formatNumber(takeover.outageBlocks()),
-                  takeover.chainTransactions()));
+                  formatNumber(takeover.maxWaitMs()),
+                  takeover.chainTransactions(),
+                  takeover.successor() == null
+                      ? "not finished"
+                      : "operator "
+                          + takeover.successor()
+                          + " from "
+                          + formatNumber(takeover.endedAtS())
+                          + " s"));
     }
+    lines.add(
+        formatList(
+            "leader changes",
+            report.leaderChanges().stream()
+                .map(
+                    change ->
+                        "ledger %d to operator %d at %s s"
+                            .formatted(
+                                change.ledger(), change.leader(), formatNumber(change.atS())))
+                .toList()));
+    lines.add(
+        formatList(
+            "longest waits",
+            report.ledgers().stream()
+                .sorted(ShardReport.LedgerWait.BY_WAIT.reversed())
+                .map(
+                    wait ->
+                        "ledger %d %s ms at %s s"
+                            .formatted(
+                                wait.ledger(),
+                                formatNumber(wait.maxWaitMs()),
+                                formatNumber(wait.atS())))
+                .toList()));
     lines.add(
         "rotations: %d; honest stake lost: %d; offline wallets recovered: %d; unavailable ledgers: %s"
             .formatted(
@@ -109,6 +143,14 @@ public final class ReportText {
     return violations.stream()
         .map(violation -> "VIOLATION " + violation.promise() + ": " + violation.detail() + "\n")
         .collect(Collectors.joining());
+  }
+
+  private static String formatList(String title, List<String> items) {
+    int listedCount = Math.min(items.size(), MAX_LISTED_ITEMS);
+    return title
+        + ": "
+        + (items.isEmpty() ? "none" : String.join("; ", items.subList(0, listedCount)))
+        + (listedCount < items.size() ? "; and " + (items.size() - listedCount) + " more" : "");
   }
 
   private static String formatNumber(@Nullable Double value) {

@@ -15,6 +15,8 @@ public record RunReport(
     @Nullable Double serverCpuUsPerTransfer,
     double maxNodeRssMib,
     List<TakeoverReport> takeovers,
+    List<ShardReport.LedgerWait> ledgers,
+    List<LeaderChange> leaderChanges,
     int rotationCount,
     List<Double> handoversAtS,
     long honestStakeLost,
@@ -63,12 +65,21 @@ public record RunReport(
       String verdict,
       @Nullable Double outageBlocks,
       int chainTransactions,
-      int epoch) {}
+      int epoch,
+      boolean frozen,
+      @Nullable Double maxWaitMs,
+      @Nullable Double endedAtS,
+      @Nullable Integer successor) {}
 
   /** A server process's mean CPU use over the timed phases. */
   public record ProcessLoad(String process, double cores, double maxRssMib) {}
 
   /** One second of the timeline. */
   public record SecondReport(
-      int second, long payable, long completed, @Nullable Double p50Ms, @Nullable Double p99Ms) {}
+      int second,
+      long payable,
+      long completed,
+      @Nullable Double p50Ms,
+      @Nullable Double p99Ms,
+      @Nullable Double maxMs) {}
 }

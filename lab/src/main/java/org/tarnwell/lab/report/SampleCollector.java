@@ -4,17 +4,21 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tarnwell.lab.check.ChainAudit.TakeoverRecord;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ClientRecord;
 import org.tarnwell.lab.record.ReadLog;
 import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.report.ShardReport.LedgerWait;
 import org.tarnwell.lab.report.ShardReport.PhaseSamples;
 import org.tarnwell.lab.report.ShardReport.SecondSamples;
+import org.tarnwell.lab.report.ShardReport.TakeoverWait;
 import org.tarnwell.lab.workload.Workload;
 
 /**
@@ -112,6 +116,51 @@ public final class SampleCollector {
         .mapToObj(
             second ->
                 new SecondSamples(completedCounts[second], latencies.get(second).encodeLatencies()))
+        .toList();
+  }
+
+  /** Returns each ledger's longest wait in the timed phases. */
+  public List<LedgerWait> listLongestWaits(List<Workload.Phase> phases) {
+    return findLongestWaits(row -> !phases.get(log.getTransfer(row).phase()).warmup());
+  }
+
+  public TakeoverWait findTakeoverWait(TakeoverRecord takeover, long startAtMs) {
+    long fromUs = (takeover.faultAtMs() - startAtMs) * 1000;
+    Long endedAtMs = takeover.endedAtMs();
+    long untilUs = endedAtMs == null ? Long.MAX_VALUE : (endedAtMs - startAtMs) * 1000;
+    List<LedgerWait> waits =
+        findLongestWaits(
+            row ->
+                (log.getStatus(row) == Status.UNRESOLVED || log.getFinishedUs(row) >= fromUs)
+                    && log.getSentUs(row) <= untilUs);
+    return new TakeoverWait(takeover.epoch(), takeover.frozen(), waits.get(takeover.ledger()));
+  }
+
+  private List<LedgerWait> findLongestWaits(IntPredicate isIncluded) {
+    WalletLayout layout = record.wallets().getLayout();
+    long[] waitsUs = new long[layout.getLedgerCount()];
+    long[] scheduledUs = new long[waitsUs.length];
+    for (int row = 0; row < log.getRowCount(); row++) {
+      if (isIncluded.test(row) && log.isPayable(row)) {
+        Transfer transfer = log.getTransfer(row);
+        long latencyUs = getLatencyUs(row, transfer);
+        long waitUs = latencyUs < 0 ? Long.MAX_VALUE : latencyUs;
+        for (int wallet : new int[] {transfer.sender(), transfer.receiver()}) {
+          int ledger = layout.getLedger(wallet);
+          if (waitUs > waitsUs[ledger]) {
+            waitsUs[ledger] = waitUs;
+            scheduledUs[ledger] = transfer.scheduledUs();
+          }
+        }
+      }
+    }
+    return IntStream.range(0, waitsUs.length)
+        .mapToObj(
+            ledger ->
+                new LedgerWait(
+                    ledger,
+                    waitsUs[ledger] == Long.MAX_VALUE ? null : waitsUs[ledger] / 1000.0,
+                    ReportMerger.roundValue(scheduledUs[ledger] / 1e6)))
         .toList();
   }
 

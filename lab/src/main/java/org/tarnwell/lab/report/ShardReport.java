@@ -1,5 +1,6 @@
 package org.tarnwell.lab.report;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,15 @@ public record ShardReport(
     Map<TransferLog.Status, Long> statusCounts,
     List<PhaseSamples> phases,
     List<SecondSamples> timeline,
+    List<LedgerWait> longestWaits,
+    List<TakeoverWait> takeoverWaits,
     List<LedgerBooks> ledgers,
     List<Integer> unavailableLedgers,
     ChainAudit chain,
     List<EpochService> epochs,
     CheckCounts check,
     Map<String, Long> clientErrors) {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /**
    * The payable transfers and the reads that were scheduled in one phase.
@@ -60,6 +63,16 @@ public record ShardReport(
   /** When a client first verified a debit, and a credit, of an epoch after the first. */
   public record EpochService(
       int ledger, int epoch, @Nullable Long firstDebitAtMs, @Nullable Long firstCreditAtMs) {}
+
+  /** The longest wait of a transfer from or to a ledger, and when that transfer was scheduled. */
+  public record LedgerWait(int ledger, @Nullable Double maxWaitMs, double atS) {
+    static final Comparator<LedgerWait> BY_WAIT =
+        Comparator.comparing(
+            LedgerWait::maxWaitMs, Comparator.nullsLast(Comparator.naturalOrder()));
+  }
+
+  /** The longest wait among the transfers that were open between a takeover's fault and end. */
+  public record TakeoverWait(int epoch, boolean frozen, LedgerWait longest) {}
 
   /** How much the checker examined. */
   public record CheckCounts(

@@ -16,6 +16,7 @@ public record Fault(
     double delayMs,
     double ageS,
     double rate,
+    int cpuPercent,
     boolean afterClaim) {
   public double getEndS() {
     return atS + durationS;

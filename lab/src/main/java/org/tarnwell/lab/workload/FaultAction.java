@@ -5,6 +5,10 @@ import java.util.Locale;
 /** The actions of a fault schedule. The lowercase name is the value of the key "action". */
 public enum FaultAction {
   KILL,
+  STOP,
+  /** The parser replaces it with one STOP for each target. */
+  ROLLING_RESTART,
+  THROTTLE_CPU,
   PAUSE,
   ISOLATE,
   PARTITION,
@@ -50,9 +54,13 @@ public enum FaultAction {
     };
   }
 
-  /** Returns whether the target's process is killed for the duration. */
+  /** Returns whether the target's process is down for the duration. */
   public boolean isKilling() {
-    return this == KILL || this == WIPE_DISK || this == ROLLBACK_DISK || this == CORRUPT_DISK;
+    return this == KILL
+        || this == STOP
+        || this == WIPE_DISK
+        || this == ROLLBACK_DISK
+        || this == CORRUPT_DISK;
   }
 
   /** Returns whether the target may be unreachable for other operators for the duration. */
@@ -66,6 +74,6 @@ public enum FaultAction {
 
   /** The chain is trusted: it may crash or be unreachable, but never lies or loses data. */
   public boolean isApplicableToChain() {
-    return this == KILL || this == PAUSE || this == ISOLATE || this == DELAY;
+    return this == KILL || this == STOP || this == PAUSE || this == ISOLATE || this == DELAY;
   }
 }

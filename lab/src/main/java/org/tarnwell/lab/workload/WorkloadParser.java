@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.tarnwell.lab.workload.Workload.Flow;
 import org.tarnwell.lab.workload.Workload.Mix;
 import org.tarnwell.lab.workload.Workload.NetworkSpec;
@@ -58,7 +59,7 @@ public final class WorkloadParser {
     List<Fault> faults = new ArrayList<>();
     if (root.hasKey("faults")) {
       for (Section fault : root.listSections("faults")) {
-        faults.add(parseFault(fault, network.operators()));
+        faults.addAll(parseFault(fault, network.operators()));
       }
     }
     faults.sort(Comparator.comparingDouble(Fault::atS));
@@ -180,7 +181,7 @@ public final class WorkloadParser {
     return flow;
   }
 
-  private static Fault parseFault(Section section, int operators) {
+  private static List<Fault> parseFault(Section section, int operators) {
     String actionKey = section.getText("action");
     FaultAction action =
         Arrays.stream(FaultAction.values())
@@ -207,9 +208,46 @@ public final class WorkloadParser {
             action == FaultAction.DELAY ? section.getNumber("delay_ms", 0, 600_000) : 0,
             action == FaultAction.ROLLBACK_DISK ? section.getNumber("age_s", 0, MAX_SECONDS) : 0,
             action == FaultAction.SPAM_CHAIN ? section.getNumber("rate", 0, 10_000) : 0,
+            action == FaultAction.THROTTLE_CPU ? (int) section.getLong("cpu_percent", 1, 100) : 0,
             when.equals("after_claim"));
+    List<Fault> faults =
+        action == FaultAction.ROLLING_RESTART
+            ? expandRollingRestart(section, fault, operators)
+            : List.of(fault);
     section.rejectUnknownKeys();
-    return fault;
+    return faults;
+  }
+
+  /** Returns a STOP of each target in turn. duration_s is the downtime of each, by default 0. */
+  private static List<Fault> expandRollingRestart(Section section, Fault fault, int operators) {
+    double intervalS = section.getNumber("interval_s", 0.001, MAX_SECONDS);
+    List<Selector> targets = new ArrayList<>();
+    for (Selector selector : fault.targets()) {
+      switch (selector) {
+        case Selector.AllOperators _ ->
+            IntStream.range(0, operators).mapToObj(Selector.Operator::new).forEach(targets::add);
+        case Selector.Operator _, Selector.OperatorOf _ -> targets.add(selector);
+        default ->
+            throw new WorkloadException(
+                section.getPath("target"),
+                "rolling_restart takes only all, operator:I and operator_of:L");
+      }
+    }
+    double downtimeS = Double.isInfinite(fault.durationS()) ? 0 : fault.durationS();
+    return IntStream.range(0, targets.size())
+        .mapToObj(
+            index ->
+                new Fault(
+                    fault.atS() + index * intervalS,
+                    downtimeS,
+                    FaultAction.STOP,
+                    List.of(targets.get(index)),
+                    0,
+                    0,
+                    0,
+                    0,
+                    false))
+        .toList();
   }
 
   private static List<Selector> parseTargets(Section section, FaultAction action, int operators) {

@@ -46,7 +46,7 @@ class ChainCheckerTest {
 
   private static ResolvedFault createFault(FaultAction action, double durationS, int operator) {
     return new ResolvedFault(
-        new Fault(0, durationS, action, List.of(), 0, 0, 0, false), List.of(operator));
+        new Fault(0, durationS, action, List.of(), 0, 0, 0, 0, false), List.of(operator));
   }
 
   @Test

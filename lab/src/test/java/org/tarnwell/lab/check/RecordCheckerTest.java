@@ -3,6 +3,7 @@ package org.tarnwell.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -56,6 +57,7 @@ class RecordCheckerTest {
   private final List<List<Posting>> postings =
       Stream.<List<Posting>>generate(ArrayList::new).limit(4).toList();
   private List<LedgerBooks.Flows> flows;
+  private final BitSet overloadedLedgers = new BitSet();
   private long nowUs;
 
   RecordCheckerTest() {
@@ -105,7 +107,7 @@ class RecordCheckerTest {
   @Test
   void detectsReorderedHistory() {
     Collections.reverse(postings.get(2));
-    assertViolation("P3", "was acknowledged at sequence=");
+    assertViolation("P3", "was acknowledged with another hash");
   }
 
   @Test
@@ -181,6 +183,48 @@ class RecordCheckerTest {
   }
 
   @Test
+  void timesTransferFromSubmissionUnlessLoadExceedsCapacity() {
+    nowUs = BLOCK_US;
+    int row = startTransfer(Kind.PAYABLE, 0, 3, 10);
+    for (long chainHeight = 2; chainHeight <= 4; chainHeight++) {
+      completeTransfer(1, 2, 1, chainHeight, chainHeight);
+    }
+    finishTransfer(row, 5, 5);
+    assertViolation("P2", "submitted at chain height 1 and ended at 5");
+    overloadedLedgers.set(0);
+    assertThat(listViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsTransferOrderedBeforeOneThatWasAlreadyAcknowledged() {
+    int earlier = startTransfer(Kind.PAYABLE, 0, 3, 10);
+    completeTransfer(1, 3, 10, 2, 2);
+    finishTransfer(earlier, 2, 2);
+    assertThat(listViolations()).isEmpty();
+    record.transfers().recordStatus(earlier, Status.COMPLETED, 2 * BLOCK_US - 1);
+    assertViolation("P3", "sent when it was already acknowledged");
+  }
+
+  @Test
+  void detectsReadThatOmitsAcknowledgedTransfer() {
+    nowUs = 3 * BLOCK_US;
+    recordRead(3, 0);
+    completeTransfer(0, 3, 10, 2, 2);
+    assertViolation("P3", "sent when it was already acknowledged");
+  }
+
+  @Test
+  void detectsTransferOrderedBeforeStateThatWasAlreadyRead() {
+    finishTransfer(
+        record
+            .transfers()
+            .appendTransfer(new Transfer(Kind.PAYABLE, 0, 0, 3, 10, nowUs), nowUs, 0, 1),
+        1,
+        1);
+    assertViolation("P3", "was read before it was signed");
+  }
+
+  @Test
   void headersThatWereSavedLateDoNotCountAsLive() {
     completeTransfer(0, 3, 10, 1, 5);
     for (long chainHeight = 2; chainHeight <= 4; chainHeight++) {
@@ -210,23 +254,24 @@ class RecordCheckerTest {
   private int startTransfer(Kind kind, int sender, int receiver, long amount) {
     return record
         .transfers()
-        .appendTransfer(
-            new Transfer(kind, 0, sender, receiver, amount, nowUs),
-            postings.get(sender).size(),
-            postings.get(receiver).size());
+        .appendTransfer(new Transfer(kind, 0, sender, receiver, amount, nowUs), nowUs, 0, 0);
   }
 
   private void completeTransfer(
       int sender, int receiver, long amount, long debitHeight, long creditHeight) {
     nowUs = debitHeight * BLOCK_US;
-    int row = startTransfer(Kind.PAYABLE, sender, receiver, amount);
+    finishTransfer(
+        startTransfer(Kind.PAYABLE, sender, receiver, amount), debitHeight, creditHeight);
+  }
+
+  private void finishTransfer(int row, long debitHeight, long creditHeight) {
+    Transfer transfer = record.transfers().getTransfer(row);
     postEntry(row, EntryType.DEBIT, debitHeight);
     postEntry(row, EntryType.CREDIT, creditHeight);
     for (Side side : Side.values()) {
-      WalletEntry entry = buildHistory(side == Side.DEBIT ? sender : receiver).getLast();
-      record
-          .transfers()
-          .recordEntry(row, side, entry.sequence(), TransferLog.computeDigest(entry.computeHash()));
+      WalletEntry entry =
+          buildHistory(side == Side.DEBIT ? transfer.sender() : transfer.receiver()).getLast();
+      record.transfers().recordEntry(row, side, TransferLog.computeDigest(entry.computeHash()));
     }
     record.transfers().recordStatus(row, Status.COMPLETED, creditHeight * BLOCK_US + 1);
   }
@@ -250,7 +295,7 @@ class RecordCheckerTest {
     record
         .reads()
         .recordAnswer(
-            record.reads().appendRead(0, wallet, 0, floor),
+            record.reads().appendRead(0, wallet, 0, nowUs, floor),
             getState(wallet, buildHistory(wallet)),
             1);
   }
@@ -303,7 +348,7 @@ class RecordCheckerTest {
       history.forEach(audit::addEntry);
       audit.finishAudit(getState(wallet, history));
     }
-    flows = checker.checkTransfers(_ -> true);
+    flows = checker.checkTransfers(_ -> true, overloadedLedgers);
     return violations.listViolations();
   }
 
