@@ -8,6 +8,7 @@ import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeQueries;
+import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 
 /** Answers a host's queries from a node's chain view and the heads of its ledgers. */
 record NodeInspector(ChainView chain, IntFunction<@Nullable Ledger> ledgers)
@@ -22,7 +23,7 @@ record NodeInspector(ChainView chain, IntFunction<@Nullable Ledger> ledgers)
 
   @Override
   public boolean isAuditor(PublicKey key) {
-    return false;
+    return chain.getParameters().auditors().contains(key);
   }
 
   @Override

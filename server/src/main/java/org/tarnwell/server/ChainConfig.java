@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * The configuration file of the chain (docs/configuration.md). Paths are relative to the file.
  *
  * @param listen host:port, or a port alone for loopback
+ * @param certificateAuthorityFile a PEM certificate, trusted for the nodes' API URLs
  */
 public record ChainConfig(
     int version,
@@ -14,7 +15,8 @@ public record ChainConfig(
     String dataDirectory,
     String listen,
     @Nullable TlsConfig tls,
-    @Nullable ResourceLimits limits) {
+    @Nullable ResourceLimits limits,
+    @Nullable String certificateAuthorityFile) {
   public static final int VERSION = 1;
 
   public ChainConfig {
@@ -27,6 +29,6 @@ public record ChainConfig(
   /** Creates a configuration without TLS and with default limits. */
   public ChainConfig(
       int version, String genesisFile, String keyFile, String dataDirectory, String listen) {
-    this(version, genesisFile, keyFile, dataDirectory, listen, null, null);
+    this(version, genesisFile, keyFile, dataDirectory, listen, null, null, null);
   }
 }

@@ -1,6 +1,7 @@
 package org.tarnwell.server;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,12 +21,17 @@ public final class ChainServer {
 
   /**
    * Runs the chain on the calling thread until SIGTERM. Throws if it cannot start; a later failure
-   * halts the process. A corrupt store is never replaced, because no other process can restore it.
+   * halts the process. A corrupt store is never replaced, because nodes keep only recent blocks.
    */
   public static void runServer(Path configFile) throws IOException {
-    try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
-      serveChain(configFile, lifecycle::runLoop, ProcessLifecycle::haltProcess);
-    }
+    ProcessLifecycle.runProcess(
+        runLoop -> serveChain(configFile, runLoop, ProcessLifecycle::haltProcess));
+  }
+
+  /** Lets the chain of a newly written genesis start before all of its nodes do. */
+  public static void markNewNetwork(Path dataDirectory) throws IOException {
+    Files.write(
+        Files.createDirectories(dataDirectory).resolve(ChainRuntime.SKIP_FILE), new byte[0]);
   }
 
   static void serveChain(
@@ -46,7 +52,9 @@ public final class ChainServer {
       }
     } catch (CorruptStoreException exception) {
       throw new IOException(
-          exception.getMessage() + "; restore the data directory from a current copy", exception);
+          exception.getMessage()
+              + "; move the data directory aside and run `tarnwell chain restore`",
+          exception);
     }
   }
 }

@@ -17,6 +17,7 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.node.NodeRuntime;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -54,6 +55,9 @@ public final class NodeServer {
               + "; expected "
               + NetworkDescriptor.VERSION);
     }
+    if (!HttpClientConnection.isValidUrl(network.chainUrl())) {
+      throw new IOException("chain_url=" + network.chainUrl() + " must be an http or https URL");
+    }
     this.signer =
         ConfigFiles.readSigner(configFile.resolveSibling(config.keyFile()), network.networkId());
     this.factory = factory;
@@ -64,10 +68,9 @@ public final class NodeServer {
    * halts the process.
    */
   public static void runServer(Path configFile, NodeFactory factory) throws IOException {
-    try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
-      new NodeServer(configFile, factory)
-          .serveNode(lifecycle::runLoop, ProcessLifecycle::haltProcess);
-    }
+    ProcessLifecycle.runProcess(
+        runLoop ->
+            new NodeServer(configFile, factory).serveNode(runLoop, ProcessLifecycle::haltProcess));
   }
 
   /** Starts again with an empty store whenever the store proves corrupt. */
@@ -98,7 +101,8 @@ public final class NodeServer {
                 new Verifier(Ed25519.SCHEME, network.networkId()),
                 new SecureRandom().nextLong(),
                 restored)
-            .withUpdatePeriod(periodMs * 1000L);
+            .withUpdatePeriod(periodMs * 1000L)
+            .withFailoverTimeout(Objects.requireNonNullElse(config.failoverTimeoutMs(), 0) * 1000L);
     ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
     try (CoreLoop loop = new CoreLoop();
         RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
@@ -124,6 +128,9 @@ public final class NodeServer {
       } else if (failure != null) {
         onFailure.accept(failure);
       } else {
+        // Peers and clients must see their connections close before the slower work on the store.
+        runtime.close();
+        loop.close();
         store.syncBlocking();
         Log.logInfo("node_stopped", "");
       }

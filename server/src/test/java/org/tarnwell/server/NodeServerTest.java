@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.server.testing.Polling.waitUntil;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,9 +13,13 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -23,11 +28,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
-import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.admin.AdminEndpoint;
+import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.testing.LoopThread;
 
 class NodeServerTest {
@@ -185,9 +196,10 @@ class NodeServerTest {
     assertThat(data).isDirectoryContaining("glob:**/checkpoint-*");
     assertThat(
             Json.readValue(
-                NodeStatus.class,
-                fixture.sendGet(fixture.adminPort, "/admin/v1/status", token).body()))
-        .isEqualTo(fixture.node.getStatus());
+                    AdminStatus.class,
+                    fixture.sendGet(fixture.adminPort, "/admin/v1/status", token).body())
+                .replicas())
+        .isEqualTo(fixture.node.getStatus().replicas());
     assertThat(
             fixture
                 .sendRequest(
@@ -203,7 +215,10 @@ class NodeServerTest {
     fixture.startChain();
     waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
     assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(200);
-    fixture.node.phase = NodeStatus.Phase.FROZEN;
+    fixture.node.health = Health.DEGRADED;
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(200);
+    fixture.node.health = Health.STALLED;
+    fixture.node.host.logEvent("leader_change", 7, "");
     assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(503);
     fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/updates");
     assertThat(
@@ -211,6 +226,8 @@ class NodeServerTest {
         .contains(
             "tarnwell_ledger_headroom{ledger=\"7\"} 15",
             "tarnwell_call_duration_seconds_count{call=\"get_updates\"} 1",
+            "tarnwell_ledger_health{health=\"stalled\",ledger=\"7\"} 1",
+            "tarnwell_leader_changes_total{ledger=\"7\"} 1",
             "tarnwell_chain_connected 1");
   }
 
@@ -257,5 +274,132 @@ class NodeServerTest {
         directory.resolve(name),
         "-----BEGIN %s-----\n%s\n-----END %s-----\n"
             .formatted(label, Base64.getMimeEncoder().encodeToString(content), label));
+  }
+
+  @Test
+  void publishesAPrivateAdminEndpointOnlyWhileItRuns() throws Exception {
+    LoopThread thread = fixture.startNode();
+    AdminEndpoint endpoint = AdminEndpoint.findEndpoint(data);
+    Path file = data.resolve("admin.json");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    int port = URI.create(endpoint.url()).getPort();
+    for (String token : List.of(endpoint.token(), ServerFixture.TOKEN)) {
+      assertThat(
+              fixture
+                  .sendGet(port, "/admin/v1/status", "authorization", "Bearer " + token)
+                  .statusCode())
+          .isEqualTo(token.equals(endpoint.token()) ? 200 : 401);
+    }
+    byte[] content = Files.readAllBytes(file);
+    fixture.stopServer(thread);
+    // As after SIGKILL.
+    Files.write(file, content);
+    assertThat(AdminEndpoint.findEndpoint(data)).isNull();
+    fixture.startNode();
+    assertThat(AdminEndpoint.findEndpoint(data).token()).isNotEqualTo(endpoint.token());
+  }
+
+  @Test
+  void checkpointNameCannotLeaveTheDataDirectory() throws Exception {
+    String name = "checkpoint-" + UUID.randomUUID();
+    Files.createSymbolicLink(data.resolve(name), directory);
+    for (String claimed :
+        List.of(directory.toString(), data + "/genesis", "checkpoint-x/..", name)) {
+      assertThatThrownBy(() -> AdminEndpoint.resolveCheckpoint(data, claimed))
+          .hasMessageContaining("no checkpoint");
+    }
+  }
+
+  private List<String> readProblems() {
+    String response = ServerFixture.readPath(fixture.apiPort, "/v1/status");
+    return Json.readValue(NodeHealth.class, response.substring(response.indexOf('{'))).problems();
+  }
+
+  private void waitForProblem(String text) {
+    waitUntil("a problem has " + text, () -> readProblems().toString().contains(text));
+  }
+
+  @Test
+  void forkFailsReadinessUntilTheChainContinuesTheNodesBlocks() throws Exception {
+    fixture.startNode();
+    fixture.startChain();
+    waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
+    fixture.node.forkHeight = 9;
+    waitForProblem("height=9 is not the child");
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(503);
+    assertThat(ServerFixture.readMetrics(fixture.apiPort))
+        .contains("tarnwell_node_problem{kind=\"chain_fork\"} 1");
+    fixture.node.forkHeight = 0;
+    waitUntil("the problem ends", () -> readProblems().isEmpty());
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void chainBelowTheNodesHeightIsAFork() throws Exception {
+    fixture.startNode();
+    LoopThread chain = fixture.startChain();
+    waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
+    fixture.stopServer(chain);
+    waitForProblem("the chain does not answer");
+    fixture.node.blocks.addAll(Collections.nCopies(5000, fixture.node.blocks.getFirst()));
+    fixture.startChain();
+    waitForProblem("which it has already signed");
+  }
+
+  @Test
+  void reportsPublishedAddressesThatTheChainCannotReach() throws Exception {
+    fixture.writeJson(
+        "node.json",
+        new NodeConfig(
+            1, "network.json", "node.key", "data", "0", "" + fixture.apiPort, null, null));
+    fixture.startNode();
+    fixture.startChain();
+    waitForProblem("peer_address=127.0.0.1:" + fixture.peerPort);
+    fixture.node.operator = 3;
+    waitForProblem("api_url=http://127.0.0.1:" + fixture.lastApiPort);
+    Overview overview =
+        Json.readValue(Overview.class, fixture.sendGet(fixture.chainPort, "/v1/overview").body());
+    assertThat(overview.ledgers().getFirst().health()).isEqualTo(Health.STALLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopServesUntilTheLeadIsTransferredOrTheTimeoutAndThenClosesHeldCalls(boolean completes)
+      throws Exception {
+    LoopThread thread = fixture.startNode();
+    CompletableFuture<Runnable> done = new CompletableFuture<>();
+    fixture.node.stopHandler = done::complete;
+    fixture.node.callHandler = (_, _) -> {};
+    try (Socket held = ServerFixture.openSocket(fixture.apiPort)) {
+      held.getOutputStream()
+          .write("GET /v1/ledgers/7/head HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      waitUntil("the call is held", () -> !fixture.node.calls.isEmpty());
+      thread.requestStop();
+      done.get();
+      assertThat(ServerFixture.readPath(fixture.apiPort, "/ready")).contains("503", "stopping");
+      if (completes) {
+        thread.runOnLoop(done.get());
+      }
+      assertThat(held.getInputStream().read()).isEqualTo(-1);
+    }
+    waitUntil("the node stops", thread::isFinished);
+  }
+
+  @Test
+  void busyCoreThreadRaisesTheLoad() throws Exception {
+    LoopThread thread = fixture.startNode();
+    waitUntil(
+        "the load is high",
+        () ->
+            thread.callOnLoop(
+                () -> {
+                  long endNanos = System.nanoTime() + 50_000_000;
+                  while (System.nanoTime() < endNanos) {
+                    Thread.onSpinWait();
+                  }
+                  return fixture.node.host.getLoadPercent() > 70;
+                }));
+    waitUntil("the load falls", () -> thread.callOnLoop(fixture.node.host::getLoadPercent) < 60);
   }
 }

@@ -18,13 +18,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.chain.Overview;
-import org.tarnwell.server.http.Health;
+import org.tarnwell.server.chain.Reachability;
+import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -65,8 +67,10 @@ class OpenApiTest {
             SignedFact.class,
             BlockPage.class,
             ProblemDocument.class,
-            Health.class,
-            NodeStatus.class,
+            Liveness.class,
+            AdminStatus.class,
+            NodeHealth.class,
+            Reachability.class,
             Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));
     ObjectNode expected = (ObjectNode) OpenApiDocument.ROOT.deepCopy();
@@ -90,7 +94,7 @@ class OpenApiTest {
 
   @Test
   void schemaCheckRefusesWrongTypesAndProperties() {
-    var schema = OpenApiDocument.ROOT.at("/components/schemas/Health");
+    var schema = OpenApiDocument.ROOT.at("/components/schemas/Liveness");
     assertThat(
             Stream.of(
                     "{\"chain_height\":\"1\"}",

@@ -60,6 +60,11 @@ final class ServerFixture implements AutoCloseable {
   final int chainPort = Polling.findFreePort();
   final int apiPort = Polling.findFreePort();
   final int adminPort = Polling.findFreePort();
+  final int peerPort = Polling.findFreePort();
+
+  /** The one node answers for operators 0 to 2. Operator 3 has this port. */
+  final int lastApiPort = Polling.findFreePort();
+
   final Signer chainSigner;
   final Signer accountSigner;
   final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -81,8 +86,8 @@ final class ServerFixture implements AutoCloseable {
                         new Signer(
                                 Ed25519.SCHEME, NETWORK, Hashing.hashBytes(new byte[id]).getArray())
                             .getPublicKey(),
-                        "127.0.0.1:1",
-                        "http://127.0.0.1:1"))
+                        "127.0.0.1:" + peerPort,
+                        "http://127.0.0.1:" + (id == 3 ? lastApiPort : apiPort)))
             .toList();
     List<Seat> seats =
         IntStream.range(1, 4)
@@ -110,6 +115,7 @@ final class ServerFixture implements AutoCloseable {
     writeJson(
         "chain.json",
         new ChainConfig(1, "genesis.json", "chain.key", "chain-data", "" + chainPort));
+    ChainServer.markNewNetwork(directory.resolve("chain-data"));
     Files.writeString(directory.resolve("token"), TOKEN + "\n");
     configureNode(null, null);
   }
@@ -122,7 +128,7 @@ final class ServerFixture implements AutoCloseable {
             "network.json",
             "node.key",
             "data",
-            "0",
+            "" + peerPort,
             "" + apiPort,
             "" + adminPort,
             "token",
@@ -136,6 +142,12 @@ final class ServerFixture implements AutoCloseable {
   }
 
   LoopThread startChain() throws Exception {
+    LoopThread thread = launchChain();
+    Polling.waitUntil("the chain is ready", () -> readPath(chainPort, "/ready").contains(" 200 "));
+    return thread;
+  }
+
+  LoopThread launchChain() throws Exception {
     threads.add(
         new LoopThread(
             runLoop ->
@@ -166,8 +178,12 @@ final class ServerFixture implements AutoCloseable {
   }
 
   static String readMetrics(int port) {
+    return readPath(port, "/metrics");
+  }
+
+  static String readPath(int port, String path) {
     try {
-      return sendRaw(port, "GET /metrics HTTP/1.0\r\n\r\n");
+      return sendRaw(port, "GET " + path + " HTTP/1.0\r\n\r\n");
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

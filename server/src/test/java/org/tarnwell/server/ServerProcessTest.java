@@ -99,7 +99,7 @@ class ServerProcessTest {
     try (ServerFixture fixture = new ServerFixture(directory, 20)) {
       Process chain =
           startChain(GarbageMain.class, List.of("-XX:+UseSerialGC", "-Xmn16m", "-Xms1g", "-Xmx1g"));
-      readLineContaining(chain, "chain_started");
+      readLineContaining(chain, "chain_serving");
       chain.outputWriter().append("allocate\n").flush();
       readLineContaining(chain, "garbage_allocated");
       Pattern heapMetric = Pattern.compile("(?m)^tarnwell_heap_used_bytes (\\S+)");

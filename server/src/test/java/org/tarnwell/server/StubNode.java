@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -15,6 +16,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeQueries;
+import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
@@ -32,6 +34,10 @@ final class StubNode implements NodeEvents, NodeQueries {
   volatile List<Update> genesis;
   volatile boolean hadState;
   volatile long forkHeight;
+  volatile Health health = Health.SERVING;
+  volatile int operator;
+  volatile Consumer<Runnable> stopHandler = Runnable::run;
+  volatile long oldestKeptHeight;
   volatile BiFunction<PublicKey, PublicKey, ReadAccess> readPolicy =
       (wallet, key) -> wallet.equals(key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
   volatile PublicKey auditor;
@@ -80,6 +86,11 @@ final class StubNode implements NodeEvents, NodeQueries {
   }
 
   @Override
+  public void prepareStop(Runnable done) {
+    stopHandler.accept(done);
+  }
+
+  @Override
   public NodeQueries getQueries() {
     return this;
   }
@@ -96,7 +107,9 @@ final class StubNode implements NodeEvents, NodeQueries {
 
   @Override
   public List<SignedBlock> listBlocks(long fromHeight) {
-    return blocks.stream().skip(fromHeight - 1).limit(8).toList();
+    return fromHeight < oldestKeptHeight
+        ? List.of()
+        : blocks.stream().skip(fromHeight - 1).limit(8).toList();
   }
 
   @Override
@@ -107,7 +120,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   @Override
   public NodeStatus getStatus() {
     return new NodeStatus(
-        0,
+        operator,
         getChainHeight(),
         List.of(
             new NodeStatus.ReplicaStatus(
@@ -123,7 +136,7 @@ final class StubNode implements NodeEvents, NodeQueries {
                 0,
                 0,
                 0,
-                org.tarnwell.protocol.api.Health.SERVING,
+                health,
                 0,
                 0,
                 5)));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +29,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Hash;
@@ -259,6 +261,7 @@ class WalletApiTest {
             "/v1/ledgers/x/head",
             "/v1/ledgers/7/head?escalate=1",
             "/v1/ledgers/7/updates?from=1&from=2",
+            "/v1/ledgers/7/updates?from=-1",
             wallet + "q/balance",
             wallet + "/balance?nonce=1-1-1-1-1",
             wallet + "/history?limit=1001",
@@ -438,5 +441,78 @@ class WalletApiTest {
     assertThat(lines.size()).isEqualTo(1000);
     assertThat(lines.stream().filter(line -> line.contains("overloaded")).count())
         .isGreaterThan(800);
+  }
+
+  @Test
+  void followsHttpForHeadAbsoluteTargetsAndOldClients() throws Exception {
+    fixture.node.callHandler = (_, reply) -> reply.accept(createPage(List.of()));
+    String responses =
+        ServerFixture.sendRaw(
+            port,
+            "HEAD /health HTTP/1.1\r\n\r\nHEAD /v1/wallets/%s/events HTTP/1.1\r\nauthorization: %s\r\n\r\nGET http://node:1/health?a=b HTTP/1.0\r\n\r\n"
+                .formatted(address, createAuthorization()[1]));
+    assertThat(responses.split("HTTP/1.1 200 OK")).hasSize(4);
+    assertThat(responses)
+        .containsOnlyOnce("chain_height")
+        .contains("text/event-stream", "x-accel-buffering: no")
+        .doesNotContain("retry:");
+    String body = Json.writeString(createBatch(1));
+    assertThat(
+            ServerFixture.sendRaw(
+                port,
+                "POST /v1/batch HTTP/1.0\r\ncontent-length: " + body.length() + "\r\n\r\n" + body))
+        .doesNotContain("chunked")
+        .contains("\r\n\r\n{\"index\":0")
+        .endsWith("}\n");
+  }
+
+  @Test
+  void answersAClientThatHalfCloses() throws Exception {
+    fixture.node.callHandler =
+        (_, reply) -> fixture.node.host.scheduleTask(400_000, () -> reply.accept(EMPTY_PAGE));
+    try (Socket socket = ServerFixture.openSocket(port)) {
+      // The node sees the requests and the end of the input together, whatever the machine's load.
+      thread.callOnLoop(
+          () -> {
+            socket
+                .getOutputStream()
+                .write(
+                    "GET /v1/ledgers/7/head HTTP/1.1\r\n\r\n"
+                        .repeat(2)
+                        .getBytes(StandardCharsets.UTF_8));
+            socket.shutdownOutput();
+            return null;
+          });
+      assertThat(
+              new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
+                  .split("200 OK"))
+          .hasSize(3);
+    }
+  }
+
+  private String[] createAuthorization() {
+    Credential credential = Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0);
+    return new String[] {"authorization", "Bearer " + credential.formatToken()};
+  }
+
+  @Test
+  void dropsTheQueuedCallsOfAClientThatHasGone() throws Exception {
+    fixture.node.callHandler = (_, _) -> LockSupport.parkNanos(10_000_000);
+    String body = Json.writeString(createBatch(1000));
+    try (Socket socket = ServerFixture.openSocket(port)) {
+      socket
+          .getOutputStream()
+          .write(
+              ("POST /v1/batch HTTP/1.1\r\ncontent-length: " + body.length() + "\r\n\r\n" + body)
+                  .getBytes(StandardCharsets.UTF_8));
+      waitUntil("the client has waited", () -> fixture.node.calls.size() > 30);
+    }
+    waitUntil(
+        "every call is started or dropped",
+        () ->
+            ServerFixture.readMetrics(port)
+                .contains(
+                    "tarnwell_abandoned_calls_total " + (1000 - fixture.node.calls.size()) + "."));
+    assertThat(fixture.node.calls.size()).isLessThan(1000);
   }
 }

@@ -14,6 +14,7 @@ import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.ChainConfig;
+import org.tarnwell.server.ChainServer;
 import org.tarnwell.server.GenesisFiles;
 import org.tarnwell.server.NodeConfig;
 import org.tarnwell.server.ResourceLimits;
@@ -117,7 +118,7 @@ public final class ClusterBuilder {
 
   private static void writeChain(
       ProcessFiles files, ClusterGenesis genesis, ClusterAddresses assigned) throws IOException {
-    Files.createDirectories(files.getDataDirectory());
+    ChainServer.markNewNetwork(files.getDataDirectory());
     KeyFiles.writeKeyFile(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
     Files.write(files.directory().resolve(GENESIS_FILE), Json.writeValue(genesis.genesis()));
     Files.writeString(

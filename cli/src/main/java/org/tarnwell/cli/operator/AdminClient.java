@@ -14,6 +14,7 @@ import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.NodeConfig;
+import org.tarnwell.server.admin.AdminStatus;
 
 /** Calls the administration API of the node that an operator's directory configures. */
 final class AdminClient {
@@ -32,7 +33,11 @@ final class AdminClient {
   /** Returns null if the node does not listen. */
   @Nullable NodeStatus findStatus() throws IOException, InterruptedException {
     String body = sendRequest("GET", "/admin/v1/status");
-    return body == null ? null : Json.readValue(NodeStatus.class, body);
+    if (body == null) {
+      return null;
+    }
+    AdminStatus status = Json.readValue(AdminStatus.class, body);
+    return new NodeStatus(status.operator(), status.chainHeight(), status.replicas());
   }
 
   /** Allows for a node that has just been started, and throws if none answers. */

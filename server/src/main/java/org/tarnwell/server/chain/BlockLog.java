@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -31,19 +33,21 @@ public final class BlockLog {
   private static final byte[] GENESIS_KEY = {'g'};
   private static final byte[] SNAPSHOT_KEY = {'s'};
   private static final byte[] OVERVIEW_KEY = {'o'};
+  private static final byte[] FILES_KEY = {'f'};
 
   private final RocksStore store;
   private final Chain chain;
   private final Genesis genesis;
   private final PublicKey chainKey;
+  private final Verifier verifier;
   private final OverviewIndex overviewIndex = new OverviewIndex();
 
-  /** Restores the chain from store, or creates it with block 1. */
+  /** Restores the chain from store, or creates it at height 0. */
   public BlockLog(RocksStore store, Genesis genesis, Signer signer) throws IOException {
     this.store = store;
     this.genesis = genesis;
     this.chainKey = signer.getPublicKey();
-    Verifier verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
+    this.verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
     byte[] identity =
         Hashing.combineHashes(
                 genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()))
@@ -52,7 +56,7 @@ public final class BlockLog {
     if (snapshot == null) {
       chain = Chain.createChain(genesis, signer, verifier);
       store.putValue(GENESIS_KEY, identity);
-      appendBlock();
+      store.putValue(FILES_KEY, new byte[0]);
       return;
     }
     if (!Arrays.equals(identity, store.getValue(GENESIS_KEY))) {
@@ -70,8 +74,47 @@ public final class BlockLog {
       chain.replayBlock(signed);
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
+    chain.configureParameters(genesis.getEffectiveParameters());
     // A crash can leave a block that is readable but not durable.
     store.syncBlocking();
+  }
+
+  /**
+   * Returns whether the store's files are those in which the chain last ran, and not a copy. A
+   * store of format 1 does not record that, and is presumed to be the original.
+   */
+  boolean isOriginalStore() throws IOException {
+    byte[] recorded = store.getValue(FILES_KEY);
+    return recorded == null || Arrays.equals(recorded, store.describeFiles());
+  }
+
+  /** Records that these files hold the newest block. */
+  void markOriginalStore() throws IOException {
+    store.putValue(FILES_KEY, store.describeFiles());
+    store.syncBlocking();
+  }
+
+  boolean isSignedByChain(SignedBlock signed) {
+    return verifier.verifySignature(chainKey, signed.block(), signed.signature());
+  }
+
+  /** Appends a block that this chain signed earlier. Returns false unless it is the next one. */
+  boolean recoverBlock(SignedBlock signed) {
+    try {
+      chain.replayBlock(signed);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    storeBlock(signed);
+    return true;
+  }
+
+  /** Returns the operators that hold a stake or a seat, and thus follow the chain. */
+  List<OperatorRecord> listParticipants() {
+    return IntStream.range(0, chain.getSummary().operatorCount())
+        .mapToObj(id -> Objects.requireNonNull(chain.getReader().findOperator(id)))
+        .filter(operator -> operator.stakedLedgerCount() > 0 || operator.seatCount() > 0)
+        .toList();
   }
 
   Chain getChain() {
@@ -88,6 +131,12 @@ public final class BlockLog {
    */
   SignedBlock appendBlock() {
     SignedBlock signed = chain.createBlock(System.currentTimeMillis());
+    storeBlock(signed);
+    store.syncBlocking();
+    return signed;
+  }
+
+  private void storeBlock(SignedBlock signed) {
     long height = signed.block().height();
     store.putValue(createBlockKey(height), Encoding.encodeValue(SignedBlock.class, signed));
     overviewIndex.addBlock(signed.block(), chain.getReader());
@@ -96,8 +145,6 @@ public final class BlockLog {
       store.putValue(
           OVERVIEW_KEY, Encoding.encodeValue(Overview.History.class, overviewIndex.getHistory()));
     }
-    store.syncBlocking();
-    return signed;
   }
 
   BlockPage readPage(long fromHeight) {
@@ -117,7 +164,7 @@ public final class BlockLog {
     return new BlockPage(getHeight(), blocks);
   }
 
-  Overview createOverview() {
+  Overview createOverview(NodeMonitor monitor) {
     ChainFact.Summary summary = chain.getSummary();
     ChainRecords reader = chain.getReader();
     List<Overview.Operator> operators = new ArrayList<>();
@@ -129,6 +176,7 @@ public final class BlockLog {
     for (int id = 0; id < summary.ledgerCount(); id++) {
       LedgerRecord ledger = Objects.requireNonNull(reader.findLedger(id));
       EpochRecord epoch = Objects.requireNonNull(reader.findEpoch(id, ledger.currentEpoch()));
+      NodeHealth.LedgerHealth reported = monitor.getLedgerHealth(epoch);
       ledgers.add(
           new Overview.Ledger(
               id,
@@ -139,7 +187,11 @@ public final class BlockLog {
               epoch.listMembers(),
               ledger.fee(),
               ledger.stake(),
-              ledger.vault().balance()));
+              ledger.vault().balance(),
+              reported.health(),
+              reported.leader(),
+              reported.votingMemberCount(),
+              reported.headroom()));
     }
     return new Overview(
         genesis.networkId(),

@@ -33,18 +33,24 @@ public final class ChainApi {
 
   private static final int MAX_CACHE_BYTES = 16 << 20;
 
+  /** Health changes between blocks. */
+  private static final long MAX_OVERVIEW_AGE_NANOS = 200_000_000;
+
   private record CacheKey(String resource, WireFormat format) {}
 
   private record LongPoll(long fromHeight, Future<?> timeout) {}
 
   private final CoreLoop loop;
   private final BlockLog log;
+  private final NodeMonitor monitor;
   private final Signer signer;
   private final Map<CacheKey, byte[]> cache = new HashMap<>();
   private final Map<Exchange, LongPoll> longPolls = new LinkedHashMap<>();
   private long cacheBytes;
+  private long overviewNanos = System.nanoTime();
 
-  ChainApi(CoreLoop loop, BlockLog log, Signer signer) {
+  ChainApi(CoreLoop loop, BlockLog log, NodeMonitor monitor, Signer signer) {
+    this.monitor = monitor;
     this.loop = loop;
     this.log = log;
     this.signer = signer;
@@ -54,10 +60,8 @@ public final class ChainApi {
     Chain chain = log.getChain();
     router.addRoute("GET", "/v1/blocks", this::handleBlocks);
     router.addRoute("POST", "/v1/transactions", this::handleTransaction);
-    router.addRoute(
-        "GET",
-        "/v1/overview",
-        exchange -> respondCached(exchange, "overview", Overview.class, log::createOverview));
+    router.addRoute("GET", "/v1/overview", this::handleOverview);
+    router.addRoute("GET", "/v1/operators/{operator}/reachability", this::handleReachability);
     addFactRoute(router, "/v1/chain", _ -> chain.getSummary());
     addFactRoute(
         router, "/v1/ledgers/{ledger}", exchange -> chain.findRoute(parseLedger(exchange)));
@@ -97,11 +101,37 @@ public final class ChainApi {
     }
   }
 
-  private void handleBlocks(Exchange exchange) {
+  private void handleOverview(Exchange exchange) {
+    if (System.nanoTime() - overviewNanos > MAX_OVERVIEW_AGE_NANOS) {
+      overviewNanos = System.nanoTime();
+      for (WireFormat format : WireFormat.values()) {
+        cache.remove(new CacheKey("overview", format));
+      }
+    }
+    respondCached(exchange, "overview", Overview.class, () -> log.createOverview(monitor));
+  }
+
+  private void handleReachability(Exchange exchange) {
+    int operator = exchange.parsePathParameter("operator", Integer::parseInt);
+    Reachability reachability = monitor.findReachability(operator);
+    if (reachability == null) {
+      throw new ApiException(
+          ProblemCode.NOT_FOUND, "operator=" + operator + " holds no stake and no seat");
+    }
+    exchange.sendResponse(200, Reachability.class, reachability);
+  }
+
+  /** Returns the query parameter "from", whose default is 1. */
+  public static long parseFromHeight(Exchange exchange) {
     long fromHeight = exchange.parseQueryParameter("from", Long::parseLong).orElse(1L);
     if (fromHeight < 1) {
       throw new ApiException(ProblemCode.MALFORMED, "from=" + fromHeight + " must be at least 1");
     }
+    return fromHeight;
+  }
+
+  private void handleBlocks(Exchange exchange) {
+    long fromHeight = parseFromHeight(exchange);
     if (exchange.parseQueryFlag("wait") && fromHeight > log.getHeight()) {
       LongPoll poll =
           new LongPoll(

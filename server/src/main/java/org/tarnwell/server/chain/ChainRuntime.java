@@ -1,24 +1,33 @@
 package org.tarnwell.server.chain;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.ChainConfig;
 import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.admin.AdminListeners;
+import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
-import org.tarnwell.server.http.Health;
+import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.http.HttpListener;
+import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
+import org.tarnwell.server.storage.DurableFiles;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Genesis;
 
@@ -27,14 +36,21 @@ public final class ChainRuntime {
   /** The JSON form of a transaction is several times its binary limit. */
   private static final int MAX_BODY_BYTES = 8 * Limits.MAX_TRANSACTION_BYTES;
 
+  /** In the data directory, it lets one start proceed without the nodes that do not answer. */
+  public static final String SKIP_FILE = "skip-unreachable-nodes";
+
   private final CoreLoop loop;
   private final RocksStore store;
   private final BlockLog log;
+  private final NodeMonitor monitor;
   private final ChainApi api;
   private final Router router = new Router();
   private final TenuredHeapLimiter heapLimiter = new TenuredHeapLimiter();
   private final HttpListener listener;
   private final long intervalNanos;
+  private final Router adminRouter;
+  private final Path skipFile;
+  private @Nullable BlockRecovery recovery;
   private long deadlineNanos;
   private long transactionCount;
 
@@ -47,7 +63,14 @@ public final class ChainRuntime {
     this.loop = loop;
     this.store = store;
     this.log = new BlockLog(store, genesis, signer);
-    this.api = new ChainApi(loop, log, signer);
+    HttpConnector connector =
+        new HttpConnector(
+            loop,
+            config.certificateAuthorityFile() == null
+                ? null
+                : Files.readString(configFile.resolveSibling(config.certificateAuthorityFile())));
+    this.monitor = new NodeMonitor(loop, connector);
+    this.api = new ChainApi(loop, log, monitor, signer);
     this.listener =
         new HttpListener(
             loop,
@@ -57,21 +80,51 @@ public final class ChainRuntime {
                 Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS),
                 MAX_BODY_BYTES,
                 true),
-            router);
+            this::handleExchange);
     this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(genesis.blockIntervalMs());
-    this.deadlineNanos = System.nanoTime();
+
     api.addRoutes(router);
     router.addRoute("GET", "/health", this::handleHealth);
     router.addRoute("GET", "/ready", this::handleHealth);
     router.addRoute("GET", "/metrics", this::handleMetrics);
     router.setFallback(StaticFiles::serveFile);
-    scheduleBlock();
+    Path dataDirectory = configFile.resolveSibling(config.dataDirectory());
+    this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
+    this.skipFile = dataDirectory.resolve(SKIP_FILE);
+    boolean requiresAllNodes = !log.isOriginalStore() && !Files.exists(skipFile);
+    this.recovery = new BlockRecovery(loop, connector, log, requiresAllNodes, this::startProducing);
+    loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
+  }
+
+  /** Until the log is known to be current, a fact or a tip height could be false. */
+  private void handleExchange(Exchange exchange) {
+    if (recovery != null && !List.of("/health", "/metrics").contains(exchange.getPath())) {
+      throw new ApiException(ProblemCode.UNAVAILABLE, recovery.getStatus());
+    }
+    router.dispatchExchange(exchange);
+  }
+
+  private void startProducing() {
+    if (log.getHeight() == 0) {
+      log.appendBlock();
+    }
+    try {
+      log.markOriginalStore();
+      DurableFiles.deletePath(skipFile);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    recovery = null;
+    monitor.updateParticipants(log.listParticipants());
+    deadlineNanos = System.nanoTime();
+    scheduleBlock();
+    Log.logInfo("chain_serving", "height=" + log.getHeight());
   }
 
   /** Returns "METHOD template" for each route. */
   public List<String> listRoutes() {
-    return router.listRoutes();
+    return Stream.concat(router.listRoutes().stream(), adminRouter.listRoutes().stream()).toList();
   }
 
   /**
@@ -88,13 +141,14 @@ public final class ChainRuntime {
   private void produceBlock() {
     transactionCount += log.appendBlock().block().transactions().size();
     api.publishBlock();
+    monitor.updateParticipants(log.listParticipants());
     scheduleBlock();
     // Readers of old blocks leave much garbage. Deferred, so that the new block goes out first.
     loop.runAfter(intervalNanos / 10, TimeUnit.NANOSECONDS, heapLimiter::collectIfNeeded);
   }
 
   private void handleHealth(Exchange exchange) {
-    exchange.respondJson(200, new Health(log.getHeight()));
+    exchange.sendResponse(200, Liveness.class, new Liveness(log.getHeight()));
   }
 
   private void handleMetrics(Exchange exchange) {
@@ -103,6 +157,10 @@ public final class ChainRuntime {
     page.addGauge("chain_height", "Newest block", summary.chainHeight());
     page.addGauge(
         "chain_mempool_transactions", "Transactions waiting for a block", summary.mempoolSize());
+    page.addGauge(
+        "chain_recovering",
+        "1 while the chain waits for the nodes' blocks",
+        recovery == null ? 0 : 1);
     page.addGauge("chain_ledgers", "Ledgers", summary.ledgerCount());
     page.addGauge("chain_operators", "Registered operators", summary.operatorCount());
     page.addGauge("chain_pool_balance", "Clearing pool, in minor units", summary.poolBalance());

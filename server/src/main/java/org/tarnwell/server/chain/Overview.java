@@ -3,6 +3,7 @@ package org.tarnwell.server.chain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
@@ -24,7 +25,7 @@ public record Overview(
   /** A registered node. */
   public record Operator(int id, String apiUrl, boolean convicted) {}
 
-  /** A ledger in its current epoch. */
+  /** A ledger in its current epoch. The last four values are those that its members report. */
   public record Ledger(
       int id,
       int epoch,
@@ -34,7 +35,11 @@ public record Overview(
       List<Integer> members,
       long fee,
       long stake,
-      long vaultBalance) {}
+      long vaultBalance,
+      Health health,
+      int leader,
+      int votingMemberCount,
+      long headroom) {}
 
   /** The recent past, oldest first. */
   public record History(

@@ -1,13 +1,10 @@
 package org.tarnwell.server.http;
 
 import java.net.InetAddress;
-import java.net.UnknownHostException;
-import java.util.Arrays;
 import org.tarnwell.protocol.api.ProblemCode;
 
 /** The connections and the token bucket of one client address. The burst is one second's worth. */
 final class ClientQuota {
-  private static final int IPV6_PREFIX_BYTES = 8;
 
   final InetAddress address;
   private final int callsPerSecond;
@@ -19,17 +16,6 @@ final class ClientQuota {
     this.address = address;
     this.callsPerSecond = callsPerSecond;
     this.tokens = callsPerSecond;
-  }
-
-  /** Returns the address that limits apply to. One IPv6 host commonly controls a whole /64. */
-  static InetAddress getClientAddress(InetAddress remote) {
-    byte[] bytes = remote.getAddress();
-    Arrays.fill(bytes, Math.min(IPV6_PREFIX_BYTES, bytes.length), bytes.length, (byte) 0);
-    try {
-      return InetAddress.getByAddress(bytes);
-    } catch (UnknownHostException exception) {
-      throw new IllegalStateException("address has length=" + bytes.length, exception);
-    }
   }
 
   /** A batch may overdraw the bucket, so that one larger than the burst is not refused forever. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.api.Answer;
@@ -24,10 +25,14 @@ public final class Exchange {
       new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
   private static final QueryStringDecoder RELEASED_URI = new QueryStringDecoder("/");
 
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
+
   private final HttpConnection connection;
   private final int reservedBytes;
   private final WireFormat responseFormat;
   private final boolean keepAlive;
+  private final boolean supportsChunks;
+  private final boolean headOnly;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   private HttpRequest request;
   private QueryStringDecoder uri;
@@ -41,18 +46,25 @@ public final class Exchange {
   Exchange(HttpConnection connection, HttpRequest request, byte[] body, int reservedBytes) {
     this.connection = connection;
     this.request = request;
-    this.uri = new QueryStringDecoder(request.uri());
+    this.uri = new QueryStringDecoder(removeOrigin(request.uri()));
     this.body = body;
     this.reservedBytes = reservedBytes;
     String accept = request.headers().get("accept", "");
     this.responseFormat =
         accept.contains(WireFormat.BINARY.getMediaType()) ? WireFormat.BINARY : WireFormat.JSON;
-    this.keepAlive =
-        request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
+    this.supportsChunks = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    this.keepAlive = supportsChunks && HttpUtil.isKeepAlive(request);
+    this.headOnly = request.method().equals(HttpMethod.HEAD);
   }
 
+  /** A server must accept a target in absolute form (RFC 9112, section 3.2.2). */
+  private static String removeOrigin(String target) {
+    return target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("/");
+  }
+
+  /** Returns GET for HEAD, whose response the codec sends without its body. */
   public String getMethod() {
-    return request.method().name();
+    return headOnly ? "GET" : request.method().name();
   }
 
   /** Returns the path without percent-decoding; no route needs it. */
@@ -153,8 +165,9 @@ public final class Exchange {
     }
   }
 
+  /** Returns whether more output would reach the client. */
   public boolean isOpen() {
-    return connection.isOpen();
+    return connection.isOpen() && !(headOnly && finished);
   }
 
   /** Returns false while the client is too far behind in reading. */
@@ -182,6 +195,8 @@ public final class Exchange {
   public void respondProblem(ProblemDocument document) {
     if (document.status() == 429 || document.status() == 503) {
       setHeader("retry-after", "1");
+    } else if (document.status() == 401) {
+      setHeader("www-authenticate", "Bearer");
     }
     respondBytes(document.status(), ProblemDocument.MEDIA_TYPE, Json.writeValue(document));
   }
@@ -210,12 +225,13 @@ public final class Exchange {
     connection.finishExchange(keepAlive);
   }
 
-  /** Appends to a chunked 200 response. The headers and all data of one turn share a packet. */
+  /** Appends to a streamed 200 response. The headers and all data of one turn share a packet. */
   public void writeStream(String mediaType, byte[] data) {
     if (finished || !isOpen()) {
       return;
     }
     streamBuffer.writeBytes(data);
+    finished = headOnly;
     if (!streamFlushRequested) {
       streamFlushRequested = true;
       connection.getLoop().runBeforeFlush(() -> flushStream(mediaType));
@@ -235,7 +251,11 @@ public final class Exchange {
     if (!streamHeadersSent) {
       streamHeadersSent = true;
       setHeader("content-type", mediaType);
-      responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+      // Otherwise nginx holds each answer back until its buffer is full.
+      setHeader("x-accel-buffering", "no");
+      if (supportsChunks) {
+        responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+      }
       connection.writeHead(
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders),
           keepAlive);

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.*;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +33,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Closing with unread input sends a reset, which can discard the last response. */
   private static final int LINGER_MS = 1000;
 
+  /**
+   * TCP shows a half-close and an abandoned request alike. A client that half-closes does so right
+   * after its request, and one that gives up has waited first.
+   */
+  private static final long HALF_CLOSE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final HttpListener listener;
   private final Channel channel;
   private final ClientQuota quota;
@@ -43,6 +50,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private int reservedBytes;
   private boolean busy;
   private boolean closing;
+  private boolean inputEnded;
+  private long requestEndNanos;
   private long activityNanos = System.nanoTime();
   private long drainedNanos = System.nanoTime();
 
@@ -138,6 +147,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       pipelined.add(new Exchange(this, receiving, receivedBody.toByteArray(), reservedBytes));
       reservedBytes = 0;
       receiving = null;
+      requestEndNanos = System.nanoTime();
       receivedBody = new ByteArrayOutputStream(0);
       startNextExchange();
     }
@@ -171,9 +181,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 new byte[0],
                 0)
             .respondProblem(refusal.toDocument());
+      } else if (inputEnded) {
+        closeAfterOutput();
       }
     }
-    channel.config().setAutoRead(closing || pipelined.isEmpty());
+    // Netty closes a channel that resumes reading after the end of its input.
+    if (!inputEnded) {
+      channel.config().setAutoRead(closing || pipelined.isEmpty());
+    }
   }
 
   void writeHead(HttpResponse response, boolean keepAlive) {
@@ -195,13 +210,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     closeHandler = null;
     activityNanos = System.nanoTime();
     if (!keepAlive && isOpen()) {
-      closing = true;
-      int lingerMs = refusal == null ? 0 : LINGER_MS;
-      channel
-          .writeAndFlush(Unpooled.EMPTY_BUFFER)
-          .addListener(_ -> getLoop().runAfter(lingerMs, TimeUnit.MILLISECONDS, channel::close));
+      closeAfterOutput();
     }
     startNextExchange();
+  }
+
+  private void closeAfterOutput() {
+    closing = true;
+    int lingerMs = refusal == null || inputEnded ? 0 : LINGER_MS;
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> getLoop().runAfter(lingerMs, TimeUnit.MILLISECONDS, channel::close));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent && !inputEnded) {
+      inputEnded = true;
+      if (closing) {
+        closeAfterOutput();
+      } else if (busy && System.nanoTime() - requestEndNanos > HALF_CLOSE_WINDOW_NANOS) {
+        abortConnection();
+      } else {
+        startNextExchange();
+      }
+    }
   }
 
   long getUnsentBytes() {

@@ -8,8 +8,14 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,11 +25,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.ResourceLimits;
 import org.tarnwell.server.TlsConfig;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.HandshakeThrottle;
 import org.tarnwell.server.runtime.Sockets;
 
 /** An HTTP server on the core loop, for the node and the chain. Handlers run as background work. */
@@ -49,8 +57,9 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
       boolean crossOrigin) {}
 
   private final CoreLoop loop;
+  private final HandshakeThrottle handshakes = new HandshakeThrottle();
   private final Settings settings;
-  private final Router router;
+  private final Consumer<Exchange> handler;
   private final int port;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Map<InetAddress, ClientQuota> quotas = new HashMap<>();
@@ -58,10 +67,11 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
   private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
 
-  public HttpListener(CoreLoop loop, Settings settings, Router router) throws IOException {
+  public HttpListener(CoreLoop loop, Settings settings, Consumer<Exchange> handler)
+      throws IOException {
     this.loop = loop;
     this.settings = settings;
-    this.router = router;
+    this.handler = handler;
     this.port =
         Sockets.openListener(loop, loop.getEventLoop(), settings.address(), this::acceptChannel);
     loop.addBackgroundWork(this);
@@ -84,6 +94,22 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     }
   }
 
+  /** Returns when the certificate that config names expires, or null without TLS. */
+  public static @Nullable Instant readCertificateExpiry(Path configFile, @Nullable TlsConfig config)
+      throws IOException {
+    if (config == null) {
+      return null;
+    }
+    try (InputStream input =
+        Files.newInputStream(configFile.resolveSibling(config.certificateFile()))) {
+      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input))
+          .getNotAfter()
+          .toInstant();
+    } catch (CertificateException exception) {
+      throw new IOException("cannot read certificate_file: " + exception.getMessage(), exception);
+    }
+  }
+
   public int getPort() {
     return port;
   }
@@ -101,7 +127,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     ResourceLimits limits = settings.limits();
     ClientQuota quota =
         quotas.computeIfAbsent(
-            ClientQuota.getClientAddress(channel.remoteAddress().getAddress()),
+            Sockets.getClientAddress(channel),
             address -> new ClientQuota(address, limits.getCallsPerSecondPerAddress()));
     int excess =
         Math.max(
@@ -114,9 +140,13 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     HttpConnection connection = new HttpConnection(this, channel, quota);
     quota.connectionCount++;
     connections.add(connection);
-    channel.config().setWriteBufferWaterMark(WATER_MARK).setTcpUserTimeout(30_000);
+    channel
+        .config()
+        .setWriteBufferWaterMark(WATER_MARK)
+        .setTcpUserTimeout(30_000)
+        .setAllowHalfClosure(true);
     if (settings.tls() != null) {
-      channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
+      handshakes.addTls(channel, settings.tls().newHandler(channel.alloc()));
     }
     channel
         .pipeline()
@@ -167,7 +197,9 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     long startNanos = System.nanoTime();
     do {
       Exchange exchange = queue.remove();
-      loop.runEvent(() -> handleExchange(exchange));
+      if (exchange.isOpen()) {
+        loop.runEvent(() -> handleExchange(exchange));
+      }
       releaseRequestBytes(exchange.getClientAddress(), exchange.releaseRequest());
     } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
   }
@@ -176,12 +208,13 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     try {
       exchange.chargeCalls(1);
       if (settings.crossOrigin() && exchange.getMethod().equals("OPTIONS")) {
-        exchange.setHeader("access-control-allow-methods", "GET, POST");
-        exchange.setHeader("access-control-allow-headers", "accept, content-type, last-event-id");
+        exchange.setHeader("access-control-allow-methods", "GET, HEAD, POST");
+        exchange.setHeader(
+            "access-control-allow-headers", "accept, authorization, content-type, last-event-id");
         exchange.setHeader("access-control-max-age", "86400");
         exchange.respondEmpty(204);
       } else {
-        router.dispatchExchange(exchange);
+        handler.accept(exchange);
       }
     } catch (ApiException exception) {
       exchange.respondProblem(exception.toDocument());

@@ -35,6 +35,11 @@ public final class MetricsPage {
         .forEach(
             (status, count) ->
                 addCounter("http_responses", "API responses", count, "status", status.toString()));
+    addGauge("store_table_bytes", "Size of the store's table files", store.getTableBytes());
+    addGauge(
+        "store_memory_bytes",
+        "Native memory of the write buffers and the cache",
+        store.getMemoryBytes());
     addHistogram(
         "sync_duration_seconds", "Time to write and sync one batch", store.getSyncLatency());
   }

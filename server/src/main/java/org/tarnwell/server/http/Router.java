@@ -37,7 +37,7 @@ public final class Router {
     return new ApiException(ProblemCode.NOT_FOUND, "no route for path=" + exchange.getPath());
   }
 
-  void dispatchExchange(Exchange exchange) {
+  public void dispatchExchange(Exchange exchange) {
     List<String> segments = splitPath(exchange.getPath());
     for (Route route : routes) {
       Map<String, String> parameters = matchPath(route.segments(), segments);
@@ -46,7 +46,7 @@ public final class Router {
       }
       // Every path has one method.
       if (!route.method().equals(exchange.getMethod())) {
-        exchange.setHeader("allow", route.method());
+        exchange.setHeader("allow", route.method().equals("GET") ? "GET, HEAD" : route.method());
         throw new ApiException(
             ProblemCode.MALFORMED,
             405,

@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.SharedCapacity;
@@ -76,7 +77,7 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   }
 
   private final CoreLoop loop;
-  private final NodeEvents node;
+  private final BiConsumer<LedgerCall, Consumer<Answer>> handler;
   private final BooleanSupplier paused;
   private final SharedCapacity pendingCalls;
   private final ArrayDeque<CallGroup> submissions = new ArrayDeque<>();
@@ -85,13 +86,22 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   private final Map<Class<?>, CallStatistics> statistics = new HashMap<>();
   private long sliceStartNanos;
   private int sliceCallCount;
+  private long abandonedCount;
 
-  CallQueue(CoreLoop loop, NodeEvents node, BooleanSupplier paused, int maxPendingCalls) {
+  CallQueue(
+      CoreLoop loop,
+      BiConsumer<LedgerCall, Consumer<Answer>> handler,
+      BooleanSupplier paused,
+      int maxPendingCalls) {
     this.loop = loop;
-    this.node = node;
+    this.handler = handler;
     this.paused = paused;
     this.pendingCalls = new SharedCapacity(maxPendingCalls);
     loop.addBackgroundWork(this);
+  }
+
+  long getAbandonedCount() {
+    return abandonedCount;
   }
 
   long getPendingCalls() {
@@ -196,10 +206,14 @@ final class CallQueue implements CoreLoop.BackgroundWork {
   private void startCall(CallGroup group, int index) {
     LedgerCall call = group.takeCall(index);
     CallStatistics counters = getCounters(call);
-    if (group.exchange.isOpen() && !group.exchange.isWritable()) {
+    if (!group.exchange.isOpen()) {
+      // Its client has retried by now, so serving it would double the work under overload.
+      pendingCalls.addUsage(group.exchange.getClientAddress(), -1);
+      abandonedCount++;
+    } else if (!group.exchange.isWritable()) {
       finishCall(group, index, counters, SLOW_READER);
     } else {
-      node.onCall(call, answer -> finishCall(group, index, counters, answer));
+      handler.accept(call, answer -> finishCall(group, index, counters, answer));
     }
   }
 

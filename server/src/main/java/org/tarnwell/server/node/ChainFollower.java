@@ -1,14 +1,12 @@
 package org.tarnwell.server.node;
 
-import io.netty.handler.codec.http.HttpMethod;
-import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
-import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.server.chain.ChainApi;
+import org.tarnwell.server.http.HttpClientConnection;
+import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
 
@@ -16,17 +14,19 @@ import org.tarnwell.server.runtime.Log;
 final class ChainFollower {
   private static final int MIN_RETRY_MS = 25;
   private static final int MAX_RETRY_MS = 400;
+  private static final int FORK_RETRY_MS = 2000;
   private static final int TIMEOUT_SLACK_MS = 10_000;
 
   private final CoreLoop loop;
-  private final ChainConnection connection;
+  private final HttpClientConnection connection;
   private final NodeEvents node;
   private boolean connected;
+  private @Nullable String fork;
   private int retryMs = MIN_RETRY_MS;
 
-  ChainFollower(CoreLoop loop, String chainUrl, NodeEvents node) throws IOException {
+  ChainFollower(CoreLoop loop, HttpConnector connector, String chainUrl, NodeEvents node) {
     this.loop = loop;
-    this.connection = new ChainConnection(loop, chainUrl);
+    this.connection = connector.createConnection(chainUrl, HttpClientConnection.MAX_PAGE_BYTES);
     this.node = node;
   }
 
@@ -34,23 +34,29 @@ final class ChainFollower {
     return connected;
   }
 
-  /** The first request on a connection does not wait, so the node learns the tip at once. */
-  void pollBlocks() {
-    boolean wait = connected;
-    String path = "/v1/blocks?from=" + (node.getChainHeight() + 1) + (wait ? "&wait=true" : "");
-    connection.sendRequest(
-        HttpMethod.GET,
-        path,
-        new byte[0],
-        (wait ? ChainApi.MAX_WAIT_MS : 0) + TIMEOUT_SLACK_MS,
-        response -> handleResponse(response, wait));
+  /** Returns how the chain contradicts the blocks that the node holds, or null. */
+  @Nullable String findFork() {
+    return fork;
   }
 
-  private void handleResponse(ChainConnection.Response response, boolean waited) {
-    BlockPage page = decodePage(response);
+  /** The first request on a connection does not wait, so the node learns the tip at once. */
+  void pollBlocks() {
+    boolean wait = connected && fork == null;
+    long height = node.getChainHeight();
+    String path = "/v1/blocks?from=" + (height + 1) + (wait ? "&wait=true" : "");
+    connection.sendGet(
+        path,
+        (wait ? ChainApi.MAX_WAIT_MS : 0) + TIMEOUT_SLACK_MS,
+        response -> handleResponse(response, height, wait));
+  }
+
+  private void handleResponse(
+      HttpClientConnection.Response response, long heldHeight, boolean waited) {
+    BlockPage page = response.findValue(BlockPage.class);
     if (page == null) {
       if (connected) {
-        Log.logWarning("chain_disconnected", "status=" + response.status());
+        Log.logWarning(
+            "chain_disconnected", "status=" + response.status() + " " + response.failure());
       }
       connected = false;
       pollLater();
@@ -60,9 +66,15 @@ final class ChainFollower {
       Log.logInfo("chain_connected", "tip_height=" + page.tipHeight());
     }
     connected = true;
+
     long previousHeight = node.getChainHeight();
-    node.onBlocks(page);
-    if (node.getChainHeight() > previousHeight || !waited) {
+    if (page.tipHeight() >= heldHeight) {
+      node.onBlocks(page);
+    }
+    updateFork(page, heldHeight);
+    if (fork != null) {
+      loop.runAfter(FORK_RETRY_MS, TimeUnit.MILLISECONDS, this::pollBlocks);
+    } else if (node.getChainHeight() > previousHeight || !waited) {
       retryMs = MIN_RETRY_MS;
       pollBlocks();
     } else {
@@ -71,15 +83,18 @@ final class ChainFollower {
     }
   }
 
-  private static @Nullable BlockPage decodePage(ChainConnection.Response response) {
-    try {
-      return response.status() == 200
-          ? Encoding.decodeValue(BlockPage.class, response.body().getArray())
-          : null;
-    } catch (MalformedException exception) {
-      Log.logWarning("chain_page_malformed", String.valueOf(exception.getMessage()));
-      return null;
+  private void updateFork(BlockPage page, long heldHeight) {
+    long forkHeight = node.getQueries().getForkHeight();
+    String next =
+        forkHeight > 0
+            ? "the chain's block at height=" + forkHeight + " is not the child of this node's"
+            : page.tipHeight() < heldHeight
+                ? "the chain ends below height=" + heldHeight + ", which it has already signed"
+                : null;
+    if (next != null && !next.equals(fork)) {
+      Log.logWarning("chain_fork", next);
     }
+    fork = next;
   }
 
   private void pollLater() {

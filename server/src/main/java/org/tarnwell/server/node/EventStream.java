@@ -4,8 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.encoding.Json;
@@ -25,6 +27,7 @@ final class EventStream {
   private final Exchange exchange;
   private final Address address;
   private final boolean escalate;
+  private final @Nullable Credential credential;
   private long cursor;
 
   EventStream(CoreLoop loop, CallQueue calls, Exchange exchange, Address address) {
@@ -33,6 +36,7 @@ final class EventStream {
     this.exchange = exchange;
     this.address = address;
     this.escalate = exchange.parseQueryFlag("escalate");
+    this.credential = WalletApi.parseCredential(exchange);
     // A browser reconnects to the original URL, so the header has precedence.
     String lastEventId = exchange.findHeader("last-event-id");
     this.cursor =
@@ -96,7 +100,7 @@ final class EventStream {
   private void submitCall(Call call, Consumer<Answer> reply) {
     calls.submitCalls(
         exchange,
-        List.of(new LedgerCall(address.ledger(), escalate, call)),
+        List.of(new LedgerCall(address.ledger(), escalate, call, credential)),
         (_, answer) -> reply.accept(answer));
   }
 

@@ -1,6 +1,8 @@
 package org.tarnwell.server.node;
 
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.replication.host.NodeStatus;
@@ -11,7 +13,7 @@ import org.tarnwell.server.peer.PeerTransport;
 final class NodeMetrics {
   private NodeMetrics() {}
 
-  static void addStatus(MetricsPage page, NodeStatus status) {
+  static void addStatus(MetricsPage page, NodeStatus status, Map<Integer, Long> leaderChanges) {
     page.addGauge("chain_height", "Newest block applied", status.chainHeight());
     for (NodeStatus.ReplicaStatus replica : status.replicas()) {
       String[] ledger = {"ledger", Integer.toString(replica.ledger())};
@@ -25,6 +27,23 @@ final class NodeMetrics {
           formatConstant(replica.role()),
           "phase",
           formatConstant(replica.phase()));
+      page.addGauge(
+          "ledger_health",
+          "1 for the current health",
+          1,
+          ledger[0],
+          ledger[1],
+          "health",
+          formatConstant(replica.health()));
+      page.addGauge("ledger_leader", "Operator id of the leader, or -1", replica.leader(), ledger);
+      page.addGauge("ledger_view", "View within the epoch", replica.view(), ledger);
+      page.addGauge(
+          "ledger_voting_members", "Members that vote", replica.votingMemberCount(), ledger);
+      page.addCounter(
+          "leader_changes",
+          "Changes of leader that this node has seen",
+          leaderChanges.getOrDefault(replica.ledger(), 0L),
+          ledger);
       page.addGauge("replica_epoch", "Current epoch", replica.epoch(), ledger);
       page.addGauge("replica_head_height", "Newest update executed", replica.headHeight(), ledger);
       page.addGauge(
@@ -67,7 +86,20 @@ final class NodeMetrics {
     }
   }
 
+  static void addProblems(MetricsPage page, Set<NodeCondition.Problem> problems) {
+    for (NodeCondition.Problem problem : NodeCondition.Problem.values()) {
+      page.addGauge(
+          "node_problem",
+          "1 while /v1/status lists a problem of this kind",
+          problems.contains(problem) ? 1 : 0,
+          "kind",
+          formatConstant(problem));
+    }
+  }
+
   static void addCalls(MetricsPage page, CallQueue calls) {
+    page.addCounter(
+        "abandoned_calls", "Calls dropped because the client had gone", calls.getAbandonedCount());
     page.addGauge("pending_calls", "Calls admitted and not yet answered", calls.getPendingCalls());
     calls
         .getStatistics()
@@ -111,6 +143,10 @@ final class NodeMetrics {
     page.addCounter("peer_sent_bytes", "Bytes sent to peers, before TLS", peers.sentBytes());
     page.addCounter(
         "peer_received_messages", "Messages received from peers", peers.receivedMessages());
+    page.addCounter(
+        "peer_deferred_frames",
+        "Frames that waited because their sender exceeded its share of time",
+        peers.deferredFrames());
     page.addCounter(
         "peer_resets", "Times that messages to a peer may have been lost", peers.resets());
     page.addCounter(

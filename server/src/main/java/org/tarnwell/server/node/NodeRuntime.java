@@ -4,13 +4,18 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
@@ -18,18 +23,21 @@ import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
-import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.NodeConfig;
 import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.admin.AdminListeners;
+import org.tarnwell.server.chain.ChainApi;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
-import org.tarnwell.server.http.Health;
+import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.http.HttpListener;
+import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.storage.RocksStore;
 
@@ -38,22 +46,29 @@ import org.tarnwell.server.storage.RocksStore;
  */
 public final class NodeRuntime implements NodeHost, PeerTransport.Listener, AutoCloseable {
   private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int STOP_TIMEOUT_MS = 2000;
+
+  /** Lets the last messages and answers reach their sockets. */
+  private static final int STOP_FLUSH_MS = 20;
 
   private final CoreLoop loop;
   private final RocksStore store;
   private final Path dataDirectory;
   private final PeerTransport transport;
   private final SignatureVerifier verifier;
+  private final CredentialCache credentials;
   private final TransactionSubmitter submitter;
   private final NodeEvents node;
   private final ChainFollower follower;
   private final CallQueue calls;
   private final HttpListener api;
   private final Router apiRouter = new Router();
-  private final Router adminRouter = new Router();
+  private final Router adminRouter;
 
-  /** Once set, an operator that registers later does not make this node unready. */
-  private boolean meshDialed;
+  private final NodeCondition condition;
+  private final LoadMeter loadMeter;
+  private final Map<Integer, Long> leaderChanges = new HashMap<>();
+  private boolean stopping;
 
   /** Binds every listener, but accepts nothing before the loop runs. */
   @SuppressWarnings("NullAway.Init")
@@ -73,31 +88,60 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         new PeerTransport(
             loop, limits.getPeerThreads(), settings.signer(), settings.verifier(), this);
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
-    this.submitter = new TransactionSubmitter(loop, settings.network().chainUrl());
+    this.credentials = new CredentialCache(loop, settings.verifier(), verifier);
+    this.loadMeter = new LoadMeter(loop);
+    HttpConnector connector = new HttpConnector(loop, settings.network().certificateAuthority());
+    this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
     this.node = factory.createNode(settings, store, this);
-    this.follower = new ChainFollower(loop, settings.network().chainUrl(), node);
+    this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node);
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     this.api =
         new HttpListener(
             loop,
             new HttpListener.Settings(config.apiListen(), tls, limits, MAX_BODY_BYTES, true),
-            apiRouter);
+            apiRouter::dispatchExchange);
     // After the listener, so that a request is parsed and started within one turn.
-    this.calls = new CallQueue(loop, node, verifier::isBacklogged, limits.getMaxPendingCalls());
+    this.calls =
+        new CallQueue(
+            loop,
+            new ReadAuthorizer(node, credentials)::handleCall,
+            verifier::isBacklogged,
+            limits.getMaxPendingCalls());
+    this.condition =
+        new NodeCondition(
+            node,
+            follower,
+            transport,
+            new ReachabilityCheck(
+                loop, connector, settings.network(), () -> node.getStatus().operator()),
+            HttpListener.readCertificateExpiry(configFile, config.apiTls()));
+    loop.setStopHandler(this::beginStop);
     new WalletApi(loop, calls).addRoutes(apiRouter);
     apiRouter.addRoute(
-        "GET", "/health", exchange -> exchange.respondJson(200, new Health(node.getChainHeight())));
+        "GET",
+        "/health",
+        exchange ->
+            exchange.sendResponse(200, Liveness.class, new Liveness(node.getChainHeight())));
     apiRouter.addRoute("GET", "/ready", this::handleReady);
     apiRouter.addRoute("GET", "/metrics", this::handleMetrics);
+    apiRouter.addRoute(
+        "GET",
+        "/v1/status",
+        exchange -> exchange.sendResponse(200, NodeHealth.class, condition.createPublicStatus()));
+    apiRouter.addRoute("GET", "/v1/blocks", this::handleBlocks);
+    AdminListeners admin = new AdminListeners(loop, store, dataDirectory);
+    adminRouter = admin.getRouter();
+    adminRouter.addRoute(
+        "GET",
+        "/admin/v1/status",
+        exchange -> exchange.respondJson(200, condition.createAdminStatus()));
+    adminRouter.addRoute("POST", "/admin/v1/ledgers/{ledger}/resign", this::handleResign);
     if (config.adminListen() != null) {
-      Path tokenFile = configFile.resolveSibling(Objects.requireNonNull(config.adminTokenFile()));
-      new AdminApi(tokenFile, node, store, dataDirectory).addRoutes(adminRouter);
-      var _ =
-          new HttpListener(
-              loop,
-              new HttpListener.Settings(config.adminListen(), tls, limits, MAX_BODY_BYTES, false),
-              adminRouter);
+      admin.addListener(
+          config.adminListen(),
+          tls,
+          configFile.resolveSibling(Objects.requireNonNull(config.adminTokenFile())));
     }
   }
 
@@ -119,30 +163,54 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         .toList();
   }
 
-  private void handleReady(Exchange exchange) {
-    NodeStatus status = node.getStatus();
-    if (status.chainHeight() == 0) {
-      throw new ApiException(ProblemCode.UNAVAILABLE, "no block has been received from the chain");
-    }
-    if (!meshDialed && transport.getPendingDialCount() > 0) {
+  private void handleResign(Exchange exchange) {
+    int ledger = WalletApi.parseLedger(exchange);
+    if (!node.resignLedger(ledger)) {
       throw new ApiException(
-          ProblemCode.UNAVAILABLE, "still dialing peerCount=" + transport.getPendingDialCount());
+          ProblemCode.NOT_OPERATOR, "this node does not operate ledger=" + ledger);
     }
-    meshDialed = true;
-    for (NodeStatus.ReplicaStatus replica : status.replicas()) {
-      if (replica.role() == NodeStatus.Role.OPERATOR
-          && replica.phase() != NodeStatus.Phase.SERVING) {
-        throw new ApiException(
-            ProblemCode.UNAVAILABLE,
-            "ledger=" + replica.ledger() + " has phase=" + replica.phase());
-      }
+    exchange.respondEmpty(202);
+  }
+
+  /**
+   * If the requested block is no longer kept, the newest one proves to the chain that it exists.
+   */
+  private void handleBlocks(Exchange exchange) {
+    long fromHeight = ChainApi.parseFromHeight(exchange);
+    long tipHeight = node.getChainHeight();
+    List<SignedBlock> blocks = node.getQueries().listBlocks(fromHeight);
+    if (blocks.isEmpty() && fromHeight < tipHeight) {
+      blocks = node.getQueries().listBlocks(tipHeight);
     }
-    exchange.respondJson(200, new Health(status.chainHeight()));
+    exchange.sendResponse(200, BlockPage.class, new BlockPage(tipHeight, blocks));
+  }
+
+  private void handleReady(Exchange exchange) {
+    String reason = stopping ? "this node is stopping" : condition.findUnreadyReason();
+    if (reason != null) {
+      throw new ApiException(ProblemCode.UNAVAILABLE, reason);
+    }
+    exchange.respondJson(200, new Liveness(node.getChainHeight()));
+  }
+
+  /** Keeps serving while the node transfers its leads. */
+  private void beginStop() {
+    if (!stopping) {
+      stopping = true;
+      Log.logInfo("node_stopping", "");
+      loop.runAfter(STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS, loop::stopLoop);
+      node.prepareStop(() -> loop.runAfter(STOP_FLUSH_MS, TimeUnit.MILLISECONDS, loop::stopLoop));
+    }
   }
 
   private void handleMetrics(Exchange exchange) {
     MetricsPage page = new MetricsPage(api, store);
-    NodeMetrics.addStatus(page, node.getStatus());
+    NodeMetrics.addStatus(page, node.getStatus(), leaderChanges);
+    NodeMetrics.addProblems(page, condition.listProblems().keySet());
+    page.addGauge(
+        "core_load_percent",
+        "Recent share of time that the core thread ran or was kept from running",
+        getLoadPercent());
     NodeMetrics.addCalls(page, calls);
     NodeMetrics.addPeers(page, transport.getStatistics());
     page.addGauge(
@@ -156,6 +224,8 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);
     page.addCounter(
         "signature_checks", "Signatures checked in batches", verifier.getCompletedChecks());
+    page.addCounter(
+        "credential_checks", "Signatures of credentials checked", credentials.getCheckCount());
     page.respondTo(exchange);
   }
 
@@ -180,7 +250,9 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void submitTransaction(Transaction transaction) {
-    submitter.submitTransaction(transaction);
+    if (follower.findFork() == null) {
+      submitter.submitTransaction(transaction);
+    }
   }
 
   @Override
@@ -206,7 +278,15 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void logEvent(String event, int ledger, String detail) {
+    if (event.equals("leader_change")) {
+      leaderChanges.merge(ledger, 1L, Long::sum);
+    }
     Log.logLedgerEvent(event, ledger, detail);
+  }
+
+  @Override
+  public int getLoadPercent() {
+    return loadMeter.getLoadPercent();
   }
 
   @Override

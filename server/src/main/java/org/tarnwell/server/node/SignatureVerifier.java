@@ -56,6 +56,10 @@ final class SignatureVerifier implements AutoCloseable {
     return pendingChecks >= backlogLimit;
   }
 
+  boolean hasPool() {
+    return pool != null;
+  }
+
   long getCompletedChecks() {
     return completedChecks;
   }

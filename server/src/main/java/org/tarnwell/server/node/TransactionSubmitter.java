@@ -1,12 +1,12 @@
 package org.tarnwell.server.node;
 
 import io.netty.handler.codec.http.HttpMethod;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.http.HttpClientConnection;
+import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.runtime.Log;
 
 /** Offers transactions to the chain in order, once each. The node repeats any that are lost. */
@@ -14,11 +14,11 @@ final class TransactionSubmitter {
   private static final int MAX_QUEUED_TRANSACTIONS = 256;
   private static final int TIMEOUT_MS = 5000;
 
-  private final ChainConnection connection;
+  private final HttpClientConnection connection;
   private final LinkedHashSet<Transaction> queue = new LinkedHashSet<>();
 
-  TransactionSubmitter(CoreLoop loop, String chainUrl) throws IOException {
-    connection = new ChainConnection(loop, chainUrl);
+  TransactionSubmitter(HttpConnector connector, String chainUrl) {
+    connection = connector.createConnection(chainUrl, HttpClientConnection.MAX_PAGE_BYTES);
   }
 
   void submitTransaction(Transaction transaction) {

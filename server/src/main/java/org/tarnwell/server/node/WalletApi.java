@@ -4,16 +4,20 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.server.chain.ChainApi;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.ProblemDocument;
@@ -23,6 +27,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 /** The wallet routes of a node (docs/api.md). Each translates HTTP to {@link LedgerCall}s. */
 final class WalletApi {
   private static final int DEFAULT_HISTORY_LIMIT = 100;
+  private static final String BEARER = "Bearer ";
 
   private final CoreLoop loop;
   private final CallQueue calls;
@@ -81,8 +86,7 @@ final class WalletApi {
             answerCall(
                 exchange,
                 parseLedger(exchange),
-                new Call.GetUpdates(
-                    exchange.parseQueryParameter("from", Long::parseLong).orElse(1L))));
+                new Call.GetUpdates(ChainApi.parseFromHeight(exchange))));
     router.addRoute(
         "GET",
         "/v1/ledgers/{ledger}/head",
@@ -168,7 +172,9 @@ final class WalletApi {
   private void submitCall(Exchange exchange, int ledger, Call call, Consumer<Answer> reply) {
     calls.submitCalls(
         exchange,
-        List.of(new LedgerCall(ledger, exchange.parseQueryFlag("escalate"), call)),
+        List.of(
+            new LedgerCall(
+                ledger, exchange.parseQueryFlag("escalate"), call, parseCredential(exchange))),
         (_, answer) -> reply.accept(answer));
   }
 
@@ -177,6 +183,20 @@ final class WalletApi {
       exchange.respondProblem(problem);
     } else {
       exchange.sendResponse(200, Answer.class, answer);
+    }
+  }
+
+  /** Ignores other schemes, which belong to a proxy. */
+  static @Nullable Credential parseCredential(Exchange exchange) {
+    String header = exchange.findHeader("authorization");
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      return null;
+    }
+    try {
+      return Credential.parseToken(header.substring(BEARER.length()).strip());
+    } catch (IllegalArgumentException | MalformedException exception) {
+      throw new ApiException(
+          ProblemCode.UNAUTHORIZED, "invalid bearer token: " + exception.getMessage());
     }
   }
 

@@ -71,7 +71,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         byte[] payload = new byte[length - 1];
         input.readBytes(payload);
         Runnable event =
-            isEstablished && connection.isThrottled()
+            isEstablished && (connection.isThrottled() || loop.getEventLoop().inEventLoop())
                 ? () -> decodeAndHandleFrame(type, payload)
                 : decodeFrame(type, payload, isEstablished);
         enqueueEvent(event, length + FRAME_OVERHEAD_BYTES, isEstablished);
@@ -95,7 +95,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     discardSomeReadBytes();
   }
 
-  /** Runs on the core loop, so that the {@link PeerThrottle} is charged for the decoding too. */
+  /** Runs on the core loop, so that the sender is charged for the decoding too. */
   private void decodeAndHandleFrame(byte type, byte[] payload) {
     Runnable event;
     try {

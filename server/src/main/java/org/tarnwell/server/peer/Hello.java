@@ -12,10 +12,17 @@ import org.tarnwell.protocol.crypto.Signature;
  * @param signature by key, over the {@link Binding}
  */
 public record Hello(int version, PublicKey key, Signature signature) {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
-  /** Names both ends of a TLS session, so the signature is useless to a relay in between. */
+  /**
+   * The certificates make the signature useless to a relay that terminates TLS, and recipientKey to
+   * one that forwards the session to another operator than the one that was dialed.
+   */
   @Domain(122)
   public record Binding(
-      int version, boolean fromDialer, Hash senderCertificate, Hash recipientCertificate) {}
+      int version,
+      boolean fromDialer,
+      Hash senderCertificate,
+      Hash recipientCertificate,
+      PublicKey recipientKey) {}
 }

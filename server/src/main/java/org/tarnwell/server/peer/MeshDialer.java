@@ -10,8 +10,8 @@ import org.tarnwell.server.runtime.CoreLoop;
 
 /**
  * Dials each registered operator once, a few at a time, so that the first payment to a ledger does
- * not wait for three round trips and a TLS handshake. A failed dial is not repeated: that peer
- * dials when it starts, and a message dials on demand. Confined to the core loop.
+ * not wait for three round trips and a TLS handshake. A failed first dial is not repeated: that
+ * peer dials when it starts, and a message dials on demand. Confined to the core loop.
  */
 final class MeshDialer {
   /** Bounds the idle connections in a larger registry. */

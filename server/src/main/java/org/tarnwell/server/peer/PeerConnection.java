@@ -3,9 +3,11 @@ package org.tarnwell.server.peer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
@@ -31,7 +33,11 @@ final class PeerConnection {
 
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 15;
 
-  private static final int KEEPALIVE_IDLE_S = 20;
+  /**
+   * An idle connection sends a frame every second period. Middleboxes forget an idle path, and a
+   * frame, unlike a TCP keep-alive probe, is retransmitted until the user timeout.
+   */
+  private static final int IDLE_PERIOD_MS = 10_000;
 
   /** The kernel closes a connection whose sent data stays unacknowledged for this long. */
   private static final int USER_TIMEOUT_MS = 5000;
@@ -43,7 +49,11 @@ final class PeerConnection {
   private final EpollSocketChannel channel;
   private final FrameDecoder decoder;
   private final boolean dialer;
-  private final Future<?> handshakeTimeout;
+
+  /** The handshake's timeout, and then the timer of idle frames. */
+  private Future<?> timer;
+
+  private boolean wroteInPeriod;
 
   /** Known from the start to a dialer, and after a valid hello to a listener. */
   private @Nullable PeerLink link;
@@ -60,7 +70,7 @@ final class PeerConnection {
     this.link = dialedLink;
     this.dialer = dialedLink != null;
     this.decoder = new FrameDecoder(this, loop, channel);
-    this.handshakeTimeout =
+    this.timer =
         loop.scheduleEvent(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::closeConnection);
     channel.eventLoop().execute(this::initializeChannel);
     // Deferred, so that a link never changes state in the middle of one of its own methods.
@@ -74,10 +84,15 @@ final class PeerConnection {
     if (!channel.isOpen()) {
       return;
     }
-    // Middleboxes and tunnels forget an idle path, which would delay the next payment on it.
-    channel.config().setKeepAlive(true).setTcpKeepIdle(KEEPALIVE_IDLE_S).setTcpKeepIntvl(1);
+
     channel.config().setTcpUserTimeout(USER_TIMEOUT_MS).setWriteBufferWaterMark(WATER_MARK);
-    channel.pipeline().addLast(transport.getTls().createHandler(channel.alloc(), dialer), decoder);
+    SslHandler tls = transport.getTls().createHandler(channel.alloc(), dialer);
+    if (dialer) {
+      channel.pipeline().addLast(tls);
+    } else {
+      transport.getHandshakes().addTls(channel, tls);
+    }
+    channel.pipeline().addLast(decoder);
     channel.config().setAutoRead(true);
   }
 
@@ -105,7 +120,11 @@ final class PeerConnection {
   }
 
   void submitEvent(Runnable event) {
-    transport.getThrottle().submitEvent(this, event);
+    if (transport.getThrottle().isThrottling(this)) {
+      transport.getThrottle().addEvent(this, event);
+    } else {
+      transport.getScheduler().submitEvent(this, event);
+    }
   }
 
   boolean isWritable() {
@@ -123,6 +142,7 @@ final class PeerConnection {
 
   void writeFrame(byte[] frame) {
     if (isOpen()) {
+      wroteInPeriod = true;
       loop.writeMessage(channel, Unpooled.wrappedBuffer(frame));
     }
   }
@@ -133,7 +153,11 @@ final class PeerConnection {
     Signature signature =
         signer.signRecord(
             new Hello.Binding(
-                Hello.VERSION, dialer, transport.getTls().getCertificateHash(), remoteCertificate));
+                Hello.VERSION,
+                dialer,
+                transport.getTls().getCertificateHash(),
+                remoteCertificate,
+                getLink().getKey()));
     writeFrame(
         encodeFrame(
             HELLO,
@@ -142,7 +166,24 @@ final class PeerConnection {
   }
 
   void markEstablished() {
-    handshakeTimeout.cancel(false);
+    timer.cancel(false);
+    // A random phase spreads the frames of connections that were opened together.
+    scheduleIdleCheck(ThreadLocalRandom.current().nextInt(2 * IDLE_PERIOD_MS));
+  }
+
+  private void scheduleIdleCheck(int delayMs) {
+    timer =
+        loop.scheduleEvent(
+            delayMs,
+            TimeUnit.MILLISECONDS,
+            () -> {
+              if (wroteInPeriod) {
+                wroteInPeriod = false;
+              } else {
+                writeFrame(encodeFrame(PONG, new byte[0]));
+              }
+              scheduleIdleCheck(IDLE_PERIOD_MS);
+            });
   }
 
   void closeConnection() {
@@ -151,11 +192,13 @@ final class PeerConnection {
   }
 
   private void handleClose() {
-    handshakeTimeout.cancel(false);
+    timer.cancel(false);
     transport.removeUnauthenticated(this);
     transport.getThrottle().discardEvents(this);
     if (link != null) {
-      link.handleClose(this);
+      PeerLink closedLink = link;
+      // A peer's last frames precede the reset.
+      transport.getScheduler().runAfterEvents(this, () -> closedLink.handleClose(this));
     }
   }
 
@@ -185,7 +228,7 @@ final class PeerConnection {
   }
 
   /** Only a hello can be the first frame, and an invalid one closes the connection. */
-  private PeerLink getLink() {
+  PeerLink getLink() {
     return Objects.requireNonNull(link);
   }
 
@@ -228,9 +271,14 @@ final class PeerConnection {
     }
     Hello.Binding binding =
         new Hello.Binding(
-            Hello.VERSION, !dialer, remoteCertificate, transport.getTls().getCertificateHash());
+            Hello.VERSION,
+            !dialer,
+            remoteCertificate,
+            transport.getTls().getCertificateHash(),
+            transport.getSigner().getPublicKey());
     if (!transport.getVerifier().verifySignature(hello.key(), binding, hello.signature())) {
-      throw new MalformedException("hello of key=" + hello.key() + " has an invalid signature");
+      throw new MalformedException(
+          "hello of key=" + hello.key() + " is not signed for this node and session");
     }
     return claimed;
   }

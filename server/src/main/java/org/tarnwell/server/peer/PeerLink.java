@@ -3,9 +3,12 @@ package org.tarnwell.server.peer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.server.runtime.Sockets;
 
 /**
@@ -19,7 +22,8 @@ import org.tarnwell.server.runtime.Sockets;
 final class PeerLink {
   private static final int MAX_QUEUED_BYTES = 256 * 1024;
   private static final int MIN_BACKOFF_MS = 25;
-  private static final int MAX_BACKOFF_MS = 1000;
+  private static final int MAX_BACKOFF_MS = 400;
+  private static final int MAX_REDIAL_DELAY_MS = 30_000;
   private static final int PROBE_TIMEOUT_MS = 2000;
 
   private final PeerTransport transport;
@@ -32,10 +36,20 @@ final class PeerLink {
   private long queuedBytes;
   private int backoffMs = MIN_BACKOFF_MS;
   private boolean backingOff;
+  private boolean redialEnabled;
+  private @Nullable Future<?> redial;
+
+  /** The delay of the next dial that no message needs; 0 until the link was first established. */
+  private int redialDelayMs;
+
+  private long probeCount;
   private volatile boolean throttled;
 
   /** While set, later messages are dropped too, until the reset is reported. */
   private boolean dropping;
+
+  /** When the {@link PeerScheduler} next handles this peer's frames at once. */
+  long allowanceEndNanos = System.nanoTime();
 
   PeerLink(PeerTransport transport, int id) {
     this.transport = transport;
@@ -44,6 +58,27 @@ final class PeerLink {
 
   int getId() {
     return id;
+  }
+
+  PublicKey getKey() {
+    return Objects.requireNonNull(operator).key();
+  }
+
+  boolean hasOtherKey(PublicKey key) {
+    return operator != null && !operator.key().equals(key);
+  }
+
+  /** Ends the connections that a replaced key authenticated. */
+  void closeConnections() {
+    closeCandidate();
+    if (active != null) {
+      active.closeConnection();
+    }
+  }
+
+  /** From now on a lost connection to a participant is dialed again, even if no message waits. */
+  void enableRedial() {
+    redialEnabled = true;
   }
 
   boolean isConnected() {
@@ -148,17 +183,22 @@ final class PeerLink {
     boolean probing = candidate != null;
     closeCandidate();
     candidate = connection;
-    PeerConnection competitor = active != null ? active : dialing;
-    if (active != null && !probing) {
+    // A replacement keeps the deadline, so that a stream of connections cannot postpone it.
+    if (probing) {
+      return;
+    }
+    PeerConnection competitor = Objects.requireNonNull(active != null ? active : dialing);
+    if (active != null) {
       active.writeFrame(PeerConnection.encodeFrame(PeerConnection.PING, new byte[0]));
     }
+    long probe = ++probeCount;
     transport
         .getLoop()
         .runAfter(
             PROBE_TIMEOUT_MS,
             TimeUnit.MILLISECONDS,
             () -> {
-              if (candidate == connection && competitor != null) {
+              if (candidate != null && probe == probeCount) {
                 competitor.closeConnection();
               }
             });
@@ -207,6 +247,7 @@ final class PeerLink {
     closeCandidate();
     active = connection;
     backoffMs = MIN_BACKOFF_MS;
+    redialDelayMs = MIN_BACKOFF_MS;
     connection.markEstablished();
     if (!connection.isHelloSent()) {
       connection.sendHello();
@@ -234,6 +275,32 @@ final class PeerLink {
               });
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
     }
+    if (redialEnabled && redialDelayMs > 0 && !throttled) {
+      scheduleRedial();
+    }
+  }
+
+  private void scheduleRedial() {
+    if (redial != null) {
+      redial.cancel(false);
+    }
+    redial =
+        transport
+            .getLoop()
+            .scheduleEvent(
+                redialDelayMs,
+                TimeUnit.MILLISECONDS,
+                () -> {
+                  redialDelayMs =
+                      active != null
+                          ? redialDelayMs
+                          : Math.min(4 * redialDelayMs, MAX_REDIAL_DELAY_MS);
+                  if (backingOff) {
+                    scheduleRedial();
+                  } else {
+                    dialIfIdle();
+                  }
+                });
   }
 
   private void reportReset() {

@@ -1,14 +1,8 @@
 package org.tarnwell.server.peer;
 
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.RoundRobinQueue;
 
 /**
  * Shares a tenth of the core loop's time, round-robin, among the connections of all peers that take
@@ -29,35 +23,40 @@ final class PeerThrottle {
   private static final long MAX_DELAY_NANOS = 10_000_000_000L;
 
   private final CoreLoop loop;
-  private final SequencedMap<PeerConnection, Queue<Runnable>> queues = new LinkedHashMap<>();
+  private final PeerScheduler scheduler;
+  private final RoundRobinQueue<PeerConnection, Runnable> queues = new RoundRobinQueue<>();
   private long nextEventNanos = System.nanoTime();
   private boolean timerArmed;
 
-  PeerThrottle(CoreLoop loop) {
+  PeerThrottle(CoreLoop loop, PeerScheduler scheduler) {
     this.loop = loop;
+    this.scheduler = scheduler;
   }
 
-  /** Runs event now, unless connection is throttled or its earlier events still wait. */
-  void submitEvent(PeerConnection connection, Runnable event) {
-    if (!connection.isThrottled() && (queues.isEmpty() || !queues.containsKey(connection))) {
-      event.run();
-    } else if (connection.isOpen()) {
-      queues.computeIfAbsent(connection, _ -> new ArrayDeque<>()).add(event);
+  /** Returns whether connection is throttled, or its earlier events still wait. */
+  boolean isThrottling(PeerConnection connection) {
+    return connection.isThrottled() || queues.containsKey(connection);
+  }
+
+  void addEvent(PeerConnection connection, Runnable event) {
+    if (connection.isOpen()) {
+      // Frames from before the peer was throttled come first.
+      queues.addValue(connection, () -> scheduler.runAfterEvents(connection, event));
       armTimer();
     }
   }
 
   /** Runs the waiting events of every connection that is no longer throttled. */
   void releaseEvents() {
-    for (PeerConnection connection : List.copyOf(queues.keySet())) {
+    for (PeerConnection connection : queues.listKeys()) {
       if (!connection.isThrottled()) {
-        Objects.requireNonNull(queues.remove(connection)).forEach(Runnable::run);
+        queues.removeKey(connection).forEach(Runnable::run);
       }
     }
   }
 
   void discardEvents(PeerConnection connection) {
-    queues.remove(connection);
+    queues.removeKey(connection);
   }
 
   private void armTimer() {
@@ -72,11 +71,7 @@ final class PeerThrottle {
     long nowNanos = System.nanoTime();
     nextEventNanos = nowNanos + Math.max(nextEventNanos - nowNanos, -MAX_CREDIT_NANOS);
     while (!queues.isEmpty() && nextEventNanos - nowNanos <= 0) {
-      Map.Entry<PeerConnection, Queue<Runnable>> first = queues.pollFirstEntry();
-      Runnable event = first.getValue().remove();
-      if (!first.getValue().isEmpty()) {
-        queues.putLast(first.getKey(), first.getValue());
-      }
+      Runnable event = queues.removeNext();
       long startNanos = System.nanoTime();
       event.run();
       long costNanos = Math.max(MIN_COST_NANOS, System.nanoTime() - startNanos);

@@ -21,6 +21,7 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.HandshakeThrottle;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.Sockets;
 
@@ -54,6 +55,7 @@ public final class PeerTransport implements AutoCloseable {
       Map<Class<?>, Long> sentMessages,
       long sentBytes,
       long receivedMessages,
+      long deferredFrames,
       long resets,
       long rejections) {}
 
@@ -63,7 +65,9 @@ public final class PeerTransport implements AutoCloseable {
   private final Verifier verifier;
   private final Listener listener;
   private final MeshDialer meshDialer;
+  private final PeerScheduler scheduler;
   private final PeerThrottle throttle;
+  private final HandshakeThrottle handshakes = new HandshakeThrottle();
   private final PeerTls tls = new PeerTls();
   private final Map<Integer, PeerLink> linksById = new HashMap<>();
   private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
@@ -95,7 +99,8 @@ public final class PeerTransport implements AutoCloseable {
     this.verifier = verifier;
     this.listener = listener;
     this.meshDialer = new MeshDialer(loop);
-    this.throttle = new PeerThrottle(loop);
+    this.scheduler = new PeerScheduler(loop);
+    this.throttle = new PeerThrottle(loop, scheduler);
   }
 
   /** Returns the bound port. */
@@ -124,6 +129,10 @@ public final class PeerTransport implements AutoCloseable {
       ownId = operator.id();
     } else {
       PeerLink link = getLink(operator.id());
+      if (link.hasOtherKey(operator.key())) {
+        linksByKey.remove(link.getKey());
+        link.closeConnections();
+      }
       link.setOperator(operator);
       linksByKey.put(operator.key(), link);
     }
@@ -140,6 +149,7 @@ public final class PeerTransport implements AutoCloseable {
   /** Connects to a registered operator in the background, before any message needs it. */
   public void connectPeer(int peer) {
     if (peer != ownId) {
+      getLink(peer).enableRedial();
       meshDialer.addPeer(getLink(peer));
     }
   }
@@ -205,7 +215,14 @@ public final class PeerTransport implements AutoCloseable {
     int connected = (int) linksById.values().stream().filter(PeerLink::isConnected).count();
     Map<Class<?>, Long> sentCounts = new HashMap<>();
     sentMessages.forEach((type, count) -> sentCounts.put(type, count[0]));
-    return new Statistics(connected, sentCounts, sentBytes, receivedMessages, resets, rejections);
+    return new Statistics(
+        connected,
+        sentCounts,
+        sentBytes,
+        receivedMessages,
+        scheduler.getDeferredCount(),
+        resets,
+        rejections);
   }
 
   private PeerLink getLink(int peer) {
@@ -254,6 +271,14 @@ public final class PeerTransport implements AutoCloseable {
 
   CoreLoop getLoop() {
     return loop;
+  }
+
+  PeerScheduler getScheduler() {
+    return scheduler;
+  }
+
+  HandshakeThrottle getHandshakes() {
+    return handshakes;
   }
 
   PeerThrottle getThrottle() {

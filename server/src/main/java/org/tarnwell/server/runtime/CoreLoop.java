@@ -45,6 +45,7 @@ public final class CoreLoop implements AutoCloseable {
   private final List<BackgroundWork> backgroundWork = new ArrayList<>();
   private long minWakeIntervalNanos;
   private long lastWakeNanos = System.nanoTime();
+  private Runnable stopHandler = this::stopLoop;
   private volatile boolean stopped;
   private volatile @Nullable Throwable failure;
 
@@ -197,6 +198,16 @@ public final class CoreLoop implements AutoCloseable {
 
   public boolean isRunning() {
     return !stopped;
+  }
+
+  /** Replaces what {@link #requestStop} does. handler must call {@link #stopLoop} soon. */
+  public void setStopHandler(Runnable handler) {
+    stopHandler = handler;
+  }
+
+  /** Begins an orderly stop. Thread-safe. */
+  public void requestStop() {
+    postEvent(() -> stopHandler.run());
   }
 
   /** Thread-safe. No event runs afterwards. */

@@ -2,6 +2,7 @@ package org.tarnwell.server.runtime;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
@@ -26,7 +27,12 @@ public final class Log {
     writeLine("warning", event, null, detail);
   }
 
+  /** Omits the stack trace of an I/O failure, which is no bug. */
   public static void logError(String event, Throwable error) {
+    if (error instanceof UncheckedIOException failure) {
+      writeLine("error", event, null, String.valueOf(failure.getMessage()));
+      return;
+    }
     StringWriter trace = new StringWriter();
     error.printStackTrace(new PrintWriter(trace));
     writeLine("error", event, null, trace.toString());

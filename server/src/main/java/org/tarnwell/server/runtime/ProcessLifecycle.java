@@ -1,7 +1,10 @@
 package org.tarnwell.server.runtime;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a core loop to the process: SIGTERM stops it, and a failure halts the process. */
@@ -13,12 +16,42 @@ public final class ProcessLifecycle implements AutoCloseable {
   private volatile boolean terminating;
   private volatile @Nullable CoreLoop loop;
 
-  public ProcessLifecycle() {
+  /** Sets up a server, and passes each of its loops to runLoop. */
+  public interface Server {
+    void serveLoops(Function<CoreLoop, @Nullable Throwable> runLoop) throws IOException;
+  }
+
+  /** A fault of the configuration or the machine, for which a stack trace explains nothing. */
+  private static final class StartException extends IOException {
+    StartException(@Nullable String message) {
+      super(message);
+      setStackTrace(new StackTraceElement[0]);
+    }
+  }
+
+  /** Runs server until SIGTERM, or throws an exception that says why it cannot start. */
+  public static void runProcess(Server server) throws IOException {
+    try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
+      server.serveLoops(lifecycle::runLoop);
+    } catch (UncheckedIOException exception) {
+      throw new StartException(String.valueOf(exception.getMessage()));
+    } catch (LinkageError error) {
+      Throwable cause = error;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new StartException(
+          "cannot load a library: %s; native libraries are unpacked into directory=%s, which needs free space and must allow execution"
+              .formatted(cause, System.getProperty("java.io.tmpdir")));
+    }
+  }
+
+  private ProcessLifecycle() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopAndWait, "shutdown"));
   }
 
   /** Runs the loop until SIGTERM or a failure, and returns the failure if there is one. */
-  public @Nullable Throwable runLoop(CoreLoop next) {
+  private @Nullable Throwable runLoop(CoreLoop next) {
     loop = next;
     if (terminating) {
       next.stopLoop();
@@ -39,7 +72,7 @@ public final class ProcessLifecycle implements AutoCloseable {
     terminating = true;
     CoreLoop current = loop;
     if (current != null) {
-      current.stopLoop();
+      current.requestStop();
     }
     try {
       if (!closed.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

@@ -17,8 +17,11 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Opens TCP sockets, each on one thread of the given group. Call it on the core loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -28,17 +31,20 @@ public final class Sockets {
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 16, true);
 
   private static final int CONNECT_TIMEOUT_MS = 2500;
+  private static final int IPV6_PREFIX_BYTES = 8;
+
+  /** {@link java.net.URI} refuses the underscores that container and service names have. */
+  private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+|\\[[\\w:.%]+]):([0-9]{1,5})");
 
   private Sockets() {}
 
   /** Parses host:port, or a port alone for loopback, without resolving the host. */
   public static InetSocketAddress parseAddress(String text) {
-    String authority = text.contains(":") ? text : "127.0.0.1:" + text;
-    URI uri = URI.create("tcp://" + authority);
-    if (uri.getHost() == null || uri.getPort() < 0) {
+    Matcher parts = ADDRESS.matcher(text.contains(":") ? text : "127.0.0.1:" + text);
+    if (!parts.matches()) {
       throw new IllegalArgumentException("address=" + text + " must have the form host:port");
     }
-    return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
   /**
@@ -112,6 +118,17 @@ public final class Sockets {
 
   private static void connectChannel(Channel channel, InetSocketAddress address) {
     channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** Returns the address that limits apply to. One IPv6 host commonly controls a whole /64. */
+  public static InetAddress getClientAddress(EpollSocketChannel accepted) {
+    byte[] bytes = accepted.remoteAddress().getAddress().getAddress();
+    Arrays.fill(bytes, Math.min(IPV6_PREFIX_BYTES, bytes.length), bytes.length, (byte) 0);
+    try {
+      return InetAddress.getByAddress(bytes);
+    } catch (UnknownHostException exception) {
+      throw new IllegalStateException("address has length=" + bytes.length, exception);
+    }
   }
 
   /** Includes the bytes that wait in a TLS handler. */

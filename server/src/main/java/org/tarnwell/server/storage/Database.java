@@ -36,7 +36,8 @@ final class Database implements AutoCloseable {
 
   static {
     RocksDB.loadLibrary();
-    // On a small machine a flush or compaction must not take half the core from the commit path.
+    // On a small machine a compaction must not take half the core from the commit path. Flushes
+    // keep their priority, because writes stop while both spare write buffers wait for one.
     org.rocksdb.Env.getDefault().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
   }
 
@@ -157,6 +158,32 @@ final class Database implements AutoCloseable {
     return rocks.getLatestSequenceNumber() == 0;
   }
 
+  /**
+   * A restore creates new files or overwrites old ones. No user can set an inode number or a change
+   * time, and RocksDB never rewrites IDENTITY.
+   */
+  byte[] describeFiles() throws IOException {
+    Path identity = directory.resolve("IDENTITY");
+    return List.of(
+            Files.getAttribute(directory.resolve(SyncMarker.FILE_NAME), "unix:ino"),
+            Files.getAttribute(identity, "unix:ino"),
+            Files.getAttribute(identity, "unix:ctime"))
+        .toString()
+        .getBytes(StandardCharsets.US_ASCII);
+  }
+
+  long sumProperty(String name) {
+    try {
+      return rocks.getAggregatedLongProperty(name);
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  long getMemoryBytes() {
+    return sumProperty("rocksdb.size-all-mem-tables") + cache.getUsage();
+  }
+
   byte @Nullable [] readValue(byte[] key) {
     try {
       return rocks.get(getFamily(key), key);
@@ -242,7 +269,7 @@ final class Database implements AutoCloseable {
           directory, String.valueOf(exception.getMessage()), exception);
     }
     return new UncheckedIOException(
-        new IOException("store=" + directory + " failed: " + exception.getMessage(), exception));
+        "store=" + directory + " failed: " + exception.getMessage(), new IOException(exception));
   }
 
   @Override

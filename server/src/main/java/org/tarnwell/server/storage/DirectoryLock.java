@@ -4,25 +4,43 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** Exclusive use of a data directory. The kernel releases the lock when the process ends. */
 public final class DirectoryLock implements AutoCloseable {
+  /** Describes the process that holds the lock, and is deleted when another takes it. */
+  public static final String ENDPOINT_FILE = "admin.json";
+
+  private static final String LOCK_FILE = "lock";
+
+  private final Path directory;
   private final FileChannel channel;
 
   /** Creates the directory if it is absent. Throws if another instance holds the lock. */
   public DirectoryLock(Path directory) throws IOException {
-    Files.createDirectories(directory);
+    this.directory = Files.createDirectories(directory);
     channel =
         FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!acquireLock(channel)) {
       channel.close();
       throw new IOException(
           "data_directory="
               + directory
               + " is in use by another process; stop that process or configure a different directory");
+    }
+    Files.deleteIfExists(directory.resolve(ENDPOINT_FILE));
+  }
+
+  /** Returns whether a process holds directory. */
+  public static boolean isLocked(Path directory) throws IOException {
+    try (FileChannel probe =
+        FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
+      return !acquireLock(probe);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 
@@ -36,6 +54,8 @@ public final class DirectoryLock implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      Files.deleteIfExists(directory.resolve(ENDPOINT_FILE));
+    }
   }
 }

@@ -51,6 +51,12 @@ public final class RocksStore implements Store, AutoCloseable {
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("store-writer").factory());
+
+  /** A checkpoint links every file, which takes seconds in a large store and must delay no sync. */
+  private final ExecutorService checkpointer =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("store-checkpointer").factory());
+
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
   private List<Runnable> callbacks = new ArrayList<>();
@@ -76,6 +82,21 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Returns whether nothing has ever been written. */
   public boolean isEmpty() {
     return writes.isEmpty() && inFlight == null && database.isEmpty();
+  }
+
+  /** Returns a value that stays the same across restarts, and differs in any copy of the store. */
+  public byte[] describeFiles() throws IOException {
+    return database.describeFiles();
+  }
+
+  /** Returns the size of the table files, which a compaction may need once more. */
+  public long getTableBytes() {
+    return database.sumProperty("rocksdb.live-sst-files-size");
+  }
+
+  /** Returns the native memory of the write buffers and the cache. */
+  public long getMemoryBytes() {
+    return database.getMemoryBytes();
   }
 
   public LatencyHistogram getSyncLatency() {
@@ -194,7 +215,7 @@ public final class RocksStore implements Store, AutoCloseable {
   public void createCheckpoint(Path target, Consumer<@Nullable IOException> callback) {
     syncWrites(
         () ->
-            writer.execute(
+            checkpointer.execute(
                 () -> {
                   try {
                     database.createCheckpoint(target);
@@ -285,6 +306,7 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    checkpointer.close();
     database.close();
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -69,6 +70,7 @@ class PeerTransportTest {
     final LoopThread thread;
     volatile PeerTransport transport;
     volatile int port;
+    volatile Consumer<Integer> messageHook = _ -> {};
 
     TestPeer(int id) throws Exception {
       this.id = id;
@@ -133,6 +135,7 @@ class PeerTransportTest {
       receivedBySender
           .computeIfAbsent(peer, _ -> Collections.synchronizedList(new ArrayList<>()))
           .add(message);
+      messageHook.accept(peer);
       senders.add(peer);
       received.add(message);
     }
@@ -392,7 +395,11 @@ class PeerTransportTest {
     listener.addPeer(1, "127.0.0.1:" + dialer.port);
     dialer.addPeer(2, "127.0.0.1:" + listener.port);
     dialer.sendMessage(2, createMessage(2));
-    waitUntil("the dialer notices the wrong key", () -> dialer.getRejections() == 1);
+    waitUntil("the hello for another key is refused", () -> listener.getRejections() == 2);
+    waitUntil("the dialer is reset", () -> dialer.resets.get() == 2);
+    assertThat(
+            listener.thread.callOnLoop(() -> listener.transport.getStatistics().connectedPeers()))
+        .isZero();
     assertThat(listener.received).isEmpty();
   }
 
@@ -453,7 +460,8 @@ class PeerTransportTest {
                 version,
                 true,
                 client.transport.getTls().getCertificateHash(),
-                recipientCertificate));
+                recipientCertificate,
+                createSigner(0).getPublicKey()));
     byte[] frame =
         PeerConnection.encodeFrame(
             PeerConnection.HELLO,
@@ -476,8 +484,8 @@ class PeerTransportTest {
             PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, createMessage(9)));
     expectClose(faulty, server, _ -> message);
     expectClose(faulty, server, _ -> ByteBuffer.allocate(4).putInt(257).array());
-    expectClose(faulty, server, _ -> createHello(faulty, 1, Hash.ZERO, message));
-    expectClose(faulty, server, certificate -> createHello(faulty, 2, certificate, message));
+    expectClose(faulty, server, _ -> createHello(faulty, Hello.VERSION, Hash.ZERO, message));
+    expectClose(faulty, server, certificate -> createHello(faulty, 1, certificate, message));
     Random random = new Random(3);
     List<byte[]> suffixes =
         new ArrayList<>(
@@ -492,7 +500,8 @@ class PeerTransportTest {
       suffixes.add(PeerConnection.encodeFrame(PeerConnection.MESSAGE, payload));
     }
     for (byte[] suffix : suffixes) {
-      expectClose(faulty, server, certificate -> createHello(faulty, 1, certificate, suffix));
+      expectClose(
+          faulty, server, certificate -> createHello(faulty, Hello.VERSION, certificate, suffix));
     }
     try (Socket plain = new Socket("127.0.0.1", server.port)) {
       long rejections = server.getRejections();
@@ -503,5 +512,60 @@ class PeerTransportTest {
     waitUntil("the honest peer is still connected", () -> server.received.size() == 2);
     assertThat(server.received).containsExactly(createMessage(1), createMessage(2));
     assertThat(honest.resets.get()).isZero();
+  }
+
+  @Test
+  void lostConnectionIsDialedAgainWithoutAMessage() throws Exception {
+    TestPeer first = new TestPeer(0);
+    TestPeer stopped = new TestPeer(1);
+    introducePeers(first, stopped);
+    first.thread.runOnLoop(() -> first.transport.connectPeer(1));
+    waitUntil("the peers connect", () -> countConnections(first) == 1);
+    stopped.thread.close();
+    waitUntil("the close and a failed dial are reported", () -> first.resets.get() >= 2);
+    TestPeer restarted = new TestPeer(1);
+    introducePeers(first, restarted);
+    waitUntil("the peers connect again", () -> countConnections(restarted) == 1);
+  }
+
+  private static int countConnections(TestPeer peer) {
+    return peer.thread.callOnLoop(() -> peer.transport.getStatistics().connectedPeers());
+  }
+
+  @Test
+  void floodingParticipantDoesNotDelayAnotherAndLosesNothing() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer flooder = new TestPeer(1);
+    TestPeer other = new TestPeer(2);
+    for (TestPeer peer : List.of(flooder, other)) {
+      introducePeers(hub, peer);
+      peer.sendMessage(0, createMessage(0));
+    }
+    waitUntil("the peers connect", () -> hub.received.size() == 2);
+    int floodCount = 2000;
+    AtomicInteger countAtSend = new AtomicInteger();
+    AtomicInteger countAtReceipt = new AtomicInteger();
+    hub.messageHook =
+        peer -> {
+          if (peer == other.id) {
+            countAtReceipt.set(hub.getCount(flooder));
+            return;
+          }
+          LockSupport.parkNanos(1_000_000);
+          if (hub.getCount(flooder) == 100) {
+            countAtSend.set(100);
+            other.sendMessage(0, createMessage(1));
+          }
+        };
+    flooder.thread.runOnLoop(
+        () ->
+            IntStream.range(1, floodCount)
+                .forEach(index -> flooder.transport.sendMessage(0, createMessage(index))));
+    waitUntil("the flood is handled", () -> hub.getCount(flooder) == floodCount);
+    // In order of arrival it would follow the whole flood.
+    assertThat(countAtReceipt.get()).isBetween(countAtSend.get(), floodCount / 2);
+    assertThat(hub.receivedBySender.get(flooder.id))
+        .isEqualTo(
+            IntStream.range(0, floodCount).mapToObj(PeerTransportTest::createMessage).toList());
   }
 }

@@ -61,6 +61,15 @@ public final class LoopThread implements AutoCloseable {
     }
   }
 
+  public boolean isFinished() {
+    return finished.isDone();
+  }
+
+  /** Does what SIGTERM does. */
+  public void requestStop() {
+    loop.requestStop();
+  }
+
   public void runOnLoop(Runnable task) {
     callOnLoop(Executors.callable(task));
   }

@@ -1,4 +1,4 @@
 package org.tarnwell.server.http;
 
 /** The body of a successful {@code /health} or {@code /ready} response. */
-public record Health(long chainHeight) {}
+public record Liveness(long chainHeight) {}

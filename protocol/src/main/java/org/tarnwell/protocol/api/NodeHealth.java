@@ -1,0 +1,26 @@
+package org.tarnwell.protocol.api;
+
+import java.util.List;
+
+/**
+ * The body of a node's {@code /v1/status}. It is not signed.
+ *
+ * @param operator the node's registry id, or -1 before it is registered
+ * @param problems one sentence for each condition that needs the operator, with its fix
+ */
+public record NodeHealth(
+    int operator, long chainHeight, List<LedgerHealth> ledgers, List<String> problems) {
+  /**
+   * A ledger as one participant sees it.
+   *
+   * @param leader an operator id, or -1 while there is no leader
+   */
+  public record LedgerHealth(
+      int ledger,
+      int epoch,
+      Health health,
+      int leader,
+      int view,
+      int votingMemberCount,
+      long headroom) {}
+}

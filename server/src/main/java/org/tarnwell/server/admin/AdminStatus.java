@@ -1,0 +1,16 @@
+package org.tarnwell.server.admin;
+
+import java.util.List;
+import org.tarnwell.replication.host.NodeStatus;
+
+/**
+ * The body of a node's {@code /admin/v1/status}: its {@link NodeStatus}, and what its host
+ * observes.
+ *
+ * @param problems one sentence for each condition that needs the operator, with its fix
+ */
+public record AdminStatus(
+    int operator,
+    long chainHeight,
+    List<NodeStatus.ReplicaStatus> replicas,
+    List<String> problems) {}

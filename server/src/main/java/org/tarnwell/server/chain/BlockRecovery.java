@@ -1,0 +1,193 @@
+package org.tarnwell.server.chain;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.server.http.HttpClientConnection;
+import org.tarnwell.server.http.HttpConnector;
+import org.tarnwell.server.http.Liveness;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Log;
+
+/**
+ * Fetches from the nodes every block above the log's newest, before the chain signs another. One
+ * round asks all participants for their heights, and then downloads from those that are ahead
+ * (journal/chain-recovery.md). Confined to the core loop.
+ */
+final class BlockRecovery {
+  private static final int HEIGHT_TIMEOUT_MS = 2000;
+  private static final int PAGE_TIMEOUT_MS = 10_000;
+  private static final int RETRY_DELAY_MS = 250;
+  private static final int MAX_HEIGHT_BYTES = 1024;
+
+  private final CoreLoop loop;
+  private final HttpConnector connector;
+  private final BlockLog log;
+  private final boolean requiresAllNodes;
+  private final Runnable onRecovered;
+
+  /** The height that each operator last reported. */
+  private final Map<Integer, Long> heights = new HashMap<>();
+
+  private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
+  private long provenHeight;
+  private long roundStartHeight;
+  private int pendingCount;
+  private String status = "the chain is asking the nodes for newer blocks";
+
+  /** requiresAllNodes waits for unreachable participants too, since the log may be outdated. */
+  BlockRecovery(
+      CoreLoop loop,
+      HttpConnector connector,
+      BlockLog log,
+      boolean requiresAllNodes,
+      Runnable onRecovered) {
+    this.loop = loop;
+    this.connector = connector;
+    this.log = log;
+    this.requiresAllNodes = requiresAllNodes;
+    this.onRecovered = onRecovered;
+  }
+
+  /** Returns what the recovery waits for. */
+  String getStatus() {
+    return status;
+  }
+
+  void startRound() {
+    roundStartHeight = log.getHeight();
+    List<OperatorRecord> unsettled = listUnsettled();
+    pendingCount = unsettled.size() + 1;
+    for (OperatorRecord operator : unsettled) {
+      heights.remove(operator.id());
+      requestValue(
+          operator,
+          "/health",
+          Liveness.class,
+          MAX_HEIGHT_BYTES,
+          HEIGHT_TIMEOUT_MS,
+          health -> {
+            if (health != null) {
+              heights.put(operator.id(), health.chainHeight());
+              downloads.add(operator);
+            }
+            finishQuery();
+          });
+    }
+    finishQuery();
+  }
+
+  /** Returns the participants that may hold a block which the log lacks. */
+  private List<OperatorRecord> listUnsettled() {
+    return log.listParticipants().stream()
+        .filter(operator -> !operator.convicted())
+        .filter(operator -> heights.getOrDefault(operator.id(), Long.MAX_VALUE) > log.getHeight())
+        .toList();
+  }
+
+  private void finishQuery() {
+    if (--pendingCount == 0) {
+      downloadPage();
+    }
+  }
+
+  private void downloadPage() {
+    downloads.removeIf(operator -> heights.getOrDefault(operator.id(), 0L) <= log.getHeight());
+    if (downloads.isEmpty()) {
+      finishRound();
+      return;
+    }
+    long heightBefore = log.getHeight();
+    requestValue(
+        downloads.element(),
+        "/v1/blocks?from=" + (heightBefore + 1),
+        BlockPage.class,
+        HttpClientConnection.MAX_PAGE_BYTES,
+        PAGE_TIMEOUT_MS,
+        page -> {
+          if (page != null) {
+            applyBlocks(page.blocks());
+          }
+          if (log.getHeight() == heightBefore) {
+            downloads.remove();
+          }
+          downloadPage();
+        });
+  }
+
+  private void applyBlocks(List<SignedBlock> blocks) {
+    for (SignedBlock signed : blocks) {
+      if (!log.recoverBlock(signed)) {
+        if (log.isSignedByChain(signed)) {
+          provenHeight = Math.max(provenHeight, signed.block().height());
+        }
+        return;
+      }
+    }
+  }
+
+  private void finishRound() {
+    if (log.getHeight() > roundStartHeight) {
+      // The blocks can name further participants, and new addresses.
+      Log.logWarning(
+          "blocks_recovered", "from=" + (roundStartHeight + 1) + " to=" + log.getHeight());
+      startRound();
+      return;
+    }
+    List<Integer> unsettled = listUnsettled().stream().map(OperatorRecord::id).toList();
+    boolean hasGap = provenHeight > log.getHeight();
+    if (hasGap && (!requiresAllNodes || heights.keySet().containsAll(unsettled))) {
+      String reason =
+          ("the data directory ends at height=%d, but a node holds the signed block of"
+                  + " height=%d and none supplied the child of this directory's last block;"
+                  + " restore a newer backup with `tarnwell chain restore`")
+              .formatted(log.getHeight(), provenHeight);
+      loop.reportFailure(new UncheckedIOException(reason, new IOException(reason)));
+    } else if (!requiresAllNodes || unsettled.isEmpty()) {
+      onRecovered.run();
+    } else {
+      reportWaiting(unsettled);
+      loop.runAfter(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::startRound);
+    }
+  }
+
+  private void reportWaiting(List<Integer> operators) {
+    String next =
+        ("the data directory is empty or a copy, so the chain signs nothing above height=%d until"
+                + " the nodes of operators=%s have shown their newest blocks; start them, or, if"
+                + " they are gone for good or the network is new, create the file %s in the data"
+                + " directory and restart the chain")
+            .formatted(log.getHeight(), operators, ChainRuntime.SKIP_FILE);
+    if (!next.equals(status)) {
+      status = next;
+      Log.logWarning("chain_waiting_for_nodes", status);
+    }
+  }
+
+  /** callback runs as a later event, with null after any failure. */
+  private <T> void requestValue(
+      OperatorRecord operator,
+      String path,
+      Class<T> type,
+      int maxBytes,
+      int timeoutMs,
+      Consumer<@Nullable T> callback) {
+    HttpClientConnection connection = connector.createConnection(operator.apiUrl(), maxBytes);
+    connection.sendGet(
+        path,
+        timeoutMs,
+        response -> {
+          connection.close();
+          callback.accept(response.findValue(type));
+        });
+  }
+}

@@ -1,0 +1,142 @@
+package org.tarnwell.server.node;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.api.NodeHealth;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.chain.Reachability;
+import org.tarnwell.server.peer.PeerTransport;
+
+/** Turns a node's status and its host's observations into readiness and problems. */
+final class NodeCondition {
+  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(14);
+
+  /** The label values of the metric tarnwell_node_problem. */
+  enum Problem {
+    CHAIN_FORK,
+    CHAIN_UNREACHABLE,
+    API_UNREACHABLE,
+    PEER_UNREACHABLE,
+    CERTIFICATE_EXPIRY
+  }
+
+  private final NodeEvents node;
+  private final ChainFollower follower;
+  private final PeerTransport transport;
+  private final ReachabilityCheck reachability;
+  private final @Nullable Instant certificateExpiry;
+
+  /** Once set, an operator that registers later does not make this node unready. */
+  private boolean meshDialed;
+
+  NodeCondition(
+      NodeEvents node,
+      ChainFollower follower,
+      PeerTransport transport,
+      ReachabilityCheck reachability,
+      @Nullable Instant certificateExpiry) {
+    this.node = node;
+    this.follower = follower;
+    this.transport = transport;
+    this.reachability = reachability;
+    this.certificateExpiry = certificateExpiry;
+  }
+
+  Map<Problem, String> listProblems() {
+    Map<Problem, String> problems = new EnumMap<>(Problem.class);
+    if (follower.findFork() != null) {
+      problems.put(
+          Problem.CHAIN_FORK,
+          follower.findFork()
+              + "; the node ignores the chain until its operator restarts it from its newest data");
+    }
+    if (!follower.isConnected()) {
+      problems.put(
+          Problem.CHAIN_UNREACHABLE, "the chain does not answer; check chain_url and the chain");
+    }
+    Reachability observed = reachability.getReachability();
+    if (observed.apiFailure() != null) {
+      problems.put(
+          Problem.API_UNREACHABLE,
+          "the chain cannot reach %s; check that address, api_listen, api_tls and the firewall"
+              .formatted(observed.apiFailure()));
+    }
+    if (observed.peerFailure() != null) {
+      problems.put(
+          Problem.PEER_UNREACHABLE,
+          "the chain cannot reach %s; check that address, peer_listen and the firewall"
+              .formatted(observed.peerFailure()));
+    }
+    if (certificateExpiry != null
+        && Instant.now().plus(CERTIFICATE_NOTICE).isAfter(certificateExpiry)) {
+      problems.put(
+          Problem.CERTIFICATE_EXPIRY,
+          "the certificate of api_tls is valid until %s; renew it and restart the node"
+              .formatted(certificateExpiry));
+    }
+    return problems;
+  }
+
+  /** Returns why the node is not ready, or null. */
+  @Nullable String findUnreadyReason() {
+    NodeStatus status = node.getStatus();
+    if (status.chainHeight() == 0) {
+      return "no block has been received from the chain";
+    }
+    if (follower.findFork() != null) {
+      return follower.findFork();
+    }
+    if (!meshDialed && transport.getPendingDialCount() > 0) {
+      return "still dialing peerCount=" + transport.getPendingDialCount();
+    }
+    meshDialed = true;
+    for (NodeStatus.ReplicaStatus replica : status.replicas()) {
+      if (replica.role() == NodeStatus.Role.OPERATOR || replica.leader() == status.operator()) {
+        if (replica.health() == Health.STALLED) {
+          return "ledger=%d is stalled with voting_member_count=%d"
+              .formatted(replica.ledger(), replica.votingMemberCount());
+        }
+        if (replica.phase() == NodeStatus.Phase.SYNCING) {
+          return "this node is syncing ledger=" + replica.ledger();
+        }
+      }
+    }
+    return null;
+  }
+
+  AdminStatus createAdminStatus() {
+    NodeStatus status = node.getStatus();
+    return new AdminStatus(
+        status.operator(),
+        status.chainHeight(),
+        status.replicas(),
+        List.copyOf(listProblems().values()));
+  }
+
+  NodeHealth createPublicStatus() {
+    AdminStatus status = createAdminStatus();
+    return new NodeHealth(
+        status.operator(),
+        status.chainHeight(),
+        status.replicas().stream()
+            .map(
+                replica ->
+                    new NodeHealth.LedgerHealth(
+                        replica.ledger(),
+                        replica.epoch(),
+                        replica.health(),
+                        replica.leader(),
+                        replica.view(),
+                        replica.votingMemberCount(),
+                        replica.totals().getHeadroom()))
+            .toList(),
+        status.problems());
+  }
+}

@@ -1,0 +1,152 @@
+package org.tarnwell.server.node;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeQueries.ReadAccess;
+
+/**
+ * Passes a call to the node, and its answer back, only if its credential allows that (docs/api.md,
+ * journal/read-authorization.md). Confined to the core loop.
+ */
+final class ReadAuthorizer {
+  /** One text for every cause, so that it reveals neither a wallet's existence nor its keys. */
+  private static final Answer DENIED =
+      Answer.Problem.createProblem(
+          ProblemCode.UNAUTHORIZED,
+          "this call needs a credential, signed for this ledger and node by a key that may read its"
+              + " answer; see Credentials in docs/api.md");
+
+  private static final Answer NO_PAYMENT =
+      Answer.Problem.createProblem(
+          ProblemCode.NOT_FOUND, "this node holds no transfer that matches the credential");
+  private static final Answer NO_STATE =
+      Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "this node is syncing");
+
+  private final NodeEvents node;
+  private final CredentialCache credentials;
+  private int ownId = -1;
+
+  ReadAuthorizer(NodeEvents node, CredentialCache credentials) {
+    this.node = node;
+    this.credentials = credentials;
+  }
+
+  void handleCall(LedgerCall call, Consumer<Answer> reply) {
+    if (call.credential() == null) {
+      node.onCall(call, reply);
+      return;
+    } // TRANSITION
+    switch (call.call()) {
+      case Call.Submit _, Call.GetHead _ -> node.onCall(call, reply);
+      case Call.Read read -> readWallet(call, read.wallet(), reply);
+      case Call.Watch watch -> readWallet(call, watch.wallet(), reply);
+      case Call.GetOutcome _ when call.credential() instanceof Credential.Payment ->
+          node.onCall(
+              call,
+              answer ->
+                  reply.accept(
+                      isOwnPayment(call, answer)
+                              || (answer instanceof Answer.Problem problem
+                                  && problem.code() != ProblemCode.NOT_FOUND)
+                          ? answer
+                          : NO_PAYMENT));
+      case Call.GetOutcome get -> readWallet(call, get.wallet(), reply);
+      case Call.GetCredit _ -> readCredit(call, reply);
+      case Call.GetUpdates _ ->
+          readWithKey(
+              call,
+              key -> node.getQueries().isAuditor(key) ? ReadAccess.GRANTED : ReadAccess.DENIED,
+              reply);
+    }
+  }
+
+  private void readCredit(LedgerCall call, Consumer<Answer> reply) {
+    if (!(call.credential() instanceof Credential.Payment)) {
+      reply.accept(DENIED);
+      return;
+    }
+    node.onCall(
+        call,
+        answer -> {
+          // A refusal names only the channel message and the reason.
+          boolean isPublic =
+              answer instanceof Answer.Problem
+                  || (answer instanceof Answer.Outcome outcome
+                      && outcome.proof().result() instanceof Result.Refusal);
+          reply.accept(isPublic || isOwnPayment(call, answer) ? answer : DENIED);
+        });
+  }
+
+  private static boolean isOwnPayment(LedgerCall call, Answer answer) {
+    return answer instanceof Answer.Outcome outcome
+        && Objects.requireNonNull(call.credential())
+            .equals(Credential.Payment.findCredential(call.ledger(), outcome.proof().result()));
+  }
+
+  private void readWallet(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+    readWithKey(call, key -> node.getQueries().getReadAccess(call.ledger(), wallet, key), reply);
+  }
+
+  /** Asks policy again for the answer, so that a revocation also ends the calls that wait. */
+  private void readWithKey(
+      LedgerCall call, Function<PublicKey, ReadAccess> policy, Consumer<Answer> reply) {
+    if (!(call.credential() instanceof Credential.Reader reader)) {
+      reply.accept(DENIED);
+      return;
+    }
+    Answer refusal = findRefusal(reader);
+    if (refusal != null || policy.apply(reader.key()) == ReadAccess.DENIED) {
+      reply.accept(Objects.requireNonNullElse(refusal, DENIED));
+      return;
+    }
+    credentials.verifyCheck(
+        reader.createCheck(call.ledger()),
+        isValid -> {
+          if (isValid) {
+            node.onCall(
+                call, answer -> reply.accept(filterAnswer(answer, policy.apply(reader.key()))));
+          } else {
+            reply.accept(DENIED);
+          }
+        });
+  }
+
+  private static Answer filterAnswer(Answer answer, ReadAccess access) {
+    return switch (access) {
+      case GRANTED -> answer;
+      case DENIED -> DENIED;
+      case UNKNOWN -> answer instanceof Answer.Problem ? answer : NO_STATE;
+    };
+  }
+
+  private @Nullable Answer findRefusal(Credential.Reader reader) {
+    if (ownId < 0) {
+      ownId = node.getStatus().operator();
+    }
+    if (ownId < 0) {
+      return NO_STATE;
+    }
+    if (reader.node() != ownId) {
+      return DENIED;
+    }
+    long height = node.getChainHeight();
+    if (reader.expiry() >= height
+        && reader.expiry() <= height + Credential.Reader.MAX_LIFETIME_BLOCKS) {
+      return null;
+    }
+    return Answer.Problem.createProblem(
+        reader.expiry() < height ? ProblemCode.EXPIRED : ProblemCode.EXPIRY_TOO_FAR,
+        "the credential has expiry=%d; expected %d..%d"
+            .formatted(reader.expiry(), height, height + Credential.Reader.MAX_LIFETIME_BLOCKS));
+  }
+}

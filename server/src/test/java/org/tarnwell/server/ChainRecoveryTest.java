@@ -1,0 +1,172 @@
+package org.tarnwell.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.admin.AdminEndpoint;
+import org.tarnwell.server.admin.AdminListeners;
+import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.http.Liveness;
+import org.tarnwell.server.testing.LoopThread;
+
+class ChainRecoveryTest {
+  @TempDir Path directory;
+  private ServerFixture fixture;
+  private Path data;
+  private Path copy;
+  private List<SignedBlock> blocks;
+  private HttpServer lastNode;
+
+  /** Leaves the chain stopped, and a checkpoint of its store that is at least 20 blocks old. */
+  @BeforeEach
+  void runChain() throws Exception {
+    fixture = new ServerFixture(directory, 5);
+    data = directory.resolve("chain-data");
+    fixture.startNode();
+    blocks = fixture.node.blocks;
+    LoopThread chain = fixture.startChain();
+    waitUntil("blocks arrive", () -> blocks.size() > 3);
+    AdminEndpoint admin = AdminEndpoint.findEndpoint(data);
+    HttpResponse<byte[]> response =
+        fixture.sendRequest(
+            URI.create(admin.url()).getPort(),
+            "POST",
+            "/admin/v1/checkpoints",
+            new byte[0],
+            "authorization",
+            "Bearer " + admin.token());
+    String checkpoint =
+        Json.readValue(AdminListeners.Checkpoint.class, response.body()).directory();
+    copy = Files.move(AdminEndpoint.resolveCheckpoint(data, checkpoint), directory.resolve("copy"));
+    long height = readChainHeight();
+    waitUntil("the copy is outdated", () -> blocks.size() > height + 20);
+    fixture.stopServer(chain);
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    if (lastNode != null) {
+      lastNode.stop(0);
+    }
+    fixture.close();
+  }
+
+  private long readChainHeight() throws Exception {
+    return Json.readValue(Liveness.class, fixture.sendGet(fixture.chainPort, "/health").body())
+        .chainHeight();
+  }
+
+  private void replaceDirectory(boolean hasCopy) throws IOException {
+    Files.move(data, directory.resolve("lost"));
+    Files.createDirectory(data);
+    if (hasCopy) {
+      Files.move(copy, data.resolve("store"));
+    }
+  }
+
+  /** Answers for operator 3, with a height and no blocks. */
+  private void startLastNode(long height) throws IOException {
+    lastNode = HttpServer.create(new InetSocketAddress("127.0.0.1", fixture.lastApiPort), 0);
+    byte[] body = Encoding.encodeValue(Liveness.class, new Liveness(height));
+    lastNode.createContext(
+        "/health",
+        exchange -> {
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    lastNode.start();
+  }
+
+  private void waitForOperators(String operators) {
+    waitUntil(
+        "the chain waits for " + operators,
+        () -> ServerFixture.readPath(fixture.chainPort, "/ready").contains(operators));
+  }
+
+  private void requireOneGrowingHistory() {
+    int expectedHeight = blocks.size() + 5;
+    waitUntil("the chain grows", () -> blocks.size() >= expectedHeight);
+    for (int index = 1; index < expectedHeight; index++) {
+      assertThat(blocks.get(index).block().parent())
+          .isEqualTo(Hashing.hashRecord(blocks.get(index - 1).block()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyOrEmptyDirectoryRecoversAndWaitsForEveryNode(boolean hasCopy) throws Exception {
+    replaceDirectory(hasCopy);
+    LoopThread chain = fixture.launchChain();
+    waitForOperators("operators=[3]");
+    // A restart must not turn a partly recovered store into a trusted one.
+    fixture.stopServer(chain);
+    fixture.launchChain();
+    waitForOperators("operators=[3]");
+    assertThat(readChainHeight()).isEqualTo(blocks.size());
+    assertThat(fixture.sendGet(fixture.chainPort, "/v1/chain").statusCode()).isEqualTo(503);
+    startLastNode(0);
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void skipFileLiftsTheWaitOnce() throws Exception {
+    replaceDirectory(true);
+    Path skipFile = Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    fixture.startChain();
+    requireOneGrowingHistory();
+    assertThat(skipFile).doesNotExist();
+  }
+
+  @Test
+  void originalDirectoryWaitsNeitherForAnAbsentNodeNorForAnUnprovenHeight() throws Exception {
+    fixture.stopServer(fixture.startChain());
+    startLastNode(1_000_000);
+    fixture.startChain();
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void copyOverTheOriginalFilesIsDetected() throws Exception {
+    Path identity = data.resolve("store/IDENTITY");
+    Files.write(identity, Files.readAllBytes(identity));
+    fixture.launchChain();
+    waitForOperators("operators=[3]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesToRunWhenNoNodeKeepsTheMissingBlocks(boolean hasSkipFile) throws Exception {
+    replaceDirectory(true);
+    fixture.node.oldestKeptHeight = blocks.size() - 2;
+    if (hasSkipFile) {
+      ChainServer.markNewNetwork(data);
+    } else {
+      startLastNode(0);
+    }
+    LoopThread chain = fixture.launchChain();
+    waitUntil("the chain exits", chain::isFinished);
+    assertThatThrownBy(() -> fixture.stopServer(chain))
+        .rootCause()
+        .hasMessageContaining("restore a newer backup");
+  }
+}
