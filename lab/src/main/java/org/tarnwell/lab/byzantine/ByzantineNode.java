@@ -1,5 +1,6 @@
 package org.tarnwell.lab.byzantine;
 
+import org.tarnwell.ledger.Ledger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -44,7 +45,7 @@ public final class ByzantineNode implements NodeEvents {
             new VoteAttack(context),
             new ReportAttack(context),
             new TagAttack(context),
-            new MutationAttack(context),
+            
             new ClaimCrash(context, exit));
   }
 
@@ -54,6 +55,11 @@ public final class ByzantineNode implements NodeEvents {
     } else if (context.behaviors.add(behavior) && started) {
       attacks.forEach(Attack::advanceAttack);
     }
+  }
+
+  /** Returns a copy of the state at the node's head of ledger, or null if it has none. */
+  public @Nullable Ledger copyLedger(int ledger) {
+    return node.copyLedger(ledger);
   }
 
   public void setCollusion(Collusion collusion) {

@@ -1,5 +1,9 @@
 package org.tarnwell.lab.simulator;
 
+import java.util.function.IntPredicate;
+import java.util.Set;
+import org.tarnwell.lab.simulator.coalition.Strategy;
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,8 +32,7 @@ final class RandomAttacks {
           Behavior.CENSOR,
           Behavior.WITHHOLD_OUTBOUND,
           Behavior.SERVE_STALE,
-          Behavior.CORRUPT_TAGS,
-          Behavior.MUTATE_MESSAGES);
+          Behavior.CORRUPT_TAGS);
   private static final List<Behavior> MEMBER_BEHAVIORS =
       List.of(
           Behavior.DOUBLE_VOTE,
@@ -37,10 +40,11 @@ final class RandomAttacks {
           Behavior.FALSE_REPORT,
           Behavior.WITHHOLD_REVEAL,
           Behavior.WITHHOLD_VOTES,
-          Behavior.CORRUPT_TAGS,
-          Behavior.MUTATE_MESSAGES);
+          Behavior.CORRUPT_TAGS);
 
-  /** An operator and three members must remain for the network to staff any quorum. */
+  private static final List<Behavior> REPORT_BEHAVIORS = List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL);
+
+/** An operator and three members must remain for the network to staff any quorum. */
   private static final int MIN_HONEST_OPERATORS = 4;
 
   private final Simulation simulation;
@@ -73,6 +77,33 @@ final class RandomAttacks {
       default -> loseDiskInTakeover(epoch);
     }
     simulation.getTraffic().scheduleBurst(ledger);
+  }
+
+  /**
+   * Forms a coalition of a minority of the ledger's members, often with its operator, and sometimes
+   * with a node that waits for a draw. It may also use the named behaviors of a lying member.
+   */
+  void startCoalition(int ledger, double spanBlocks) {
+    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    int minority = epoch.members().size() / 2;
+    List<Integer> candidates = new ArrayList<>(shuffleMembers(epoch).subList(0, random.nextInt(3) == 0 ? random.nextInt(minority + 1) : minority));
+    if (candidates.isEmpty() || random.nextInt(3) != 0) {
+      candidates.addFirst(epoch.operator());
+    }
+    if (random.nextInt(4) == 0) {
+      candidates.add(random.nextInt(world.getLedgerCount()));
+    }
+    IntPredicate isTarget = random.nextInt(8) == 0 ? _ -> true : target -> target == ledger;
+    List<Behavior> behaviors = random.nextBoolean() ? List.of() : REPORT_BEHAVIORS.stream().filter(_ -> random.nextBoolean()).toList();
+    Set<Integer> nodes = new TreeSet<>();
+    for (int node : candidates) {
+      if (canLoseOperator() && simulation.getModel().canCorrupt(node, ledger) && nodes.add(node)) {
+        faults.corruptNode(node, behaviors, isTarget);
+      }
+    }
+    if (!nodes.isEmpty()) {
+      simulation.startCoalition(nodes, isTarget, Strategy.drawStrategy(random, world.getLoop().getTimeMicros(), spanBlocks));
+    }
   }
 
   /** Returns how much longer the faults must stay in force for the attacks to play out. */
@@ -353,7 +384,7 @@ final class RandomAttacks {
   }
 
   private void corruptNode(int node, List<Behavior> behaviors, EpochRecord epoch) {
-    if (canLoseOperator() && simulation.getModel().hasHonestPeerInEveryQuorum(node)) {
+    if (canLoseOperator() && simulation.getModel().canCorrupt(node, epoch.ledger())) {
       boolean everySeat = random.nextInt(4) == 0;
       faults.corruptNode(node, behaviors, ledger -> everySeat || ledger == epoch.ledger());
     }

@@ -53,6 +53,9 @@ final class RandomFaults {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + RECOVERY_BLOCKS;
     }
+    if (isFirstRound && random.nextBoolean()) {
+      return scheduleCoalition();
+    }
     int attackCount = random.nextInt(5) == 0 ? random.nextInt(3) : 1;
     for (int count = 0; count < attackCount; count++) {
       scheduleOnLedger(spanBlocks / 2, attacks::startAttack);
@@ -62,6 +65,17 @@ final class RandomFaults {
       scheduleOnLedger(spanBlocks, this::startFault);
     }
     return spanBlocks + random.nextDouble(2, 6);
+  }
+
+  /** A coalition needs time to outlast the members' timers, and often meets no other fault. */
+  private double scheduleCoalition() {
+    double spanBlocks = random.nextDouble(6, 24);
+    scheduleOnLedger(2, ledger -> attacks.startCoalition(ledger, spanBlocks / 2));
+    simulation.getTraffic().scheduleOperations((int) (3 * spanBlocks), spanBlocks);
+    for (int count = random.nextBoolean() ? 0 : random.nextInt(1, 5); count > 0; count--) {
+      scheduleOnLedger(spanBlocks, this::startFault);
+    }
+    return spanBlocks;
   }
 
   /** Starts fault in the middle of a burst of traffic, so that it meets updates in flight. */

@@ -22,13 +22,12 @@ public final class SeedRunner {
   /**
    * The result of all seeds.
    *
-   * @param safetyOnlySeedCount the seeds that left the fault model, see {@link
-   *     Simulation#hasConvictedQuorum}
+   * @param capturedSeedCount the seeds in which ledger 0, the main target, lost its honest majority
    * @param hardCases the number of seeds that reached each case
    */
   public record Summary(
       int seedCount,
-      int safetyOnlySeedCount,
+      int capturedSeedCount,
       List<Failure> failures,
       Map<String, Integer> hardCases,
       double cpuMsPerSeed) {}
@@ -38,7 +37,7 @@ public final class SeedRunner {
   private final int maxFailures;
   private final Consumer<Failure> failureListener;
   private int seedCount;
-  private final AtomicInteger safetyOnlySeedCount = new AtomicInteger();
+  private final AtomicInteger capturedSeedCount = new AtomicInteger();
   private long cpuNanos;
 
   /** No seed starts after maxFailures failures. */
@@ -78,8 +77,8 @@ public final class SeedRunner {
       Simulation simulation = Simulation.createSimulation(seed);
       reachedCases = simulation.getReachedCases();
       simulation.runRandomFaults();
-      if (simulation.hasConvictedQuorum()) {
-        safetyOnlySeedCount.incrementAndGet();
+      if (simulation.getModel().isCaptured(0)) {
+        capturedSeedCount.incrementAndGet();
       }
     } catch (InvariantViolation violation) {
       failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
@@ -111,7 +110,7 @@ public final class SeedRunner {
   private synchronized Summary createSummary() {
     return new Summary(
         seedCount,
-        safetyOnlySeedCount.get(),
+        capturedSeedCount.get(),
         List.copyOf(failures),
         hardCases,
         cpuNanos / 1e6 / seedCount);

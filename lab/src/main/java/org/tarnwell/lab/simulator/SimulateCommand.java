@@ -78,10 +78,10 @@ public final class SimulateCommand implements Callable<Integer> {
                   System.out.printf("  %-28s %d%n", name.toLowerCase(Locale.ROOT), seeds));
       System.out.printf(
           Locale.ROOT,
-          "%d seeds, %d failed, %d checked for safety only, %.0f ms of CPU per seed%n",
+          "%d seeds, %d failed, %d captured the main ledger, %.0f ms of CPU per seed%n",
           summary.seedCount(),
           summary.failures().size(),
-          summary.safetyOnlySeedCount(),
+          summary.capturedSeedCount(),
           summary.cpuMsPerSeed());
     }
     return summary.failures().isEmpty() ? 0 : 1;

@@ -1,5 +1,9 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.lab.simulator.coalition.Coalition;
+import java.util.Collection;
+import java.util.function.IntPredicate;
+import org.tarnwell.lab.simulator.coalition.Strategy;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Objects;
@@ -7,7 +11,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
@@ -23,7 +26,6 @@ import org.tarnwell.lab.simulator.traffic.OperatorJoin;
 import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
-import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
@@ -35,8 +37,8 @@ import org.tarnwell.replication.host.NodeStatus;
  * {@link InvariantViolation} from the method that advances time.
  */
 public final class Simulation {
-  /** Several takeovers with the longest report window fit in this time. */
-  private static final int LIVENESS_TIMEOUT_BLOCKS = 60;
+  /** A coalition can stall every quorum that seats it, so this allows for a long run of such draws. */
+  private static final int LIVENESS_TIMEOUT_BLOCKS = 200;
 
   private static final double POLL_INTERVAL_BLOCKS = 0.125;
 
@@ -128,6 +130,13 @@ public final class Simulation {
     world.getNodes().forEach(SimulatedNode::startNode);
   }
 
+  /** Makes nodes Byzantine on the ledgers that isTarget accepts. */
+  public Coalition startCoalition(Collection<Integer> nodes, IntPredicate isTarget, Strategy strategy) {
+    Coalition coalition = new Coalition(world, model, accounts, nodes, isTarget, strategy);
+    coalition.startCoalition();
+    return coalition;
+  }
+
   public void startJoin() {
     join = new OperatorJoin(world, wallets, invariants.getLinearHistory());
     world.getObservers().add(join);
@@ -200,30 +209,12 @@ public final class Simulation {
     }
   }
 
-  /**
-   * Returns whether a draw has seated only nodes that were then convicted elsewhere. Such a quorum
-   * has no honest majority and no claimant, so the run's liveness cannot be checked.
-   */
-  public boolean hasConvictedQuorum() {
-    ChainReader chain = world.getChain().getReader();
-    return IntStream.range(0, world.getChainLedgerCount())
-        .anyMatch(
-            ledger ->
-                world.getChain().getLedger(ledger).takeover() != null
-                    && world.getChain().getCurrentEpoch(ledger).members().stream()
-                        .allMatch(
-                            seat ->
-                                Objects.requireNonNull(chain.findOperator(seat.operator()))
-                                    .convicted()));
-  }
 
   private @Nullable String findPendingWork() {
-    if (hasConvictedQuorum()) {
-      return null;
-    }
+    
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       LedgerRecord record = world.getChain().getLedger(ledger);
-      if (record.takeover() != null) {
+      if (record.takeover() != null && !model.isCaptured(ledger)) {
         return "the takeover of ledger=" + ledger + " " + record.takeover();
       }
     }
@@ -249,8 +240,7 @@ public final class Simulation {
       for (NodeStatus.ReplicaStatus replica : status.replicas()) {
         EpochRecord epoch = world.getChain().getCurrentEpoch(replica.ledger());
         boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
-        if (seated
-            && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
+        if (seated && !model.isCaptured(replica.ledger()) && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
           return "replica of node=" + node.getId() + " " + replica;
         }
       }

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.lab.simulator.coalition.RecordMutator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;

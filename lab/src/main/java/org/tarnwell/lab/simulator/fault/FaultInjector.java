@@ -213,19 +213,19 @@ public final class FaultInjector implements SimulationObserver {
   /** Makes node Byzantine, as a member only on the ledgers that isTarget accepts. */
   public void corruptNode(int node, Collection<Behavior> behaviors, IntPredicate isTarget) {
     world.logEvent("fault", "corrupt node=" + node + " behaviors=" + behaviors);
-    model.markByzantine(node);
+    model.markByzantine(node, isTarget);
     world
         .getNode(node)
         .setCollusion(
             new Collusion() {
               @Override
               public boolean isCorruptSeat(EpochRecord epoch) {
-                return isTarget.test(epoch.ledger()) && model.grantCorruptSeat(node, epoch);
+                return isTarget.test(epoch.ledger());
               }
 
               @Override
               public boolean isAccomplice(EpochRecord epoch, int member) {
-                return model.isByzantine(member) && model.grantCorruptSeat(member, epoch);
+                return model.isCorruptSeat(member, epoch);
               }
 
               @Override

@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator.fault;
 
+import java.util.function.IntPredicate;
+import java.util.Objects;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,9 +18,9 @@ import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 
 /**
- * Keeps a run within the fault model under which the promises hold. In each epoch, members that are
- * Byzantine, have lost their disk or are gone for good form a minority. Operators are unrestricted.
- * A node misbehaves only in the seats that it is granted, so a rotation cannot exceed the minority.
+ * Tracks which ledgers the promises cover. A ledger is covered until, in one of its epochs, the
+ * members that are Byzantine, have lost their disk or are gone for good form a majority. No fault
+ * is injected that would cause that at once, but nothing keeps a draw from causing it.
  */
 public final class FaultModel implements SimulationObserver {
   /** How long after its restart a node with a lost disk may still be named by a new epoch. */
@@ -29,8 +32,7 @@ public final class FaultModel implements SimulationObserver {
 
   private static final class EpochFaults {
     private final BitSet faulty = new BitSet();
-    private final BitSet corrupt = new BitSet();
-    private final BitSet refused = new BitSet();
+    
 
     /** Whether any faulty member is worse than absent. */
     private boolean untrusted;
@@ -39,6 +41,9 @@ public final class FaultModel implements SimulationObserver {
   private final World world;
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
+  private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
+  private final BitSet capturedLedgers = new BitSet();
+  private final BitSet exposedNodes = new BitSet();
   private final BitSet terminatedNodes = new BitSet();
   private final BitSet rolledBackNodes = new BitSet();
   private final BitSet impairedNodes = new BitSet();
@@ -54,21 +59,39 @@ public final class FaultModel implements SimulationObserver {
     return byzantineNodes.get(node);
   }
 
-  public void markByzantine(int node) {
+  /** Makes node Byzantine, as a member on the ledgers that isTarget accepts. */
+  public void markByzantine(int node, IntPredicate isTarget) {
     byzantineNodes.set(node);
+    targetsByNode.merge(node, isTarget, IntPredicate::or);
+    listSeats(node).stream().filter(epoch -> isCorruptSeat(node, epoch)).forEach(epoch -> chargeFault(node, epoch, true));
   }
+
+  /** Returns whether a quorum of ledger has lost its honest majority, which voids its promises. */
+  public boolean isCaptured(int ledger) {
+    return ledger >= 0 && capturedLedgers.get(ledger);
+  }
+
+  public int countCapturedLedgers() {
+    return capturedLedgers.cardinality();
+  }
+
+  /** Returns whether node has taken part in a captured ledger, whose majority can frame it. */
+  public boolean isExposed(int node) {
+    return exposedNodes.get(node);
+  }
+
 
   public boolean isTerminated(int node) {
     return terminatedNodes.get(node);
   }
 
   public boolean mayLoseStake(int node) {
-    return isByzantine(node) || isTerminated(node);
+    return isByzantine(node) || isTerminated(node) || isExposed(node);
   }
 
   /** Returns the number of operators that are Byzantine or gone for good. */
   public int countLostOperators() {
-    return (int) IntStream.range(0, world.getNodes().size()).filter(this::mayLoseStake).count();
+    return (int) IntStream.range(0, world.getNodes().size()).filter(node -> isByzantine(node) || isTerminated(node)).count();
   }
 
   /** Returns whether a fault has ever touched the process, disk or links of node. */
@@ -107,45 +130,28 @@ public final class FaultModel implements SimulationObserver {
     rollbacks.add(new Rollback(node, imageMicros, world.getLoop().getTimeMicros()));
   }
 
-  /** Decides, once per seat, whether a Byzantine node may misbehave in it. */
-  boolean grantCorruptSeat(int node, EpochRecord epoch) {
-    EpochFaults faults = getFaults(epoch);
-    if (!faults.corrupt.get(node) && !faults.refused.get(node)) {
-      if (hasRoom(node, epoch)) {
-        faults.corrupt.set(node);
-        chargeFault(node, epoch, true);
-      } else {
-        faults.refused.set(node);
-      }
-    }
-    return faults.corrupt.get(node);
+
+  /** Returns whether node may misbehave as a member of epoch. */
+  public boolean isCorruptSeat(int node, EpochRecord epoch) {
+    return isByzantine(node) && (epoch.operator() == node || Objects.requireNonNull(targetsByNode.get(node)).test(epoch.ledger()));
   }
 
-  /** Returns whether node has been granted its seat in epoch. */
-  public boolean isCorruptSeat(int node, EpochRecord epoch) {
-    return getFaults(epoch).corrupt.get(node);
+  /** Returns whether the open epochs of ledger keep an honest majority if node turns Byzantine. */
+  public boolean canCorrupt(int node, int ledger) {
+    return listSeats(node).stream().allMatch(epoch -> epoch.ledger() != ledger || hasRoom(node, epoch));
   }
+
 
   /** Returns whether every quorum of node can tolerate one more faulty member. */
   boolean canFail(int node) {
     return listSeats(node).stream().allMatch(epoch -> hasRoom(node, epoch));
   }
 
-  /**
-   * Returns whether each quorum of node has another member that is honest and not gone for good.
-   */
-  public boolean hasHonestPeerInEveryQuorum(int node) {
-    return listSeats(node).stream()
-        .allMatch(
-            epoch ->
-                epoch.members().stream()
-                    .anyMatch(seat -> seat.operator() != node && !mayLoseStake(seat.operator())));
-  }
 
   /** A second terminated node could share a quorum of 3 that is not yet on the chain. */
   boolean canTerminate(int node) {
     return canFail(node)
-        && hasHonestPeerInEveryQuorum(node)
+        
         && terminatedNodes.cardinality() < world.getTopology().otherQuorumSize() / 2;
   }
 
@@ -167,8 +173,7 @@ public final class FaultModel implements SimulationObserver {
   boolean isReportWindowAtRisk() {
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       Takeover takeover = world.getChain().getLedger(ledger).takeover();
-      if (takeover != null && isPastFirstBlock(takeover)) {
-        EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+      if (takeover != null && isPastFirstBlock(takeover) && !isCaptured(ledger)) { EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
         EpochFaults faults = getFaults(epoch);
         long unreliableCount =
             epoch.members().stream()
@@ -190,9 +195,19 @@ public final class FaultModel implements SimulationObserver {
     for (EpochRecord epoch : block.epochs()) {
       for (Seat seat : epoch.members()) {
         boolean diskLost = world.getLoop().getTimeMicros() < diskLostUntilMicros[seat.operator()];
-        if (epoch.stoppedAt() == 0 && (diskLost || isTerminated(seat.operator()))) {
-          chargeFault(seat.operator(), epoch, diskLost);
+        boolean isUntrusted = diskLost || isCorruptSeat(seat.operator(), epoch);
+        if (epoch.stoppedAt() == 0 && (isUntrusted || isTerminated(seat.operator()))) {
+          chargeFault(seat.operator(), epoch, isUntrusted);
         }
+      }
+      if (isCaptured(epoch.ledger())) {
+        epoch.listParticipants().forEach(exposedNodes::set);
+      }
+    }
+    // The report windows count a convicted member as one of the Byzantine minority.
+    for (OperatorRecord operator : block.operators()) {
+      if (operator.convicted()) {
+        listSeats(operator.id()).forEach(epoch -> chargeFault(operator.id(), epoch, true));
       }
     }
   }
@@ -214,6 +229,14 @@ public final class FaultModel implements SimulationObserver {
     EpochFaults faults = getFaults(epoch);
     faults.faulty.set(node);
     faults.untrusted |= untrusted;
+    // Lost disks alone capture nothing, because the intact members restore them.
+    if (faults.faulty.cardinality() >= epoch.getThresholds().majority()
+        && faults.faulty.stream().anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))
+        && !isCaptured(epoch.ledger())) {
+      capturedLedgers.set(epoch.ledger());
+      world.getChain().listOpenEpochs(epoch.ledger()).forEach(open -> open.listParticipants().forEach(exposedNodes::set));
+      world.logEvent("ledger_captured", "ledger=%d epoch=%d faulty=%s".formatted(epoch.ledger(), epoch.epoch(), faults.faulty));
+    }
   }
 
   private EpochFaults getFaults(EpochRecord epoch) {

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   }
 
   private final World world;
+ private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
   private final BitSet savingLedgers = new BitSet();
@@ -45,8 +47,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   private final int[] liveIntervalCounts;
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
-  public Atomicity(World world, BooleanSupplier networkHealthy) {
-    this.world = world;
+  public Atomicity(World world, FaultModel model, BooleanSupplier networkHealthy) { this.world = world; this.model = model;
     this.networkHealthy = networkHealthy;
     liveIntervalCounts = new int[world.getNodes().size()];
   }
@@ -62,7 +63,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
     savingLedgers.set(ledger);
     for (int index = 0; index < results.size(); index++) {
       switch (results.get(index)) {
-        case Result.Refusal refusal -> {
+        case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
           Position position = new Position(refusal.source(), ledger, refusal.channelSequence());
           getUndecided(position).refused = true;
         }
@@ -94,6 +95,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
     // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
     block.outcomes().forEach(outcome -> liveIntervalCounts[outcome.base().ledger()] = 0);
     savingLedgers.clear();
+ openTransfers.keySet().removeIf(position -> model.isCaptured(position.source()) || model.isCaptured(position.destination()));
     // The first live interval, and the one with the debit, may be partial, so they do not count.
     openTransfers.forEach(
         (position, transfer) -> {
@@ -116,7 +118,8 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
 
   private void checkEntry(int ledger, Result.WalletEntry entry) {
     int otherLedger = Objects.requireNonNull(entry.counterparty()).ledger();
-    Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
+    if (model.isCaptured(otherLedger)) { return; }
+Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
     switch (entry.type()) {
       case DEBIT -> {
         if (openTransfers.put(outbound, new OpenTransfer(entry, world.getChain().getHeight()))

@@ -59,7 +59,7 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   @Override
   public void onSend(int sender, int recipient, PeerMessage message) {
-    if (model.isByzantine(sender)) {
+    if (model.isByzantine(sender) || model.isCaptured(message.ledger())) {
       return;
     }
     if (message instanceof PeerMessage.Attest attest && attest.attestation().signer() == sender) {
@@ -93,7 +93,7 @@ public final class HonestNodeSafety implements SimulationObserver {
   @Override
   public void onBlock(Block block) {
     for (OperatorRecord operator : block.operators()) {
-      if (operator.convicted() && !model.isByzantine(operator.id())) {
+      if (operator.convicted() && !model.isByzantine(operator.id()) && !model.isExposed(operator.id())) {
         throw new InvariantViolation(
             "HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
       }
@@ -124,7 +124,7 @@ public final class HonestNodeSafety implements SimulationObserver {
     if (event.equals("rollback_disk")) {
       answeringMembers.keySet().removeIf(key -> key.signer() == node);
     }
-    if (event.equals("amnesia") && !model.isByzantine(node) && !model.hasLostDisk(node)) {
+    if (event.equals("amnesia") && !model.isByzantine(node) && !model.hasLostDisk(node) && !model.isCaptured(ledger)) {
       throw new InvariantViolation(
           "IntactDisksHaveNoAmnesia", "node=%d ledger=%d %s", node, ledger, detail);
     }
@@ -175,6 +175,6 @@ public final class HonestNodeSafety implements SimulationObserver {
           first.hash());
     }
     // The fault model counts a rollback that no answering peer could detect as Byzantine.
-    model.markByzantine(signer);
+    model.markByzantine(signer, ledger -> ledger == id.ledger());
   }
 }

@@ -11,18 +11,20 @@ public final class Invariants {
   private final LinearHistory linearHistory = new LinearHistory();
   private final Atomicity atomicity;
   private final Solvency solvency;
+ private final Progress progress;
   private final NoSilentLoss noSilentLoss;
   private final Durability durability;
   private final HonestNodeSafety honestNodeSafety;
 
   public Invariants(World world, FaultModel model, BooleanSupplier networkHealthy) {
-    atomicity = new Atomicity(world, networkHealthy);
-    solvency = new Solvency(world, linearHistory);
+    atomicity = new Atomicity(world, model,  networkHealthy);
+    solvency = new Solvency(world, model, linearHistory);
+ progress = new Progress(world, model, networkHealthy);
     noSilentLoss = new NoSilentLoss(world.getVerifier());
     durability =
-        new Durability(world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss));
+        new Durability(world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss, progress));
     honestNodeSafety = new HonestNodeSafety(world, model);
-    world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity));
+    world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress, new SeatRetention(world, model)));
   }
 
   public Durability getDurability() {
@@ -33,7 +35,9 @@ public final class Invariants {
     return linearHistory;
   }
 
-  public NoSilentLoss getNoSilentLoss() {
+  public Progress getProgress() { return progress; }
+
+public NoSilentLoss getNoSilentLoss() {
     return noSilentLoss;
   }
 
@@ -43,7 +47,9 @@ public final class Invariants {
     if (transfer != null) {
       return "transfer " + transfer;
     }
-    int operator = honestNodeSafety.findOperatorAwaitingStake();
+    String withdrawal = progress.findUnpaidWithdrawal();
+ if (withdrawal != null) { return withdrawal; }
+int operator = honestNodeSafety.findOperatorAwaitingStake();
     if (operator >= 0) {
       return "the escrowed stake of operator=" + operator;
     }

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import java.util.Arrays;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   private static final String CONSERVATION = "ValueConservation";
 
   private final World world;
+ private final FaultModel model;
   private final LinearHistory history;
   private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
   private final long[] unbookedDeposits;
@@ -32,8 +34,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   private long genesisSupply;
 
   /** history must receive each saved update before this checker does. */
-  public Solvency(World world, LinearHistory history) {
-    this.world = world;
+  public Solvency(World world, FaultModel model, LinearHistory history) { this.world = world; this.model = model;
     this.history = history;
     unbookedDeposits = new long[world.getNodes().size()];
     unearnedFees = new long[world.getNodes().size()];
@@ -41,7 +42,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   }
 
   public boolean hasUnbookedDeposit() {
-    return Arrays.stream(unbookedDeposits).anyMatch(amount -> amount > 0);
+    return IntStream.range(0, unbookedDeposits.length).anyMatch(ledger -> unbookedDeposits[ledger] > 0 && !model.isCaptured(ledger));
   }
 
   @Override
@@ -102,7 +103,8 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   }
 
   private void checkVault(int ledger, Totals totals) {
-    Vault vault = world.getChain().getLedger(ledger).vault();
+    if (model.isCaptured(ledger)) { return; }
+Vault vault = world.getChain().getLedger(ledger).vault();
     if (totals.getHeadroom() < 0 || totals.reserves() > vault.balance()) {
       throw new InvariantViolation(
           NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);

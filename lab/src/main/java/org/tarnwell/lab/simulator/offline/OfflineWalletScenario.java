@@ -75,7 +75,7 @@ public final class OfflineWalletScenario {
     simulation.runUntil("the first takeover", 4, () -> getEpoch().operator() != 0);
     for (int node : List.of(getEpoch().operator(), 1, 2, 3)) {
       payWallet();
-      simulation.getModel().markByzantine(node); // Its long absence forfeits its stake.
+      simulation.getModel().markByzantine(node, _ -> false); // Its long absence forfeits its stake.
       world.getNode(node).crashNode();
       simulation.runBlocks(14);
     }

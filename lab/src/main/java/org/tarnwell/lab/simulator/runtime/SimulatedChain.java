@@ -133,6 +133,12 @@ public final class SimulatedChain implements ChainReader {
         });
   }
 
+  /** As {@link #submitTransaction}, and shows transaction to the observers. */
+  public void submitFromNode(int sender, Transaction transaction) {
+    world.getObservers().forEach(observer -> observer.onSubmit(sender, transaction));
+    submitTransaction(sender, transaction);
+  }
+
   BlockPage createPage(long fromHeight, int limit) {
     int fromIndex = (int) Math.min(fromHeight - 1, blocks.size());
     int toIndex = Math.min(blocks.size(), fromIndex + limit);

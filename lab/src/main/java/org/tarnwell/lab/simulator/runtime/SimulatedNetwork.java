@@ -65,6 +65,7 @@ public final class SimulatedNetwork {
   private long callInterval;
   private final Map<Integer, Integer> callCountsByLedger = new HashMap<>();
   private boolean hasMessageLimit = true;
+ private @Nullable PeerMessage lastMeasuredMessage;
 
   SimulatedNetwork(World world, int nodeCount) {
     this.world = world;
@@ -111,7 +112,9 @@ public final class SimulatedNetwork {
     return true;
   }
 
-  void sendMessage(int sender, int recipient, PeerMessage message) {
+  /** Sends a message of a node's production code, which must keep within every limit. */
+  @SuppressWarnings("ReferenceEquality") // Measures a broadcast once.
+  public void sendMessage(int sender, int recipient, PeerMessage message) {
     if (recipient < 0 || recipient >= nodeCount || recipient == sender) {
       throw new InvariantViolation(
           "HostContract", "node=%d sent %s to peer=%d", sender, message.getClass(), recipient);
@@ -126,6 +129,20 @@ public final class SimulatedNetwork {
           recipient,
           message);
     }
+    if (message != lastMeasuredMessage && !(message instanceof PeerMessage.Status)) {
+      lastMeasuredMessage = message;
+      SizeLimits.checkMessage(sender, message);
+    }
+    transmitMessage(sender, recipient, message);
+  }
+
+  /** Sends a message of the coalition. Like a wallet's call, it explains the answers to it. */
+  public void sendForgedMessage(int sender, int recipient, PeerMessage message) {
+    countCompletedCall(message.ledger());
+    transmitMessage(sender, recipient, message);
+  }
+
+  private void transmitMessage(int sender, int recipient, PeerMessage message) {
     for (SimulationObserver observer : world.getObservers()) {
       observer.onSend(sender, recipient, message);
     }
@@ -184,13 +201,7 @@ public final class SimulatedNetwork {
             ? Encoding.decodeValue(
                 PeerMessage.class, Encoding.encodeValue(PeerMessage.class, message))
             : message;
-    recipient.postInput(
-        events -> {
-          for (SimulationObserver observer : world.getObservers()) {
-            observer.onReceive(sender, recipient.getId(), received);
-          }
-          events.onPeerMessage(sender, received);
-        });
+    recipient.receiveMessage(sender, received);
   }
 
   /**

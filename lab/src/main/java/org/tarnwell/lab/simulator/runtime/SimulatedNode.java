@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator.runtime;
 
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.LedgerCall;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -37,6 +40,7 @@ public final class SimulatedNode {
   private long signatureCheckCount;
   private @Nullable NodeProcess process;
   private Collusion collusion = Collusion.UNRESTRICTED;
+ private @Nullable Interceptor interceptor;
   private Runnable exitListener = () -> {};
   private int startCount;
   private int pauseCount;
@@ -172,6 +176,36 @@ public final class SimulatedNode {
     postInput(node -> node.setCollusion(newCollusion));
   }
 
+  public void setInterceptor(Interceptor newInterceptor) {
+    interceptor = newInterceptor;
+  }
+
+  /** Returns a copy of the state at the node's head of ledger, or null if it has none. */
+  public @Nullable Ledger copyLedger(int ledger) {
+    return process == null ? null : process.node.copyLedger(ledger);
+  }
+
+  void receiveMessage(int sender, PeerMessage message) {
+    postInput(
+        node -> {
+          world.getObservers().forEach(observer -> observer.onReceive(sender, id, message));
+          PeerMessage filtered = interceptor == null ? message : interceptor.filterInbound(sender, id, message);
+          if (filtered != null) {
+            node.onPeerMessage(sender, filtered);
+          }
+        });
+  }
+
+  public void receiveCall(LedgerCall call, Consumer<Answer> reply) {
+    postInput(
+        node -> {
+          if (interceptor != null) {
+            interceptor.onCall(id, call);
+          }
+          node.onCall(call, reply);
+        });
+  }
+
   /** Sets what runs after a behavior has ended the process. */
   public void setExitListener(Runnable listener) {
     exitListener = listener;
@@ -267,16 +301,26 @@ public final class SimulatedNode {
 
     @Override
     public void sendMessage(int peer, PeerMessage message) {
-      if (!exitRequested) {
+      if (exitRequested) {
+        return;
+      }
+      if (interceptor == null) {
         world.getNetwork().sendMessage(id, peer, message);
+      } else {
+        interceptor.sendOutbound(id, peer, message);
       }
     }
 
     @Override
     public void submitTransaction(Transaction transaction) {
-      if (!exitRequested) {
-        world.getObservers().forEach(observer -> observer.onSubmit(id, transaction));
-        world.getChain().submitTransaction(id, transaction);
+      if (exitRequested) {
+        return;
+      }
+      if (interceptor == null) {
+        SizeLimits.checkTransaction(id, transaction);
+        world.getChain().submitFromNode(id, transaction);
+      } else {
+        interceptor.submitTransaction(id, transaction);
       }
     }
 

@@ -54,7 +54,7 @@ public record Topology(
         random.nextInt(4) == 0 ? random.nextLong(1500) : AMPLE_LIQUIDITY,
         200L << random.nextInt(8),
         200L << random.nextInt(8),
-        50L << random.nextInt(6),
+        50L << random.nextInt(11),
         random.nextInt(16) == 0,
         random.nextInt(4) != 0
             ? CommitTuning.DEFAULTS

@@ -11,17 +11,16 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
-import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Address;
 
-/** Chain accounts that deposit, collect withdrawals and fill blocks. */
+/** Chain accounts that deposit and fill blocks. */
 public final class SimulatedAccounts implements SimulationObserver {
   private static final int DEPOSITOR = 0;
 
   private final World world;
   private final List<Signer> signers;
   private final List<Transaction.Order> deposits = new ArrayList<>();
-  private final List<ResultProof> unpaidWithdrawals = new ArrayList<>();
+  
   private long congestedUntilHeight;
 
   public SimulatedAccounts(World world) {
@@ -45,36 +44,22 @@ public final class SimulatedAccounts implements SimulationObserver {
     submitPending();
   }
 
-  /** Describes a deposit or withdrawal that the chain has not applied, or returns null. */
+  /** Describes a deposit that the chain has not applied, or returns null. */
   public @Nullable String findPendingTransaction() {
-    if (getNonce(DEPOSITOR) < deposits.size()) {
-      return "deposit nonce=" + getNonce(DEPOSITOR);
-    }
-    return unpaidWithdrawals.isEmpty()
-        ? null
-        : "withdrawal " + unpaidWithdrawals.getFirst().result();
+    return getNonce(DEPOSITOR) < deposits.size() ? "deposit nonce=" + getNonce(DEPOSITOR) : null;
   }
 
-  void collectWithdrawal(ResultProof proof) {
-    unpaidWithdrawals.add(proof);
-    submitTransaction(new Transaction.Withdrawal(proof));
-  }
+
 
   @Override
   public void onBlock(Block block) {
-    unpaidWithdrawals.removeIf(
-        proof ->
-            world
-                .getChain()
-                .getState()
-                .getPayout(proof.header().getHeader().ledger(), proof.result().computeHash())
-                .paid());
+    
     submitPending();
   }
 
   private void submitPending() {
     deposits.subList((int) getNonce(DEPOSITOR), deposits.size()).forEach(this::submitTransaction);
-    unpaidWithdrawals.forEach(proof -> submitTransaction(new Transaction.Withdrawal(proof)));
+    
     if (world.getChain().getHeight() < congestedUntilHeight) {
       for (int account = DEPOSITOR + 1; account < signers.size(); account++) {
         submitTransaction(
@@ -93,7 +78,7 @@ public final class SimulatedAccounts implements SimulationObserver {
     return new Transaction.Order(order, signers.get(account).signRecord(order));
   }
 
-  private void submitTransaction(Transaction transaction) {
+  void submitTransaction(Transaction transaction) {
     world.getChain().submitTransaction(world.getNetwork().getWalletEndpoint(), transaction);
   }
 }

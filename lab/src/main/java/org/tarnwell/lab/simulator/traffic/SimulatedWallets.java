@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import org.tarnwell.protocol.chain.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  */
 public final class SimulatedWallets {
   private static final long MAX_FEE = 10;
+ private static final int PROOF_RETRY_BLOCKS = 3;
 
   private final World world;
   private final FaultModel model;
@@ -53,7 +55,7 @@ public final class SimulatedWallets {
     this.model = model;
     this.invariants = invariants;
     this.accounts = accounts;
-    calls = new WalletCalls(world);
+    calls = new WalletCalls(world, model, invariants.getProgress());
     proofs =
         new ProofVerifier(
             (ledger, epoch) -> world.getChain().getReader().findEpoch(ledger, epoch),
@@ -166,13 +168,34 @@ public final class SimulatedWallets {
     if (!(outcome.proof().result() instanceof Result.WalletEntry entry)) {
       pending.setState(SimulatedRequest.State.REJECTED);
     } else if (entry.type() == EntryType.WITHDRAWAL) {
-      accounts.collectWithdrawal(outcome.proof());
+      collectWithdrawal(pending.getRequest(), outcome.proof());
       pending.setState(SimulatedRequest.State.COMPLETED);
     } else if (entry.channelSequence() != 0) {
       awaitCredit(pending, entry, outcome.proof());
     } else {
       pending.setState(SimulatedRequest.State.COMPLETED);
     }
+  }
+
+  /** Offers proof to the chain, and asks for another proof while the withdrawal stays unpaid. */
+  private void collectWithdrawal(Request request, ResultProof proof) {
+    int ledger = request.wallet().ledger();
+    accounts.submitTransaction(new Transaction.Withdrawal(proof));
+    WalletCalls.AnswerHandler handler =
+        (node, answer) -> {
+          if (!(answer instanceof Answer.Outcome outcome)
+              || !acceptAnswer(node, outcome.proof().header(), () -> OutcomeChecks.verifyOutcome(proofs, request.wallet(), request.id(), outcome))
+              || world.getChain().getState().submitTransaction(new Transaction.Withdrawal(outcome.proof())) != null) {
+            return false;
+          }
+          collectWithdrawal(request, outcome.proof());
+          return true;
+        };
+    world.getLoop().scheduleAfterBlocks(PROOF_RETRY_BLOCKS, () -> {
+              if (!world.getChain().getState().getPayout(ledger, proof.result().computeHash()).paid()) {
+                calls.startCall(ledger, new Call.GetOutcome(request.wallet().key(), request.id()), handler);
+              }
+            });
   }
 
   private void awaitCredit(
@@ -219,10 +242,8 @@ public final class SimulatedWallets {
       int pageSize,
       List<Result.WalletEntry> entries,
       BiConsumer<List<Result.WalletEntry>, Header> consumer) {
-    readPage(
-        wallet,
-        entries.size(),
-        pageSize,
+    // The pages grow, so that the number of reads stays small for a long history.
+    readPage(wallet, entries.size(), Math.clamp(entries.size() / 2, pageSize, Limits.MAX_HISTORY_PAGE_ENTRIES),
         page -> {
           entries.addAll(page.entries());
           if (entries.size() < page.state().sequence()) {

@@ -1,5 +1,10 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import java.util.List;
+import org.tarnwell.lab.simulator.invariant.Progress;
+import org.tarnwell.lab.simulator.runtime.SizeLimits;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,28 +30,30 @@ public final class WalletCalls {
   }
 
   private final World world;
+ private final FaultModel model;
+ private final @Nullable Progress progress;
+ 
   private final Set<PendingCall> pendingCalls = new LinkedHashSet<>();
 
-  public WalletCalls(World world) {
-    this.world = world;
+  /** progress is null in a run that checks no deadline. */
+public WalletCalls(World world, FaultModel model, @Nullable Progress progress) { this.world = world; this.model = model; this.progress = progress;
   }
 
   /** Repeats call until handler accepts an answer. */
   public void startCall(int ledger, Call call, AnswerHandler handler) {
     PendingCall pending = new PendingCall(ledger, call, handler);
     pendingCalls.add(pending);
+    if (progress != null && (call instanceof Call.Submit || call instanceof Call.Read)) {
+      progress.expectAnswer(pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
+    }
     pending.startAttempt(false);
   }
 
   /** Describes a call that has no accepted answer yet, or returns null. */
   public @Nullable String findPendingCall() {
-    if (pendingCalls.isEmpty()) {
-      return null;
-    }
-    PendingCall pending = pendingCalls.iterator().next();
-    return "ledger=%d call=%s lastAnswer=%s"
-        .formatted(pending.ledger, pending.call, pending.lastAnswer);
+    return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next().toString();
   }
+
 
   private final class PendingCall {
     private final int ledger;
@@ -60,8 +67,30 @@ public final class WalletCalls {
       this.handler = handler;
     }
 
+    /** Returns the ledgers on which an answer depends. */
+    List<Integer> listLedgers() {
+      return switch (call) {
+        case Call.Submit submit when submit.request().request().action() instanceof Action.Transfer transfer -> List.of(ledger, transfer.recipient().ledger());
+        case Call.GetCredit credit -> List.of(ledger, credit.source());
+        default -> List.of(ledger);
+      };
+    }
+
+    @Override
+    public String toString() {
+      return "%s on ledgers=%s lastAnswer=%s call=%s".formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
+    }
+
+    /** A wallet gives up a call that no promise covers. */
+    private boolean isPending() {
+      if (listLedgers().stream().anyMatch(model::isCaptured)) {
+        pendingCalls.remove(this);
+      }
+      return pendingCalls.contains(this);
+    }
+
     void startAttempt(boolean escalate) {
-      if (!pendingCalls.contains(this)) {
+      if (!isPending()) {
         return;
       }
       for (EpochRecord epoch : world.getChain().listOpenEpochs(ledger)) {
@@ -85,6 +114,7 @@ public final class WalletCalls {
                   "HostContract", "node=%d answered call=%s twice", node, call);
             }
             answered[0] = true;
+ if (!model.isByzantine(node) && !model.isCaptured(ledger)) { SizeLimits.checkAnswer(node, answer); }
             network.transmitPacket(
                 node, network.getWalletEndpoint(), () -> receiveAnswer(node, answer));
           };
@@ -94,13 +124,12 @@ public final class WalletCalls {
           () ->
               world
                   .getNode(node)
-                  .postInput(
-                      events -> events.onCall(new LedgerCall(ledger, escalate, call), reply)));
+                  .receiveCall(new LedgerCall(ledger, escalate, call), reply));
     }
 
     private void receiveAnswer(int node, Answer answer) {
       lastAnswer = answer;
-      if (pendingCalls.contains(this) && handler.handleAnswer(node, answer)) {
+      if (isPending() && handler.handleAnswer(node, answer)) {
         pendingCalls.remove(this);
         world.getNetwork().countCompletedCall(ledger);
       }

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.simulator;
+package org.tarnwell.lab.simulator.coalition;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +17,7 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Shape;
 
 /** Creates and mutates encodable values, biased towards values that a network has really used. */
-final class RecordMutator {
+public final class RecordMutator {
   private static final long[] EDGE_VALUES = {
     0,
     1,
@@ -33,16 +33,36 @@ final class RecordMutator {
 
   private final SplittableRandom random;
   private final UnaryOperator<Object> signRecord;
-  private final Map<Shape, List<Object>> samples = new HashMap<>();
+  private final Map<Shape, List<Object>> samples;
 
   /** signRecord sees each record that was created or changed, and may renew its signature. */
-  RecordMutator(SplittableRandom random, UnaryOperator<Object> signRecord) {
+  public RecordMutator(SplittableRandom random, UnaryOperator<Object> signRecord) {
+    this(random, signRecord, new HashMap<>());
+  }
+
+  private RecordMutator(SplittableRandom random, UnaryOperator<Object> signRecord, Map<Shape, List<Object>> samples) {
     this.random = random;
     this.signRecord = signRecord;
+    this.samples = samples;
+  }
+
+  /** Returns a mutator that shares the samples. Equal seeds change the same field in the same way. */
+  RecordMutator createMutator(long seed, UnaryOperator<Object> newSignRecord) {
+    return new RecordMutator(new SplittableRandom(seed), newSignRecord, samples);
+  }
+
+  /** Returns record after one mutation, or itself if a constructor refuses that mutation. */
+  @SuppressWarnings("unchecked") // A record's shape creates records of its own class.
+  <T> T mutateValue(T record) {
+    try {
+      return (T) mutateValue(Shape.getShape(record.getClass()), record, 0);
+    } catch (IllegalArgumentException refusedByDecoder) {
+      return record;
+    }
   }
 
   /** Remembers a record and its components for later values. */
-  void addSample(Object record) {
+  public void addSample(Object record) {
     addSample(Shape.getShape(record.getClass()), record);
   }
 
@@ -58,7 +78,7 @@ final class RecordMutator {
     }
     if (shape instanceof Shape.RecordShape record) {
       for (Shape.Field field : record.getFields()) {
-        Object component = readField(field, value);
+        Object component = Records.readField(field, value);
         if (component != null) {
           addSample(field.shape(), component);
         }
@@ -77,7 +97,7 @@ final class RecordMutator {
    *
    * @throws IllegalArgumentException if a record's constructor refuses it, as decoding would
    */
-  <T> T createValue(Class<T> type) {
+  public <T> T createValue(Class<T> type) {
     Shape shape = Shape.getShape(type);
     Object value = createValue(shape, 0);
     for (int count = random.nextInt(4); count > 0; count--) {
@@ -126,14 +146,15 @@ final class RecordMutator {
           number + random.nextInt(-2, 3);
       case Shape.Scalar _ when value instanceof Integer number && random.nextBoolean() ->
           number + random.nextInt(-2, 3);
-      case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
+      case Shape.Scalar _ when value instanceof Boolean flag -> !flag;
+case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
       default -> createValue(shape, depth);
     };
   }
 
   private Object mutateRecord(Shape.RecordShape record, Object value, int depth) {
     @Nullable Object[] values =
-        record.getFields().stream().map(field -> readField(field, value)).toArray();
+        Records.readFields(value);
     int index = random.nextInt(values.length);
     Shape.Field field = record.getFields().get(index);
     Object component = values[index];
@@ -150,7 +171,7 @@ final class RecordMutator {
     switch (random.nextInt(8)) {
       case 0 -> items.clear();
       case 1 -> items.remove(index);
-      case 2 -> items.addAll(Collections.nCopies(1 << random.nextInt(7), items.get(index)));
+      case 2 -> items.addAll(Collections.nCopies(1 << random.nextInt(items.size() > 64 ? 1 : 7), items.get(index)));
       case 3 -> Collections.reverse(items);
       default -> items.set(index, mutateValue(list.item(), items.get(index), depth + 1));
     }
@@ -184,11 +205,4 @@ final class RecordMutator {
     return items.get(random.nextInt(items.size()));
   }
 
-  private static @Nullable Object readField(Shape.Field field, Object record) {
-    try {
-      return field.accessor().invoke(record);
-    } catch (ReflectiveOperationException exception) {
-      throw new IllegalStateException("cannot read field=" + field.name(), exception);
-    }
-  }
 }

@@ -1,0 +1,40 @@
+package org.tarnwell.lab.simulator.coalition;
+
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+/**
+ * What one seed's coalition does, as a combination of independent policies. A null policy leaves
+ * that role to the production code.
+ *
+ * @param avoidsEvidence whether it signs no invalid or conflicting update, and so stays unconvicted
+ * @param replaysCertificates whether it shows the chain its oldest unused certificate every block
+ */
+public record Strategy(
+    boolean avoidsEvidence,
+    boolean replaysCertificates,
+    @Nullable VotingPolicy voting,
+    @Nullable LeadingPolicy leading,
+    List<Rule> rules) {
+  /** Departs from the protocol only as far as a script does. */
+  public static final Strategy NONE = new Strategy(true, false, null, null, List.of());
+
+  /** spanBlocks is the time within which the policies start. */
+  public static Strategy drawStrategy(SplittableRandom random, long nowMicros, double spanBlocks) {
+    boolean avoidsEvidence = random.nextInt(5) < 3;
+    LeadingPolicy leading = random.nextInt(4) == 0 ? null : LeadingPolicy.drawPolicy(random, avoidsEvidence, spanBlocks);
+    return new Strategy(
+        avoidsEvidence,
+        random.nextInt(4) == 0,
+        random.nextBoolean() ? null : VotingPolicy.drawPolicy(random, avoidsEvidence),
+        leading,
+        Stream.generate(() -> Rule.drawRule(random, nowMicros, spanBlocks)).limit(random.nextInt(random.nextBoolean() ? 3 : 7)).toList());
+  }
+
+  /** Returns a duration whose logarithm is uniform, so that every time scale is equally likely. */
+  static long drawMicros(SplittableRandom random, double minBlocks, double maxBlocks) {
+    return EventLoop.convertBlocksToMicros(minBlocks * StrictMath.pow(maxBlocks / minBlocks, random.nextDouble()));
+  }
+}
