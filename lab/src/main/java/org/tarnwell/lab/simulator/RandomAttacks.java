@@ -210,7 +210,7 @@ final class RandomAttacks {
   private void rollBackAcrossEpochs(EpochRecord epoch) {
     List<FaultInjector.DiskImage> images =
         world.getNodes().stream().map(node -> faults.captureDisk(node.getId())).toList();
-    faults.resignLedger(epoch.ledger());
+ startRotation(epoch);
     simulation
         .getTriggers()
         .runAfterMessage(
@@ -221,13 +221,11 @@ final class RandomAttacks {
             operator -> {
               simulation.getTraffic().scheduleBurst(epoch.ledger());
               int node =
-                  random.nextBoolean() ? operator : world.drawElement(epoch.members()).operator();
+                  world.drawElement(List.of(operator, epoch.operator(), world.drawElement(epoch.listMembers())));
               world
                   .getLoop()
                   .scheduleAfterBlocks(
-                      random.nextDouble(1.5),
-                      () -> {
-                        faults.restoreDisk(images.get(node), false, random.nextDouble(0.2));
+                      random.nextDouble(random.nextBoolean() ? 0.1 : 1.5), () -> { faults.restoreDisk(images.get(node), false, random.nextDouble(0.2));
                         faults.delayLinks(
                             shuffleMembers(epoch), List.of(node), 10_000L << random.nextInt(10), 1);
                       });
@@ -278,11 +276,7 @@ final class RandomAttacks {
   /** Interrupts a rotation between its registration and the chain's record of its handover. */
   private void raceHandover(EpochRecord epoch) {
     int ledger = epoch.ledger();
-    if (random.nextBoolean()) {
-      faults.resignLedger(ledger);
-    } else {
-      faults.crashNode(world.drawElement(epoch.members()).operator(), random.nextDouble(5, 12));
-    }
+    startRotation(epoch);
     Predicate<Block> isRegistered =
         block ->
             block.ledgers().stream()
@@ -317,6 +311,15 @@ final class RandomAttacks {
                     && message instanceof PeerMessage.Propose propose
                     && propose.update().header().handoverEpoch() != 0,
             operator -> interruptHandover(epoch, operator));
+  }
+
+  private void startRotation(EpochRecord epoch) {
+    requiredEndMicros = world.getLoop().getTimeMicros() + EventLoop.convertBlocksToMicros(8);
+    if (random.nextBoolean()) {
+      faults.resignLedger(epoch.ledger());
+    } else {
+      faults.crashNode(world.drawElement(epoch.members()).operator(), random.nextDouble(8, 14));
+    }
   }
 
   private void interruptHandover(EpochRecord epoch, int operator) {

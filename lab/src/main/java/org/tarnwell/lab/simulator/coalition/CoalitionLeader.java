@@ -22,6 +22,8 @@ import org.tarnwell.lab.simulator.runtime.World;
 /** Extends a {@link Branch} as a {@link LeadingPolicy} says, until the branch loses the lead. */
 final class CoalitionLeader {
   private static final int MAX_PADDED_UPDATES = 3;
+ private static final int MAX_FILLER_UPDATES = 600;
+ private static final long MIN_FLOOD_PERIOD_MICROS = 5000;
   private static final int UNOPENED_WALLET_INDEX = 7;
   private static final String LONG_MEMO = "m".repeat(Limits.MAX_MEMO_BYTES);
 
@@ -34,7 +36,8 @@ final class CoalitionLeader {
   private long deliveredHeight;
   private int remainingPaddingCount;
   private int paddedUpdateCount;
-  private int bulkIndex;
+  private int fillerCount;
+private int bulkIndex;
   private int bulkCount;
   private boolean hidesCertificates;
   private boolean isStopped;
@@ -99,8 +102,8 @@ final class CoalitionLeader {
       entries.addAll(createOwnTransfers());
     }
     int handoverEpoch = performsDuty(LeadingPolicy.Omission.HANDOVER) && random.nextInt(3) == 0 ? world.getChain().getLedger(ledger).pendingEpoch() : 0;
-    branch.proposeUpdate(entries, performsDuty(LeadingPolicy.Omission.READS) ? branch.takeNonces() : List.of(), getChainHeight(), handoverEpoch);
-    while (canPropose() && countUncertified() < policy.depth()) {
+    branch.proposeUpdate(entries, performsDuty(LeadingPolicy.Omission.READS) ? branch.takeNonces() : List.of(), getChainHeight(), handoverEpoch > branch.getEpoch().epoch() ? handoverEpoch : 0);
+    for (; canPropose() && countUncertified() < policy.depth() && fillerCount < MAX_FILLER_UPDATES; fillerCount++) {
       branch.proposeUpdate(List.of(), List.of(), getChainHeight(), 0);
     }
   }
@@ -181,7 +184,12 @@ final class CoalitionLeader {
         branch.proposeUpdate(createOwnTransfers());
         new CoalitionLeader(coalition, policy, fork).startLeading(List.of());
       }
-      case INVALID_UPDATES -> sendInvalidUpdates(subset);
+      case INVALID_UPDATES -> {
+        branch.proposeUpdate(createOwnTransfers());
+        isStopped = true;
+        hidesCertificates |= random.nextInt(4) != 0;
+        world.getLoop().scheduleTask(Strategy.drawMicros(random, 0.005, 0.3), () -> sendInvalidUpdates(subset));
+      }
     }
   }
 
@@ -198,15 +206,13 @@ final class CoalitionLeader {
     return pendingEpoch != 0;
   }
 
-  /** The last valid update has requests, whose signatures the members may still be checking. */
   private void sendInvalidUpdates(Audience subset) {
-    branch.proposeUpdate(createOwnTransfers());
-    isStopped = true;
-    hidesCertificates |= random.nextBoolean();
     branch.setAudience(subset::containsNode);
     Update child = branch.createChild(branch.getEpoch().epoch());
+    // Input that arrives faster than a node checks signatures can starve its other work.
+    long racingPeriodMicros = world.getTopology().verifyLatencyMicros() * 2 / 5;
     coalition.repeatTask(
-        Strategy.drawMicros(random, 0.002, 0.2),
+        racingPeriodMicros >= MIN_FLOOD_PERIOD_MICROS ? racingPeriodMicros : Strategy.drawMicros(random, 0.01, 0.5),
         () -> {
           Header header = Records.withField(child.header(), "totals", coalition.createMutator(branch.getLeader(), random.nextLong()).mutateValue(child.header().totals()));
           header = Records.withField(header, "stateRoot", Hashing.hashRecord(new ReadNonce(new UUID(0, random.nextLong()))));

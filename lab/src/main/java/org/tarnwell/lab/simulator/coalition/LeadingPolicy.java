@@ -67,7 +67,8 @@ public record LeadingPolicy(
         Arrays.stream(Event.values())
             .filter(event -> switch (event) {
                   case BULK_TRANSFERS -> isBulk;
-                  case FORK, INVALID_UPDATES -> !avoidsEvidence && random.nextBoolean();
+                  case FORK -> !avoidsEvidence && random.nextInt(3) == 0;
+ case INVALID_UPDATES -> !avoidsEvidence && random.nextInt(3) != 0;
                   default -> !isBulk && random.nextInt(5) == 0;
                 })
             .toList();

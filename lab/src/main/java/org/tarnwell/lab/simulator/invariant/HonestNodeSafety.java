@@ -63,11 +63,11 @@ public final class HonestNodeSafety implements SimulationObserver {
       return;
     }
     if (message instanceof PeerMessage.Attest attest && attest.attestation().signer() == sender) {
-      recordSignature(sender, attest.attestation().attestation().update());
+      recordSignature(sender, attest.attestation().attestation().update(), false);
     } else if (message instanceof PeerMessage.Propose propose) {
       Header header = propose.update().header();
       if (world.getChain().getEpoch(header.ledger(), header.epoch()).operator() == sender) {
-        recordSignature(sender, header.computeId());
+        recordSignature(sender, header.computeId(), true);
       }
     }
   }
@@ -154,7 +154,15 @@ public final class HonestNodeSafety implements SimulationObserver {
     }
   }
 
-  private void recordSignature(int signer, UpdateId id) {
+  /** Returns whether an intact member that answered proposer had attested its lost proposal. */
+  private boolean hasAnsweringHolder(int proposer, UpdateId id, Signed lost) {
+    return answeringMembers.getOrDefault(new SignerEpoch(proposer, id.ledger(), id.epoch()), new BitSet()).stream()
+        .filter(member -> !model.isByzantine(member) && !model.hasLostDisk(member))
+        .mapToObj(member -> signatures.get(new Position(member, id.ledger(), id.epoch(), id.height())))
+        .anyMatch(held -> held != null && held.hash().equals(lost.hash()) && model.isRolledBack(proposer, held.timeMicros()));
+  }
+
+  private void recordSignature(int signer, UpdateId id, boolean isProposal) {
     checkHandshake(signer, id);
     signatures.remove(
         new Position(signer, id.ledger(), id.epoch(), id.height() - REMEMBERED_HEIGHTS));
@@ -166,7 +174,7 @@ public final class HonestNodeSafety implements SimulationObserver {
       return;
     }
     if (!model.isRolledBack(signer, first.timeMicros())
-        || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch()))) {
+        || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch())) || (isProposal && hasAnsweringHolder(signer, id, first))) {
       throw new InvariantViolation(
           "HonestNodesSignOneHistory",
           "node=%d signed update=%s after hash=%s",
