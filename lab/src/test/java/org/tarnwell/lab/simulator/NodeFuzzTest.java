@@ -71,7 +71,7 @@ final class NodeFuzzTest {
                 signsAttestations
                     ? signAttestation(signer, signRecord(signer, record))
                     : signRecord(signer, record));
-    simulation.getModel().markByzantine(HOSTILE_NODE);
+    simulation.getModel().markByzantine(HOSTILE_NODE, _ -> true);
     world
         .getObservers()
         .add(

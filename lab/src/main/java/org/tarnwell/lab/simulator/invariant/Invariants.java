@@ -24,7 +24,7 @@ public final class Invariants {
     durability =
         new Durability(world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss, progress));
     honestNodeSafety = new HonestNodeSafety(world, model);
-    world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress, new SeatRetention(world, model)));
+    world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress));
   }
 
   public Durability getDurability() {

@@ -89,7 +89,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
     }
     totalsByLedger.forEach(this::checkVault);
     ChainFact.Summary summary = world.getChain().getState().getSummary();
-    long supply = summary.accountBalances() + summary.stakeBalances() + summary.poolBalance();
+    long supply = summary.accountBalances() + summary.stakeBalances() + summary.poolBalance() + summary.burned();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       supply += world.getChain().getLedger(ledger).vault().balance();
     }

@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import java.util.stream.IntStream;
+import java.util.UUID;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,6 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -53,8 +54,8 @@ public final class OperatorJoin implements SimulationObserver {
     if (isComplete()) {
       return null;
     }
-    return getNonce() < instructions.size()
-        ? "the joining operator's order " + instructions.get(getNonce())
+    return countAppliedOrders() < instructions.size()
+        ? "the joining operator's order " + instructions.get(countAppliedOrders())
         : "the deposits to " + world.getChain().getCurrentEpoch(ledger);
   }
 
@@ -68,14 +69,14 @@ public final class OperatorJoin implements SimulationObserver {
         .isEmpty()) {
       world.addFundedLedger();
     }
-    int nonce = getNonce();
-    if (nonce < instructions.size()) {
-      AccountOrder order = new AccountOrder(signer.getPublicKey(), nonce, instructions.get(nonce));
+    int appliedCount = countAppliedOrders();
+    if (appliedCount < instructions.size()) {
+      
       world
           .getChain()
           .submitTransaction(
               world.getNetwork().getWalletEndpoint(),
-              new Transaction.Order(order, signer.signRecord(order)));
+              SimulatedAccounts.signOrder(world, signer, new UUID(0, appliedCount), instructions.get(appliedCount)));
     }
     if (paymentCount++ < MAX_PAYMENTS) {
       Address sender = wallets.getAddress(world.getRandom().nextInt(ledger), 0);
@@ -91,7 +92,7 @@ public final class OperatorJoin implements SimulationObserver {
     return world.getLedgerCount() > ledger;
   }
 
-  private int getNonce() {
-    return (int) world.getChain().getState().getAccount(signer.getPublicKey()).nonce();
+  private int countAppliedOrders() {
+    return (int) IntStream.range(0, instructions.size()).takeWhile(index -> SimulatedAccounts.isApplied(world, signer.getPublicKey(), new UUID(0, index))).count();
   }
 }

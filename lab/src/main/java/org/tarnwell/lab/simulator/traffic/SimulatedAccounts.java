@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.OrderRequest;
+import java.util.UUID;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,9 +22,10 @@ public final class SimulatedAccounts implements SimulationObserver {
 
   private final World world;
   private final List<Signer> signers;
-  private final List<Transaction.Order> deposits = new ArrayList<>();
+  private final List<Transaction.SubmitOrder> deposits = new ArrayList<>();
   
   private long congestedUntilHeight;
+ private long orderCount;
 
   public SimulatedAccounts(World world) {
     this.world = world;
@@ -33,7 +37,7 @@ public final class SimulatedAccounts implements SimulationObserver {
   }
 
   public void depositFunds(Address wallet, long amount) {
-    deposits.add(createOrder(DEPOSITOR, deposits.size(), new AccountOrder.Deposit(wallet, amount)));
+    deposits.add(signOrder(world, signers.get(DEPOSITOR), createId(), new AccountOrder.Deposit(wallet, amount)));
     submitPending();
   }
 
@@ -46,7 +50,7 @@ public final class SimulatedAccounts implements SimulationObserver {
 
   /** Describes a deposit that the chain has not applied, or returns null. */
   public @Nullable String findPendingTransaction() {
-    return getNonce(DEPOSITOR) < deposits.size() ? "deposit nonce=" + getNonce(DEPOSITOR) : null;
+    return deposits.isEmpty() ? null : "deposit " + deposits.getFirst().order();
   }
 
 
@@ -58,25 +62,32 @@ public final class SimulatedAccounts implements SimulationObserver {
   }
 
   private void submitPending() {
-    deposits.subList((int) getNonce(DEPOSITOR), deposits.size()).forEach(this::submitTransaction);
+    deposits.removeIf(deposit -> isApplied(world, deposit.order().account(), deposit.order().id()));
+    deposits.replaceAll(deposit -> deposit.order().expiry() > world.getChain().getHeight() ? deposit : signOrder(world, signers.get(DEPOSITOR), deposit.order().id(), deposit.order().instruction()));
+    deposits.forEach(this::submitTransaction);
     
-    if (world.getChain().getHeight() < congestedUntilHeight) {
+    if (world.getChain().getHeight() < congestedUntilHeight && world.getChain().getState().getSummary().mempoolSize() < signers.size()) {
       for (int account = DEPOSITOR + 1; account < signers.size(); account++) {
         submitTransaction(
-            createOrder(account, getNonce(account), new AccountOrder.Pay(getPayoutAccount(), 1)));
+            signOrder(world, signers.get(account), createId(), new AccountOrder.Pay(getPayoutAccount(), 1)));
       }
     }
   }
 
-  private long getNonce(int account) {
-    return world.getChain().getState().getAccount(signers.get(account).getPublicKey()).nonce();
+  static boolean isApplied(World world, PublicKey account, UUID id) {
+    return world.getChain().getState().getOrderStatus(account, id).appliedAt() > 0;
   }
 
-  private Transaction.Order createOrder(
-      int account, long nonce, AccountOrder.Instruction instruction) {
-    AccountOrder order = new AccountOrder(signers.get(account).getPublicKey(), nonce, instruction);
-    return new Transaction.Order(order, signers.get(account).signRecord(order));
+
+  static Transaction.SubmitOrder signOrder(World world, Signer signer, UUID id, AccountOrder.Instruction instruction) {
+    OrderRequest order = new OrderRequest(signer.getPublicKey(), id, world.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2, instruction);
+    return new Transaction.SubmitOrder(order, signer.signRecord(order));
   }
+
+  private UUID createId() {
+    return new UUID(0, orderCount++);
+  }
+
 
   void submitTransaction(Transaction transaction) {
     world.getChain().submitTransaction(world.getNetwork().getWalletEndpoint(), transaction);
