@@ -41,6 +41,7 @@ prepare_build() {
 
 # Replaces this shell with a JVM. Options in TARNWELL_JAVA_OPTS follow those in $java_options.
 # Usage: exec_java CLASSPATH MAIN_CLASS ARGUMENT...
+# shellcheck disable=SC2154 # The caller sets java_options.
 exec_java() {
   local user_options
   read -ra user_options <<<"${TARNWELL_JAVA_OPTS:-}"

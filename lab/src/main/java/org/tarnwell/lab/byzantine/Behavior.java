@@ -36,7 +36,7 @@ public enum Behavior {
   WITHHOLD_REVEAL,
   /** As member, sends no vote or co-signature, but reports and reveals. */
   WITHHOLD_VOTES,
-  
+
   /** Exits when it wins a lottery, before it submits the claim. */
   CRASH_BEFORE_CLAIM,
   /** Exits when it wins a lottery, after it submits the claim. */

@@ -1,11 +1,11 @@
 package org.tarnwell.lab.byzantine;
 
-import org.tarnwell.ledger.Ledger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.LedgerCall;
@@ -45,7 +45,6 @@ public final class ByzantineNode implements NodeEvents {
             new VoteAttack(context),
             new ReportAttack(context),
             new TagAttack(context),
-            
             new ClaimCrash(context, exit));
   }
 

@@ -1,17 +1,17 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.function.IntPredicate;
-import java.util.Set;
-import org.tarnwell.lab.simulator.coalition.Strategy;
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.FalseHead;
+import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -42,9 +42,10 @@ final class RandomAttacks {
           Behavior.WITHHOLD_VOTES,
           Behavior.CORRUPT_TAGS);
 
-  private static final List<Behavior> REPORT_BEHAVIORS = List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL);
+  private static final List<Behavior> REPORT_BEHAVIORS =
+      List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL);
 
-/** An operator and three members must remain for the network to staff any quorum. */
+  /** An operator and three members must remain for the network to staff any quorum. */
   private static final int MIN_HONEST_OPERATORS = 4;
 
   private final Simulation simulation;
@@ -86,7 +87,10 @@ final class RandomAttacks {
   void startCoalition(int ledger, double spanBlocks) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     int minority = epoch.members().size() / 2;
-    List<Integer> candidates = new ArrayList<>(shuffleMembers(epoch).subList(0, random.nextInt(3) == 0 ? random.nextInt(minority + 1) : minority));
+    List<Integer> candidates =
+        new ArrayList<>(
+            shuffleMembers(epoch)
+                .subList(0, random.nextInt(3) == 0 ? random.nextInt(minority + 1) : minority));
     if (candidates.isEmpty() || random.nextInt(3) != 0) {
       candidates.addFirst(epoch.operator());
     }
@@ -94,7 +98,10 @@ final class RandomAttacks {
       candidates.add(random.nextInt(world.getLedgerCount()));
     }
     IntPredicate isTarget = random.nextInt(8) == 0 ? _ -> true : target -> target == ledger;
-    List<Behavior> behaviors = random.nextBoolean() ? List.of() : REPORT_BEHAVIORS.stream().filter(_ -> random.nextBoolean()).toList();
+    List<Behavior> behaviors =
+        random.nextBoolean()
+            ? List.of()
+            : REPORT_BEHAVIORS.stream().filter(_ -> random.nextBoolean()).toList();
     Set<Integer> nodes = new TreeSet<>();
     for (int node : candidates) {
       if (canLoseOperator() && simulation.getModel().canCorrupt(node, ledger) && nodes.add(node)) {
@@ -102,7 +109,10 @@ final class RandomAttacks {
       }
     }
     if (!nodes.isEmpty()) {
-      simulation.startCoalition(nodes, isTarget, Strategy.drawStrategy(random, world.getLoop().getTimeMicros(), spanBlocks));
+      simulation.startCoalition(
+          nodes,
+          isTarget,
+          Strategy.drawStrategy(random, world.getLoop().getTimeMicros(), spanBlocks));
     }
   }
 
@@ -210,7 +220,7 @@ final class RandomAttacks {
   private void rollBackAcrossEpochs(EpochRecord epoch) {
     List<FaultInjector.DiskImage> images =
         world.getNodes().stream().map(node -> faults.captureDisk(node.getId())).toList();
- startRotation(epoch);
+    startRotation(epoch);
     simulation
         .getTriggers()
         .runAfterMessage(
@@ -221,11 +231,14 @@ final class RandomAttacks {
             operator -> {
               simulation.getTraffic().scheduleBurst(epoch.ledger());
               int node =
-                  world.drawElement(List.of(operator, epoch.operator(), world.drawElement(epoch.listMembers())));
+                  world.drawElement(
+                      List.of(operator, epoch.operator(), world.drawElement(epoch.listMembers())));
               world
                   .getLoop()
                   .scheduleAfterBlocks(
-                      random.nextDouble(random.nextBoolean() ? 0.1 : 1.5), () -> { faults.restoreDisk(images.get(node), false, random.nextDouble(0.2));
+                      random.nextDouble(random.nextBoolean() ? 0.1 : 1.5),
+                      () -> {
+                        faults.restoreDisk(images.get(node), false, random.nextDouble(0.2));
                         faults.delayLinks(
                             shuffleMembers(epoch), List.of(node), 10_000L << random.nextInt(10), 1);
                       });

@@ -53,7 +53,9 @@ final class RandomFaults {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + RECOVERY_BLOCKS;
     }
-    if (isFirstRound && Boolean.getBoolean("simulator.coalition") && random.nextBoolean()) { return scheduleCoalition(); }
+    if (isFirstRound && Boolean.getBoolean("simulator.coalition") && random.nextBoolean()) {
+      return scheduleCoalition();
+    }
     int attackCount = random.nextInt(5) == 0 ? random.nextInt(3) : 1;
     for (int count = 0; count < attackCount; count++) {
       scheduleOnLedger(spanBlocks / 2, attacks::startAttack);

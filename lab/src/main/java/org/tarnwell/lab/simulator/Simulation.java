@@ -1,18 +1,18 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.lab.simulator.coalition.Coalition;
-import java.util.Collection;
-import java.util.function.IntPredicate;
-import org.tarnwell.lab.simulator.coalition.Strategy;
 import java.io.PrintStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.coalition.Coalition;
+import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.fault.Triggers;
@@ -37,7 +37,9 @@ import org.tarnwell.replication.host.NodeStatus;
  * {@link InvariantViolation} from the method that advances time.
  */
 public final class Simulation {
-  /** A coalition can stall every quorum that seats it, so this allows for a long run of such draws. */
+  /**
+   * A coalition can stall every quorum that seats it, so this allows for a long run of such draws.
+   */
   private static final int LIVENESS_TIMEOUT_BLOCKS = 200;
 
   private static final double POLL_INTERVAL_BLOCKS = 0.125;
@@ -131,7 +133,8 @@ public final class Simulation {
   }
 
   /** Makes nodes Byzantine on the ledgers that isTarget accepts. */
-  public Coalition startCoalition(Collection<Integer> nodes, IntPredicate isTarget, Strategy strategy) {
+  public Coalition startCoalition(
+      Collection<Integer> nodes, IntPredicate isTarget, Strategy strategy) {
     Coalition coalition = new Coalition(world, model, accounts, nodes, isTarget, strategy);
     coalition.startCoalition();
     return coalition;
@@ -209,9 +212,8 @@ public final class Simulation {
     }
   }
 
-
   private @Nullable String findPendingWork() {
-    
+
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       LedgerRecord record = world.getChain().getLedger(ledger);
       if (record.takeover() != null && !model.isCaptured(ledger)) {
@@ -240,7 +242,9 @@ public final class Simulation {
       for (NodeStatus.ReplicaStatus replica : status.replicas()) {
         EpochRecord epoch = world.getChain().getCurrentEpoch(replica.ledger());
         boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
-        if (seated && !model.isCaptured(replica.ledger()) && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
+        if (seated
+            && !model.isCaptured(replica.ledger())
+            && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
           return "replica of node=" + node.getId() + " " + replica;
         }
       }

@@ -433,7 +433,8 @@ class TakeoverScenariosTest {
     scenario.simulation.runUntil(
         "both convictions", 3, () -> scenario.isConvicted(1) && scenario.isConvicted(2));
     scenario.finishScenario();
- scenario.simulation.runUntil("the claim of member 3", 60, () -> scenario.getEpoch().operator() == 3);
+    scenario.simulation.runUntil(
+        "the claim of member 3", 60, () -> scenario.getEpoch().operator() == 3);
   }
 
   /** Member 3 and two liars freeze ledger 0 on a stale head, unheard by those who know better. */

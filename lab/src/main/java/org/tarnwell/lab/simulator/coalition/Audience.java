@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator.coalition;
 
 import java.util.SplittableRandom;
+
 /**
  * A fixed pseudo-random subset of the nodes.
  *
@@ -10,7 +11,9 @@ public record Audience(long seed, int percent) {
   public static final Audience EVERYONE = new Audience(0, 100);
 
   static Audience drawAudience(SplittableRandom random) {
-    return random.nextBoolean() ? EVERYONE : new Audience(random.nextLong(), random.nextInt(30, 80));
+    return random.nextBoolean()
+        ? EVERYONE
+        : new Audience(random.nextLong(), random.nextInt(30, 80));
   }
 
   boolean containsNode(int node) {

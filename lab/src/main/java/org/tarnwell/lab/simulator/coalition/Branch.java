@@ -2,42 +2,43 @@ package org.tarnwell.lab.simulator.coalition;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.api.Call;
-import org.tarnwell.protocol.update.ChannelMessage;
 import java.util.Collection;
 import java.util.Deque;
-import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.ledger.Execution;
 import java.util.HashMap;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.HeaderProof;
-import java.util.function.IntPredicate;
-import org.tarnwell.ledger.Ledger;
-import org.tarnwell.protocol.Limits;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.tarnwell.protocol.update.NodeSignature;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.replication.message.PeerMessage;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.UpdateBuilder;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
-import java.util.Set;
-import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.lab.simulator.runtime.SimulatedChain;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+
 /**
  * A history that a coalition node proposes within one epoch, in place of its production code. It
  * completes certificates with the accomplices' keys, and sends nothing that it is not told to.
@@ -109,10 +110,14 @@ public final class Branch {
     return coalition.containsNode(node) || audience.test(node);
   }
 
-  /** Returns whether header is one that the leader's production code made after the branch began. */
+  /**
+   * Returns whether header is one that the leader's production code made after the branch began.
+   */
   boolean replacesHeader(Header header) {
     Execution own = executions.get(header.height());
-    return header.epoch() == epoch.epoch() && header.height() > startHeight && (own == null || !own.header().equals(header));
+    return header.epoch() == epoch.epoch()
+        && header.height() > startHeight
+        && (own == null || !own.header().equals(header));
   }
 
   /** Returns a second branch from the same head. */
@@ -141,7 +146,8 @@ public final class Branch {
     deliveriesBySource.forEach(
         (source, delivery) -> {
           long cursor = state.getInboundSequence(source);
-          List<ChannelMessage> messages = delivery.messages().stream().filter(message -> message.sequence() > cursor).toList();
+          List<ChannelMessage> messages =
+              delivery.messages().stream().filter(message -> message.sequence() > cursor).toList();
           if (!messages.isEmpty()) {
             entries.add(new Entry.Delivery(messages, delivery.proof()));
           }
@@ -154,8 +160,13 @@ public final class Branch {
   }
 
   /** Proposes a valid update with those of entries that apply. */
-  public Execution proposeUpdate(List<Entry> entries, List<ReadNonce> readNonces, long chainHeight, int handoverEpoch) {
-    UpdateBuilder builder = state.beginUpdate(epoch.epoch(), Math.max(chainHeight, state.getChainHeight()), coalition.getWorld().getChain());
+  public Execution proposeUpdate(
+      List<Entry> entries, List<ReadNonce> readNonces, long chainHeight, int handoverEpoch) {
+    UpdateBuilder builder =
+        state.beginUpdate(
+            epoch.epoch(),
+            Math.max(chainHeight, state.getChainHeight()),
+            coalition.getWorld().getChain());
     entries.forEach(builder::addEntry);
     Execution execution = builder.finishUpdate(readNonces, handoverEpoch);
     executions.put(execution.id().height(), execution);
@@ -167,11 +178,13 @@ public final class Branch {
   /** Returns a valid, empty child of the head in childEpoch, and leaves the head unchanged. */
   public Update createChild(int childEpoch) {
     SimulatedChain chain = coalition.getWorld().getChain();
-    return signUpdate(copyState().beginUpdate(childEpoch, chain.getHeight(), chain).finishUpdate(List.of(), 0));
+    return signUpdate(
+        copyState().beginUpdate(childEpoch, chain.getHeight(), chain).finishUpdate(List.of(), 0));
   }
 
   public void requestLock() {
-    broadcastMessage(new PeerMessage.RequestLock(epoch.ledger(), epoch.epoch(), Long.MAX_VALUE / 2));
+    broadcastMessage(
+        new PeerMessage.RequestLock(epoch.ledger(), epoch.epoch(), Long.MAX_VALUE / 2));
   }
 
   public void publishCertificate() {
@@ -187,7 +200,9 @@ public final class Branch {
         execution.results().get(resultIndex),
         execution.resultsTree().getPath(resultIndex),
         new HeaderProof(
-            executions.subMap(execution.id().height(), getCertifiedHeight()).values().stream().map(Execution::header).toList(),
+            executions.subMap(execution.id().height(), getCertifiedHeight()).values().stream()
+                .map(Execution::header)
+                .toList(),
             Objects.requireNonNull(certificate)));
   }
 
@@ -197,8 +212,14 @@ public final class Branch {
     for (int index = 0; index < execution.results().size(); index++) {
       if (execution.results().get(index) instanceof Result.ChannelHead head
           && state.getAcknowledgedSequence(head.destination()) < head.sequence()) {
-        List<ChannelMessage> messages = state.listOutbound(head.destination(), state.getAcknowledgedSequence(head.destination()), head.sequence());
-        deliveries.add(new PeerMessage.Deliver(head.destination(), new Entry.Delivery(messages, createProof(execution, index))));
+        List<ChannelMessage> messages =
+            state.listOutbound(
+                head.destination(),
+                state.getAcknowledgedSequence(head.destination()),
+                head.sequence());
+        deliveries.add(
+            new PeerMessage.Deliver(
+                head.destination(), new Entry.Delivery(messages, createProof(execution, index))));
       }
     }
     return deliveries;
@@ -216,7 +237,10 @@ public final class Branch {
 
   /** Makes a heartbeat of the leader's production code describe this branch. */
   PeerMessage.Status rewriteHeartbeat(PeerMessage.Status status) {
-    return Records.withField(Records.withField(status, "head", state.getHeadId()), "certifiedHeight", getPublishedHeight());
+    return Records.withField(
+        Records.withField(status, "head", state.getHeadId()),
+        "certifiedHeight",
+        getPublishedHeight());
   }
 
   void onCall(Call call) {
@@ -231,19 +255,25 @@ public final class Branch {
   void onMessage(int sender, int recipient, PeerMessage message) {
     switch (message) {
       case PeerMessage.Attest attest -> recordAttestation(attest.attestation());
-      case PeerMessage.Certified(int _, QuorumProof.Certificate received) -> recordCertificate(received);
+      case PeerMessage.Certified(int _, QuorumProof.Certificate received) ->
+          recordCertificate(received);
       case PeerMessage.Forward forward -> {
         requests.addAll(forward.requests());
         nonces.addAll(forward.nonces());
       }
-      case PeerMessage.Deliver deliver -> deliveriesBySource.put(deliver.delivery().getSource(), deliver.delivery());
-      case PeerMessage.FetchUpdates fetch when recipient == leader && fetch.fromHeight() > startHeight && hasRecipient(sender) ->
+      case PeerMessage.Deliver deliver ->
+          deliveriesBySource.put(deliver.delivery().getSource(), deliver.delivery());
+      case PeerMessage.FetchUpdates fetch
+          when recipient == leader && fetch.fromHeight() > startHeight && hasRecipient(sender) ->
           coalition.sendMessage(
               leader,
               sender,
               new PeerMessage.Updates(
                   epoch.ledger(),
-                  executions.tailMap(fetch.fromHeight()).values().stream().limit(Limits.MAX_UNCERTIFIED_UPDATES).map(this::signUpdate).toList(),
+                  executions.tailMap(fetch.fromHeight()).values().stream()
+                      .limit(Limits.MAX_UNCERTIFIED_UPDATES)
+                      .map(this::signUpdate)
+                      .toList(),
                   publishedCertificate));
       default -> {}
     }
@@ -253,28 +283,44 @@ public final class Branch {
     Attestation.Kind kind = signed.attestation().kind();
     UpdateId id = signed.attestation().update();
     Execution execution = executions.get(id.height());
-    if (execution == null || !execution.id().equals(id) || id.height() <= getCertifiedHeight()
+    if (execution == null
+        || !execution.id().equals(id)
+        || id.height() <= getCertifiedHeight()
         || (kind != Attestation.Kind.COSIGN && kind != Attestation.Kind.PREVOTE)) {
       return;
     }
-    SortedMap<Integer, Signature> bySigner = signatures.computeIfAbsent(signed.attestation(), _ -> new TreeMap<>());
+    SortedMap<Integer, Signature> bySigner =
+        signatures.computeIfAbsent(signed.attestation(), _ -> new TreeMap<>());
     if (bySigner.isEmpty()) {
-      coalition.listAccomplices(epoch).forEach(member -> bySigner.put(member, coalition.getForger().signAttestation(member, kind, id).signature()));
+      coalition
+          .listAccomplices(epoch)
+          .forEach(
+              member ->
+                  bySigner.put(
+                      member, coalition.getForger().signAttestation(member, kind, id).signature()));
     }
     bySigner.put(signed.signer(), signed.signature());
-    int requiredCount = kind == Attestation.Kind.PREVOTE ? epoch.members().size() : epoch.getThresholds().majority();
+    int requiredCount =
+        kind == Attestation.Kind.PREVOTE
+            ? epoch.members().size()
+            : epoch.getThresholds().majority();
     if (bySigner.size() >= requiredCount) {
       signatures.remove(signed.attestation());
       recordCertificate(
           new QuorumProof.Certificate(
               execution.header(),
-              bySigner.entrySet().stream().limit(requiredCount).map(entry -> new NodeSignature(entry.getKey(), entry.getValue())).toList()));
+              bySigner.entrySet().stream()
+                  .limit(requiredCount)
+                  .map(entry -> new NodeSignature(entry.getKey(), entry.getValue()))
+                  .toList()));
     }
   }
 
   private void recordCertificate(QuorumProof.Certificate received) {
     Header header = received.header();
-    if (header.epoch() == epoch.epoch() && header.height() > getCertifiedHeight() && !replacesHeader(header)) {
+    if (header.epoch() == epoch.epoch()
+        && header.height() > getCertifiedHeight()
+        && !replacesHeader(header)) {
       certificate = received;
       coalition.recordCertificate(received);
       coalition.getWorld().getLoop().scheduleTask(0, () -> certificateListener.run());

@@ -1,38 +1,39 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.protocol.wallet.Address;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.Collection;
-import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.lab.simulator.runtime.EventLoop;
-import org.tarnwell.lab.simulator.fault.FaultModel;
 import java.util.HashSet;
-import org.tarnwell.protocol.update.Header;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.tarnwell.lab.simulator.runtime.Interceptor;
-import org.tarnwell.ledger.Ledger;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.Limits;
 import java.util.List;
-import org.tarnwell.protocol.encoding.MalformedException;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.update.QuorumProof;
 import java.util.Set;
-import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
-import java.util.stream.Stream;
-import org.tarnwell.protocol.chain.Transaction;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
-import org.tarnwell.protocol.update.UpdateId;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.Interceptor;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.replication.message.PeerMessage;
+
 /**
  * The Byzantine nodes of a run. Each runs the production code, and all that it sends and receives
  * about a target ledger passes through here. They learn only what is sent to one of them.
@@ -52,11 +53,18 @@ public final class Coalition implements Interceptor {
   private final RuleChain rules;
   private final ValueGenerator generator;
   private final @Nullable CoalitionVoter voter;
-  private final Map<Integer, NavigableMap<Long, QuorumProof.Certificate>> certificates = new TreeMap<>();
+  private final Map<Integer, NavigableMap<Long, QuorumProof.Certificate>> certificates =
+      new TreeMap<>();
   private final List<Branch> branches = new ArrayList<>();
   private final Set<Branch> deposedBranches = new HashSet<>();
 
-  public Coalition(World world, FaultModel model, SimulatedAccounts accounts, Collection<Integer> nodes, IntPredicate isTarget, Strategy strategy) {
+  public Coalition(
+      World world,
+      FaultModel model,
+      SimulatedAccounts accounts,
+      Collection<Integer> nodes,
+      IntPredicate isTarget,
+      Strategy strategy) {
     this.world = world;
     this.model = model;
     this.accounts = accounts;
@@ -71,7 +79,10 @@ public final class Coalition implements Interceptor {
   }
 
   public void startCoalition() {
-    world.logEvent("coalition", "nodes=%s avoidsEvidence=%b replaysCertificates=%b".formatted(nodes, strategy.avoidsEvidence(), strategy.replaysCertificates()));
+    world.logEvent(
+        "coalition",
+        "nodes=%s avoidsEvidence=%b replaysCertificates=%b"
+            .formatted(nodes, strategy.avoidsEvidence(), strategy.replaysCertificates()));
     Stream.concat(Stream.of(strategy.voting(), strategy.leading()), strategy.rules().stream())
         .filter(Objects::nonNull)
         .forEach(policy -> world.logEvent("coalition", policy.toString()));
@@ -100,7 +111,9 @@ public final class Coalition implements Interceptor {
     if (state == null) {
       return null;
     }
-    Branch branch = new Branch(this, leader, world.getChain().getEpoch(ledger, state.getHeadId().epoch()), state);
+    Branch branch =
+        new Branch(
+            this, leader, world.getChain().getEpoch(ledger, state.getHeadId().epoch()), state);
     addBranch(branch);
     return branch;
   }
@@ -116,7 +129,11 @@ public final class Coalition implements Interceptor {
 
   /** Runs task after each period, for as long as it returns true. */
   public void repeatTask(long periodMicros, BooleanSupplier task) {
-    world.getLoop().scheduleTask(periodMicros, () -> {
+    world
+        .getLoop()
+        .scheduleTask(
+            periodMicros,
+            () -> {
               if (task.getAsBoolean()) {
                 repeatTask(periodMicros, task);
               }
@@ -132,7 +149,10 @@ public final class Coalition implements Interceptor {
     }
     recordValue(message);
     Branch branch = findBranch(sender, ledger, recipient);
-    if (message instanceof PeerMessage.Status status && branch != null && isLeading(branch) && status.epoch() == branch.getEpoch().epoch()) {
+    if (message instanceof PeerMessage.Status status
+        && branch != null
+        && isLeading(branch)
+        && status.epoch() == branch.getEpoch().epoch()) {
       sendMessage(sender, recipient, branch.rewriteHeartbeat(status));
     } else if (!isWithheld(sender, message)) {
       if (message instanceof PeerMessage.Propose propose) {
@@ -156,17 +176,27 @@ public final class Coalition implements Interceptor {
       }
       generator.echoStatements(sender, message);
       if (message instanceof PeerMessage.Propose propose) {
-        branches.stream().filter(branch -> branch.getEpoch().ledger() == ledger).forEach(deposedBranches::add);
+        branches.stream()
+            .filter(branch -> branch.getEpoch().ledger() == ledger)
+            .forEach(deposedBranches::add);
         onProposal(sender, propose.update().header().computeId());
       }
-      branches.stream().filter(branch -> branch.getEpoch().ledger() == ledger && isLeading(branch)).toList().forEach(branch -> branch.onMessage(sender, recipient, message));
+      branches.stream()
+          .filter(branch -> branch.getEpoch().ledger() == ledger && isLeading(branch))
+          .toList()
+          .forEach(branch -> branch.onMessage(sender, recipient, message));
     }
     Branch branch = findBranch(recipient, ledger, sender);
     return switch (message) {
       // The production code would take a signature that the coalition made for a lost disk.
       case PeerMessage.Status status -> Records.withField(status, "yourAttestation", null);
-      case PeerMessage.Attest _, PeerMessage.Certified _, PeerMessage.Updates _, PeerMessage.Conflict _, PeerMessage.Invalid _
-          when branch != null && isLeading(branch) -> null;
+      case PeerMessage.Attest _,
+          PeerMessage.Certified _,
+          PeerMessage.Updates _,
+          PeerMessage.Conflict _,
+          PeerMessage.Invalid _
+          when branch != null && isLeading(branch) ->
+          null;
       default -> message;
     };
   }
@@ -178,7 +208,8 @@ public final class Coalition implements Interceptor {
     int chainEndpoint = world.getNetwork().getChainEndpoint();
     if (ledger >= 0 && !isTarget(ledger)) {
       transmitValue(sender, chainEndpoint, transaction);
-    } else if (!(transaction instanceof Transaction.Equivocation || transaction instanceof Transaction.InvalidUpdate)
+    } else if (!(transaction instanceof Transaction.Equivocation
+            || transaction instanceof Transaction.InvalidUpdate)
         && !(strategy.replaysCertificates() && transaction instanceof Transaction.Anchor)) {
       rules.sendValue(sender, chainEndpoint, transaction);
     }
@@ -205,7 +236,8 @@ public final class Coalition implements Interceptor {
   }
 
   int drawTarget() {
-    return world.drawElement(IntStream.range(0, world.getLedgerCount()).filter(isTarget).boxed().toList());
+    return world.drawElement(
+        IntStream.range(0, world.getLedgerCount()).filter(isTarget).boxed().toList());
   }
 
   EpochRecord getEpoch(int ledger) {
@@ -217,7 +249,10 @@ public final class Coalition implements Interceptor {
   }
 
   List<Integer> listParticipants(int ledger) {
-    return world.getChain().listOpenEpochs(ledger).stream().flatMap(epoch -> epoch.listParticipants().stream()).distinct().toList();
+    return world.getChain().listOpenEpochs(ledger).stream()
+        .flatMap(epoch -> epoch.listParticipants().stream())
+        .distinct()
+        .toList();
   }
 
   RecordMutator createMutator(int signer, long seed) {
@@ -228,7 +263,10 @@ public final class Coalition implements Interceptor {
   RecordMutator createMutator(int signer, long seed, UnaryOperator<Object> adapt) {
     return samples.createMutator(
         seed,
-        record -> strategy.avoidsEvidence() ? forger.renewWithoutEvidence(signer, adapt.apply(record)) : forger.renewSignature(signer, adapt.apply(record)));
+        record ->
+            strategy.avoidsEvidence()
+                ? forger.renewWithoutEvidence(signer, adapt.apply(record))
+                : forger.renewSignature(signer, adapt.apply(record)));
   }
 
   void depositFunds(Address wallet, long amount) {
@@ -241,7 +279,8 @@ public final class Coalition implements Interceptor {
 
   /** Returns whether the epoch of branch is open, and no honest node has proposed in it since. */
   boolean isLeading(Branch branch) {
-    return !deposedBranches.contains(branch) && getEpoch(branch.getEpoch().ledger()).epoch() <= branch.getEpoch().epoch();
+    return !deposedBranches.contains(branch)
+        && getEpoch(branch.getEpoch().ledger()).epoch() <= branch.getEpoch().epoch();
   }
 
   void onProposal(int proposer, UpdateId id) {
@@ -251,7 +290,9 @@ public final class Coalition implements Interceptor {
   }
 
   void recordCertificate(QuorumProof.Certificate certificate) {
-    certificates.computeIfAbsent(certificate.header().ledger(), _ -> new TreeMap<>()).put(certificate.header().height(), certificate);
+    certificates
+        .computeIfAbsent(certificate.header().ledger(), _ -> new TreeMap<>())
+        .put(certificate.header().height(), certificate);
   }
 
   public QuorumProof.@Nullable Certificate findNewestCertificate(int ledger) {
@@ -307,28 +348,43 @@ public final class Coalition implements Interceptor {
   private @Nullable Branch findBranch(int leader, int ledger, int peer) {
     Branch found = null;
     for (Branch branch : branches) {
-      if (branch.getLeader() == leader && branch.getEpoch().ledger() == ledger
-          && (found == null || found.getEpoch().epoch() < branch.getEpoch().epoch() || branch.hasRecipient(peer))) {
+      if (branch.getLeader() == leader
+          && branch.getEpoch().ledger() == ledger
+          && (found == null
+              || found.getEpoch().epoch() < branch.getEpoch().epoch()
+              || branch.hasRecipient(peer))) {
         found = branch;
       }
     }
     return found;
   }
 
-  /** Returns whether a branch or the voting policy replaces message, or it exposes an accomplice. */
+  /**
+   * Returns whether a branch or the voting policy replaces message, or it exposes an accomplice.
+   */
   private boolean isWithheld(int sender, PeerMessage message) {
     return switch (message) {
       case PeerMessage.Propose propose -> isReplaced(sender, propose.update().header());
-      case PeerMessage.Updates updates -> updates.updates().stream().anyMatch(update -> isReplaced(sender, update.header()));
-      case PeerMessage.Attest attest -> voter != null || attest.attestation().signer() != sender || hasBranch(sender, attest.attestation().attestation().update());
-      case PeerMessage.Certified certified -> voter != null && certified.proof() instanceof QuorumProof.Lock;
+      case PeerMessage.Updates updates ->
+          updates.updates().stream().anyMatch(update -> isReplaced(sender, update.header()));
+      case PeerMessage.Attest attest ->
+          voter != null
+              || attest.attestation().signer() != sender
+              || hasBranch(sender, attest.attestation().attestation().update());
+      case PeerMessage.Certified certified ->
+          voter != null && certified.proof() instanceof QuorumProof.Lock;
       case PeerMessage.Conflict _, PeerMessage.Invalid _ -> true;
       default -> false;
     };
   }
 
   private boolean isReplaced(int sender, Header header) {
-    return branches.stream().anyMatch(branch -> branch.getLeader() == sender && branch.getEpoch().ledger() == header.ledger() && branch.replacesHeader(header));
+    return branches.stream()
+        .anyMatch(
+            branch ->
+                branch.getLeader() == sender
+                    && branch.getEpoch().ledger() == header.ledger()
+                    && branch.replacesHeader(header));
   }
 
   private boolean hasBranch(int leader, UpdateId id) {
@@ -341,10 +397,18 @@ public final class Coalition implements Interceptor {
     if (policy == null || header.handoverEpoch() != 0) {
       return;
     }
-    world.getLoop().scheduleTask(0, () -> {
-              Branch branch = hasBranch(leader, header.computeId()) ? null : startBranch(leader, header.ledger());
+    world
+        .getLoop()
+        .scheduleTask(
+            0,
+            () -> {
+              Branch branch =
+                  hasBranch(leader, header.computeId())
+                      ? null
+                      : startBranch(leader, header.ledger());
               if (branch != null) {
-                world.logEvent("coalition", "leader=" + leader + " head=" + branch.getState().getHeadId());
+                world.logEvent(
+                    "coalition", "leader=" + leader + " head=" + branch.getState().getHeadId());
                 branch.setAudience(policy.audience()::containsNode);
                 new CoalitionLeader(this, policy, branch).startLeading(policy.events());
               }
@@ -353,11 +417,14 @@ public final class Coalition implements Interceptor {
 
   private void recordValue(PeerMessage message) {
     switch (message) {
-      case PeerMessage.Certified(int _, QuorumProof.Certificate certificate) -> recordCertificate(certificate);
-      case PeerMessage.Propose propose when propose.certificate() != null -> recordCertificate(propose.certificate());
+      case PeerMessage.Certified(int _, QuorumProof.Certificate certificate) ->
+          recordCertificate(certificate);
+      case PeerMessage.Propose propose when propose.certificate() != null ->
+          recordCertificate(propose.certificate());
       default -> {}
     }
-    boolean isFrequent = message instanceof PeerMessage.Status || message instanceof PeerMessage.Attest;
+    boolean isFrequent =
+        message instanceof PeerMessage.Status || message instanceof PeerMessage.Attest;
     if (!isFrequent || world.getRandom().nextInt(SAMPLE_RATIO) == 0) {
       samples.addSample(message);
     }

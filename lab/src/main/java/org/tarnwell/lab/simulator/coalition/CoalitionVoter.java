@@ -2,14 +2,15 @@ package org.tarnwell.lab.simulator.coalition;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.tarnwell.protocol.chain.EpochRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.update.QuorumProof;
 import java.util.Set;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** Attests updates for the coalition's members as a {@link VotingPolicy} says. */
 final class CoalitionVoter {
   private record Position(int ledger, int epoch, long height) {}
@@ -39,7 +40,9 @@ final class CoalitionVoter {
       if (schedule.periodMicros() == 0) {
         sendAttestations(schedule, proposal);
       } else {
-        queues.computeIfAbsent(new QueueKey(id.ledger(), schedule), _ -> startQueue(schedule)).add(proposal);
+        queues
+            .computeIfAbsent(new QueueKey(id.ledger(), schedule), _ -> startQueue(schedule))
+            .add(proposal);
       }
     }
   }
@@ -73,7 +76,9 @@ final class CoalitionVoter {
       return;
     }
     for (int member : coalition.listAccomplices(epoch)) {
-      PeerMessage message = new PeerMessage.Attest(id.ledger(), coalition.getForger().signAttestation(member, schedule.kind(), id));
+      PeerMessage message =
+          new PeerMessage.Attest(
+              id.ledger(), coalition.getForger().signAttestation(member, schedule.kind(), id));
       for (int recipient : epoch.listParticipants()) {
         boolean isRecipient =
             switch (schedule.recipients()) {

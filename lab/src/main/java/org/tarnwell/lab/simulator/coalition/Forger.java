@@ -1,28 +1,29 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.update.Attestation;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.Limits;
-import java.util.List;
-import org.tarnwell.protocol.update.NodeSignature;
-import java.util.Objects;
-import java.util.function.Predicate;
-import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.protocol.wallet.Request;
-import java.util.Set;
-import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Shape;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.wallet.SignedRequest;
-import java.util.UUID;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
 /**
  * Signs any record with the coalition's keys. A statement is a record that holds a signature next
  * to the record that it signs, such as a signed report.
@@ -57,7 +58,9 @@ public final class Forger {
 
   public Update signUpdate(int node, Header header, UpdateBody body) {
     return new Update(
-        header, signAttestation(node, Attestation.Kind.PROPOSE, header.computeId()).signature(), body);
+        header,
+        signAttestation(node, Attestation.Kind.PROPOSE, header.computeId()).signature(),
+        body);
   }
 
   /** Signs a request of the wallet that has the key of node on ledger. */
@@ -78,8 +81,13 @@ public final class Forger {
   /** Makes record the statement of node, so that it passes the signature check. */
   public Object renewSignature(int node, Object record) {
     return switch (record) {
-      case Update update -> signUpdate(node, Records.withField(update.header(), "bodyHash", Hashing.hashRecord(update.body())), update.body());
-      case SignedRequest signed -> signRequest(node, signed.request().wallet().ledger(), signed.request().action());
+      case Update update ->
+          signUpdate(
+              node,
+              Records.withField(update.header(), "bodyHash", Hashing.hashRecord(update.body())),
+              update.body());
+      case SignedRequest signed ->
+          signRequest(node, signed.request().wallet().ledger(), signed.request().action());
       case QuorumProof proof -> renewSignatures(proof);
       default -> isStatement(record) ? signStatement(node, record) : record;
     };
@@ -87,27 +95,35 @@ public final class Forger {
 
   /** As {@link #renewSignature}, but signs no update, so that no conviction follows. */
   public Object renewWithoutEvidence(int node, Object record) {
-    return record instanceof Update || record instanceof SignedAttestation || record instanceof QuorumProof
+    return record instanceof Update
+            || record instanceof SignedAttestation
+            || record instanceof QuorumProof
         ? record
         : renewSignature(node, record);
   }
 
   private Object signStatement(int node, Object statement) {
     int contentIndex = findContentIndex(statement);
-    Record content = (Record) withSigner(Objects.requireNonNull(Records.readFields(statement)[contentIndex]), node);
+    Record content =
+        (Record)
+            withSigner(Objects.requireNonNull(Records.readFields(statement)[contentIndex]), node);
     Object unsigned = Records.withField(withSigner(statement, node), contentIndex, content);
     return Records.withField(unsigned, findSignatureIndex(statement), signRecord(node, content));
   }
 
   private QuorumProof renewSignatures(QuorumProof proof) {
-    Attestation.Kind kind = proof instanceof QuorumProof.Lock ? Attestation.Kind.VOTE : Attestation.Kind.COSIGN;
+    Attestation.Kind kind =
+        proof instanceof QuorumProof.Lock ? Attestation.Kind.VOTE : Attestation.Kind.COSIGN;
     UpdateId id = proof.header().computeId();
     return Records.withField(
         proof,
         "signatures",
         proof.signatures().stream()
-            .map(signed -> nodes.contains(signed.signer())
-                        ? new NodeSignature(signed.signer(), signAttestation(signed.signer(), kind, id).signature())
+            .map(
+                signed ->
+                    nodes.contains(signed.signer())
+                        ? new NodeSignature(
+                            signed.signer(), signAttestation(signed.signer(), kind, id).signature())
                         : signed)
             .toList());
   }
@@ -133,7 +149,8 @@ public final class Forger {
   private static int findIndex(Object record, Predicate<Class<?>> matchesType) {
     List<Shape.Field> fields = Records.getShape(record).getFields();
     for (int index = 0; index < fields.size(); index++) {
-      if (!fields.get(index).nullable() && matchesType.test(fields.get(index).accessor().getReturnType())) {
+      if (!fields.get(index).nullable()
+          && matchesType.test(fields.get(index).accessor().getReturnType())) {
         return index;
       }
     }

@@ -2,10 +2,11 @@ package org.tarnwell.lab.simulator.coalition;
 
 import java.util.Arrays;
 import java.util.EnumSet;
-import org.tarnwell.lab.simulator.runtime.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+
 /**
  * How the coalition proposes while one of its nodes leads a ledger.
  *
@@ -57,26 +58,35 @@ public record LeadingPolicy(
   /** A bulk costs as much time as tens of other seeds. */
   private static final int BULK_RATIO = 60;
 
-  static LeadingPolicy drawPolicy(SplittableRandom random, boolean avoidsEvidence, double spanBlocks) {
+  static LeadingPolicy drawPolicy(
+      SplittableRandom random, boolean avoidsEvidence, double spanBlocks) {
     boolean isBulk = random.nextInt(BULK_RATIO) == 0;
     int paddingCount = random.nextInt(5) == 0 ? random.nextInt(20, 260) : 0;
     Set<Omission> omissions = EnumSet.noneOf(Omission.class);
     int omissionPercent = new int[] {0, 15, 40}[random.nextInt(3)];
-    Arrays.stream(Omission.values()).filter(_ -> random.nextInt(100) < omissionPercent).forEach(omissions::add);
+    Arrays.stream(Omission.values())
+        .filter(_ -> random.nextInt(100) < omissionPercent)
+        .forEach(omissions::add);
     List<Event> events =
         Arrays.stream(Event.values())
-            .filter(event -> switch (event) {
-                  case BULK_TRANSFERS -> isBulk;
-                  case FORK -> !avoidsEvidence && random.nextInt(3) == 0;
- case INVALID_UPDATES -> !avoidsEvidence && random.nextInt(3) != 0;
-                  default -> !isBulk && random.nextInt(5) == 0;
-                })
+            .filter(
+                event ->
+                    switch (event) {
+                      case BULK_TRANSFERS -> isBulk;
+                      case FORK -> !avoidsEvidence && random.nextInt(3) == 0;
+                      case INVALID_UPDATES -> !avoidsEvidence && random.nextInt(3) != 0;
+                      default -> !isBulk && random.nextInt(5) == 0;
+                    })
             .toList();
     return new LeadingPolicy(
-        random.nextInt(4) == 0 ? EventLoop.convertBlocksToMicros(random.nextDouble(0.5, 2)) : Strategy.drawMicros(random, 0.02, 0.5),
+        random.nextInt(4) == 0
+            ? EventLoop.convertBlocksToMicros(random.nextDouble(0.5, 2))
+            : Strategy.drawMicros(random, 0.02, 0.5),
         random.nextInt(5) == 0 ? random.nextInt(2, 80) : 0,
         paddingCount,
-        random.nextBoolean() ? Math.max(1, paddingCount) : random.nextInt(4) == 0 ? random.nextInt(2, 80) : 1,
+        random.nextBoolean()
+            ? Math.max(1, paddingCount)
+            : random.nextInt(4) == 0 ? random.nextInt(2, 80) : 1,
         random.nextInt(8) == 0 ? random.nextInt(1, 6) : 0,
         random.nextInt(5) == 0 ? Audience.drawAudience(random) : Audience.EVERYONE,
         omissions,

@@ -40,13 +40,16 @@ public final class RecordMutator {
     this(random, signRecord, new HashMap<>());
   }
 
-  private RecordMutator(SplittableRandom random, UnaryOperator<Object> signRecord, Map<Shape, List<Object>> samples) {
+  private RecordMutator(
+      SplittableRandom random, UnaryOperator<Object> signRecord, Map<Shape, List<Object>> samples) {
     this.random = random;
     this.signRecord = signRecord;
     this.samples = samples;
   }
 
-  /** Returns a mutator that shares the samples. Equal seeds change the same field in the same way. */
+  /**
+   * Returns a mutator that shares the samples. Equal seeds change the same field in the same way.
+   */
   RecordMutator createMutator(long seed, UnaryOperator<Object> newSignRecord) {
     return new RecordMutator(new SplittableRandom(seed), newSignRecord, samples);
   }
@@ -147,14 +150,13 @@ public final class RecordMutator {
       case Shape.Scalar _ when value instanceof Integer number && random.nextBoolean() ->
           number + random.nextInt(-2, 3);
       case Shape.Scalar _ when value instanceof Boolean flag -> !flag;
-case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
+      case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
       default -> createValue(shape, depth);
     };
   }
 
   private Object mutateRecord(Shape.RecordShape record, Object value, int depth) {
-    @Nullable Object[] values =
-        Records.readFields(value);
+    @Nullable Object[] values = Records.readFields(value);
     int index = random.nextInt(values.length);
     Shape.Field field = record.getFields().get(index);
     Object component = values[index];
@@ -171,7 +173,10 @@ case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
     switch (random.nextInt(8)) {
       case 0 -> items.clear();
       case 1 -> items.remove(index);
-      case 2 -> items.addAll(Collections.nCopies(1 << random.nextInt(items.size() > 64 ? 1 : 7), items.get(index)));
+      case 2 ->
+          items.addAll(
+              Collections.nCopies(
+                  1 << random.nextInt(items.size() > 64 ? 1 : 7), items.get(index)));
       case 3 -> Collections.reverse(items);
       default -> items.set(index, mutateValue(list.item(), items.get(index), depth + 1));
     }
@@ -204,5 +209,4 @@ case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
   private <T> T pickItem(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
-
 }

@@ -1,11 +1,12 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import java.util.stream.IntStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import org.tarnwell.protocol.encoding.Shape;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Shape;
+
 /** Reads and replaces the components of any encodable record. */
 public final class Records {
   /** Longer lists hold bulk data, whose items are not worth the time of a traversal. */

@@ -1,12 +1,13 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.lab.simulator.runtime.EventLoop;
 import java.util.List;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.encoding.Shape;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.encoding.Shape;
+import org.tarnwell.replication.message.PeerMessage;
+
 /**
  * What the coalition does to the messages and transactions of some types, for some time.
  *
@@ -54,7 +55,11 @@ public record Rule(
 
   /** The types that a ledger needs in every block, which rules select more often. */
   private static final List<Class<?>> FREQUENT_TYPES =
-      List.of(PeerMessage.Status.class, PeerMessage.Propose.class, PeerMessage.Attest.class, PeerMessage.Certified.class);
+      List.of(
+          PeerMessage.Status.class,
+          PeerMessage.Propose.class,
+          PeerMessage.Attest.class,
+          PeerMessage.Certified.class);
 
   static Rule drawRule(SplittableRandom random, long nowMicros, double spanBlocks) {
     Effect effect = Effect.values()[random.nextInt(Effect.values().length)];
@@ -62,15 +67,25 @@ public record Rule(
     List<Class<?>> types =
         effect != Effect.ECHO && random.nextInt(3) == 0
             ? List.of(FREQUENT_TYPES.get(random.nextInt(FREQUENT_TYPES.size())))
-            : TYPES.stream().filter(_ -> effect == Effect.ECHO || random.nextInt(100) < typePercent).toList();
-    long startMicros = nowMicros + (random.nextBoolean() ? 0 : EventLoop.convertBlocksToMicros(random.nextDouble(spanBlocks)));
+            : TYPES.stream()
+                .filter(_ -> effect == Effect.ECHO || random.nextInt(100) < typePercent)
+                .toList();
+    long startMicros =
+        nowMicros
+            + (random.nextBoolean()
+                ? 0
+                : EventLoop.convertBlocksToMicros(random.nextDouble(spanBlocks)));
     return new Rule(
         effect,
         types,
         Audience.drawAudience(random),
-        effect == Effect.GENERATE ? Strategy.drawMicros(random, 0.005, 1) : Strategy.drawMicros(random, 0.01, 12),
+        effect == Effect.GENERATE
+            ? Strategy.drawMicros(random, 0.005, 1)
+            : Strategy.drawMicros(random, 0.01, 12),
         startMicros,
-        random.nextBoolean() ? Long.MAX_VALUE : startMicros + EventLoop.convertBlocksToMicros(random.nextDouble(spanBlocks)),
+        random.nextBoolean()
+            ? Long.MAX_VALUE
+            : startMicros + EventLoop.convertBlocksToMicros(random.nextDouble(spanBlocks)),
         random.nextLong());
   }
 
@@ -80,12 +95,20 @@ public record Rule(
 
   /** peer is the other node, or the chain's endpoint. */
   boolean matchesValue(Object value, int peer, long nowMicros) {
-    return isActive(nowMicros) && types.contains(value.getClass()) && (value instanceof Transaction || audience.containsNode(peer));
+    return isActive(nowMicros)
+        && types.contains(value.getClass())
+        && (value instanceof Transaction || audience.containsNode(peer));
   }
 
   @Override
   public String toString() {
     return "%s %s periodMicros=%d startMicros=%d endMicros=%d types=%s"
-        .formatted(effect, audience, periodMicros, startMicros, endMicros, types.stream().map(Class::getSimpleName).toList());
+        .formatted(
+            effect,
+            audience,
+            periodMicros,
+            startMicros,
+            endMicros,
+            types.stream().map(Class::getSimpleName).toList());
   }
 }

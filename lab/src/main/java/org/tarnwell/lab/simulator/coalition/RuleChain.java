@@ -1,11 +1,12 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.lab.simulator.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.message.PeerMessage;
 import java.util.SplittableRandom;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** Passes the coalition's messages and transactions through its {@link Rule}s, in order. */
 final class RuleChain {
   private static final int FLOOD_COUNT = 200;
@@ -30,7 +31,11 @@ final class RuleChain {
   }
 
   boolean ignoresMessage(int sender, PeerMessage message) {
-    return rules.stream().anyMatch(rule -> rule.effect() == Rule.Effect.IGNORE && rule.matchesValue(message, sender, loop.getTimeMicros()));
+    return rules.stream()
+        .anyMatch(
+            rule ->
+                rule.effect() == Rule.Effect.IGNORE
+                    && rule.matchesValue(message, sender, loop.getTimeMicros()));
   }
 
   /** value is a peer message, or a transaction whose recipient is the chain's endpoint. */
@@ -51,21 +56,41 @@ final class RuleChain {
   private void applyRule(int index, int sender, int recipient, Object value) {
     Rule rule = rules.get(index);
     Runnable forward = () -> applyRules(index + 1, sender, recipient, value);
-    Runnable sendMutation = () -> coalition.transmitValue(sender, recipient, coalition.createMutator(sender, random.nextLong()).mutateValue(value));
+    Runnable sendMutation =
+        () ->
+            coalition.transmitValue(
+                sender,
+                recipient,
+                coalition.createMutator(sender, random.nextLong()).mutateValue(value));
     switch (rule.effect()) {
       case DROP -> {}
       case DELAY -> loop.scheduleTask(rule.periodMicros(), forward);
       case SAMPLE, THROTTLE -> {
-        Flow flow = new Flow(index, sender, recipient, value instanceof PeerMessage message ? message.ledger() : -1, value.getClass());
-        long delayMicros = Math.max(0, nextSendMicros.getOrDefault(flow, 0L) - loop.getTimeMicros());
+        Flow flow =
+            new Flow(
+                index,
+                sender,
+                recipient,
+                value instanceof PeerMessage message ? message.ledger() : -1,
+                value.getClass());
+        long delayMicros =
+            Math.max(0, nextSendMicros.getOrDefault(flow, 0L) - loop.getTimeMicros());
         if (delayMicros == 0 || rule.effect() == Rule.Effect.THROTTLE) {
           nextSendMicros.put(flow, loop.getTimeMicros() + delayMicros + rule.periodMicros());
           loop.scheduleTask(delayMicros, forward);
         }
       }
-      case ALTER -> applyRules(index + 1, sender, recipient, coalition.createMutator(sender, rule.seed()).mutateValue(value));
+      case ALTER ->
+          applyRules(
+              index + 1,
+              sender,
+              recipient,
+              coalition.createMutator(sender, rule.seed()).mutateValue(value));
       case MUTATE -> {
-        addValues(random.nextInt(2), random.nextLong(2) * random.nextLong(rule.periodMicros()), sendMutation);
+        addValues(
+            random.nextInt(2),
+            random.nextLong(2) * random.nextLong(rule.periodMicros()),
+            sendMutation);
         forward.run();
       }
       case REPLAY -> {
@@ -73,7 +98,10 @@ final class RuleChain {
         forward.run();
       }
       case FLOOD -> {
-        addValues(random.nextInt(32) == 0 ? FLOOD_COUNT : 0, rule.periodMicros() / FLOOD_COUNT, sendMutation);
+        addValues(
+            random.nextInt(32) == 0 ? FLOOD_COUNT : 0,
+            rule.periodMicros() / FLOOD_COUNT,
+            sendMutation);
         forward.run();
       }
       case IGNORE, ECHO, GENERATE -> forward.run();

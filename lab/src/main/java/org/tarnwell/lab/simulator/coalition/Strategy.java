@@ -1,10 +1,11 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.lab.simulator.runtime.EventLoop;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+
 /**
  * What one seed's coalition does, as a combination of independent policies. A null policy leaves
  * that role to the production code.
@@ -24,17 +25,23 @@ public record Strategy(
   /** spanBlocks is the time within which the policies start. */
   public static Strategy drawStrategy(SplittableRandom random, long nowMicros, double spanBlocks) {
     boolean avoidsEvidence = random.nextInt(5) < 3;
-    LeadingPolicy leading = random.nextInt(4) == 0 ? null : LeadingPolicy.drawPolicy(random, avoidsEvidence, spanBlocks);
+    LeadingPolicy leading =
+        random.nextInt(4) == 0
+            ? null
+            : LeadingPolicy.drawPolicy(random, avoidsEvidence, spanBlocks);
     return new Strategy(
         avoidsEvidence,
         random.nextInt(4) == 0,
         random.nextBoolean() ? null : VotingPolicy.drawPolicy(random, avoidsEvidence),
         leading,
-        Stream.generate(() -> Rule.drawRule(random, nowMicros, spanBlocks)).limit(random.nextInt(random.nextBoolean() ? 3 : 7)).toList());
+        Stream.generate(() -> Rule.drawRule(random, nowMicros, spanBlocks))
+            .limit(random.nextInt(random.nextBoolean() ? 3 : 7))
+            .toList());
   }
 
   /** Returns a duration whose logarithm is uniform, so that every time scale is equally likely. */
   static long drawMicros(SplittableRandom random, double minBlocks, double maxBlocks) {
-    return EventLoop.convertBlocksToMicros(minBlocks * StrictMath.pow(maxBlocks / minBlocks, random.nextDouble()));
+    return EventLoop.convertBlocksToMicros(
+        minBlocks * StrictMath.pow(maxBlocks / minBlocks, random.nextDouble()));
   }
 }

@@ -1,23 +1,24 @@
 package org.tarnwell.lab.simulator.coalition;
 
 import java.util.ArrayList;
-import org.tarnwell.protocol.chain.EpochRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.tarnwell.replication.message.PeerMessage;
-import java.util.function.Predicate;
-import org.tarnwell.protocol.update.QuorumProof;
 import java.util.Set;
-import org.tarnwell.protocol.encoding.Shape;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.wallet.SignedRequest;
 import java.util.SplittableRandom;
-import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.update.Update;
+import java.util.function.Predicate;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.encoding.Shape;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** Creates the messages and transactions that no production code of the coalition would send. */
 final class ValueGenerator {
   /** Bounds the cost of a seed. */
@@ -56,7 +57,9 @@ final class ValueGenerator {
   /** Wraps the oldest unused certificate of ledger in each transaction that takes only that. */
   void replayCertificate(int ledger, NavigableMap<Long, QuorumProof.Certificate> certificates) {
     long anchoredHeight = world.getChain().getLedger(ledger).vault().anchoredHeight();
-    Map.Entry<Long, QuorumProof.Certificate> oldest = certificates.higherEntry(Math.max(anchoredHeight, replayedHeights.getOrDefault(ledger, 0L)));
+    Map.Entry<Long, QuorumProof.Certificate> oldest =
+        certificates.higherEntry(
+            Math.max(anchoredHeight, replayedHeights.getOrDefault(ledger, 0L)));
     if (oldest != null) {
       replayedHeights.put(ledger, oldest.getKey());
       submitWrapped(Shape.getShape(QuorumProof.Certificate.class), oldest.getValue(), 0);
@@ -65,7 +68,9 @@ final class ValueGenerator {
 
   /** A minority and one honest signer are a majority, so the coalition seconds every statement. */
   void echoStatements(int sender, PeerMessage message) {
-    if (message instanceof PeerMessage.Attest || message instanceof PeerMessage.Status || message instanceof PeerMessage.Forward) {
+    if (message instanceof PeerMessage.Attest
+        || message instanceof PeerMessage.Status
+        || message instanceof PeerMessage.Forward) {
       return;
     }
     for (Rule rule : rules) {
@@ -77,32 +82,58 @@ final class ValueGenerator {
 
   private void echoStatements(Rule rule, int sender, PeerMessage message) {
     List<Object> statements = new ArrayList<>();
-    Predicate<Object> isEchoed = record -> Forger.isStatement(record) && !(record instanceof SignedAttestation || record instanceof Update || record instanceof SignedRequest);
-    Records.replaceRecords(message, isEchoed, statement -> {
+    Predicate<Object> isEchoed =
+        record ->
+            Forger.isStatement(record)
+                && !(record instanceof SignedAttestation
+                    || record instanceof Update
+                    || record instanceof SignedRequest);
+    Records.replaceRecords(
+        message,
+        isEchoed,
+        statement -> {
           statements.add(statement);
           return statement;
         });
-    if (statements.isEmpty() || !echoedStatements.add(statements.getFirst()) || generatedCount++ > MAX_GENERATED_VALUES) {
+    if (statements.isEmpty()
+        || !echoedStatements.add(statements.getFirst())
+        || generatedCount++ > MAX_GENERATED_VALUES) {
       return;
     }
     Object honest = statements.getFirst();
     List<Object> bundle = new ArrayList<>(List.of(honest));
     for (int member : coalition.listAccomplices(coalition.getEpoch(message.ledger()))) {
-      Object content = rule.seed() % 2 == 0 ? honest : coalition.createMutator(member, rule.seed()).mutateValue(honest);
+      Object content =
+          rule.seed() % 2 == 0
+              ? honest
+              : coalition.createMutator(member, rule.seed()).mutateValue(honest);
       Object echo = coalition.getForger().renewSignature(member, content);
       echoedStatements.add(echo);
       bundle.add(echo);
-      sendToAudience(rule, member, message.ledger(), Records.replaceRecords(message, honest::equals, _ -> echo));
+      sendToAudience(
+          rule,
+          member,
+          message.ledger(),
+          Records.replaceRecords(message, honest::equals, _ -> echo));
     }
     world.logEvent("coalition", "echo sender=" + sender + " type=" + honest.getClass().getName());
-    submitWrapped(new Shape.ListShape(Records.getShape(honest)), bundle, random.nextBoolean() ? 0 : rule.periodMicros());
+    submitWrapped(
+        new Shape.ListShape(Records.getShape(honest)),
+        bundle,
+        random.nextBoolean() ? 0 : rule.periodMicros());
   }
 
   private void submitWrapped(Shape shape, Object value, long delayMicros) {
     for (Shape.RecordShape variant : Records.listVariants(Transaction.class)) {
       if (variant.getFields().size() == 1 && variant.getFields().getFirst().shape().equals(shape)) {
         Object transaction = variant.createInstance(new Object[] {value});
-        world.getLoop().scheduleTask(delayMicros, () -> coalition.transmitValue(coalition.drawNode(), world.getNetwork().getChainEndpoint(), transaction));
+        world
+            .getLoop()
+            .scheduleTask(
+                delayMicros,
+                () ->
+                    coalition.transmitValue(
+                        coalition.drawNode(), world.getNetwork().getChainEndpoint(), transaction));
       }
     }
   }
@@ -113,7 +144,10 @@ final class ValueGenerator {
     EpochRecord epoch = coalition.getEpoch(coalition.drawTarget());
     Object value;
     try {
-      value = coalition.createMutator(sender, random.nextLong(), record -> adaptRecord(record, epoch)).createValue(world.drawElement(rule.types()));
+      value =
+          coalition
+              .createMutator(sender, random.nextLong(), record -> adaptRecord(record, epoch))
+              .createValue(world.drawElement(rule.types()));
     } catch (IllegalArgumentException refusedByDecoder) {
       return;
     }
@@ -133,7 +167,9 @@ final class ValueGenerator {
 
   private Object setComponent(Object record, String name, Object value) {
     int index = Records.findIndex(record, name);
-    return index >= 0 && value.getClass().isInstance(Records.readFields(record)[index]) && random.nextInt(8) != 0
+    return index >= 0
+            && value.getClass().isInstance(Records.readFields(record)[index])
+            && random.nextInt(8) != 0
         ? Records.withField(record, index, value)
         : record;
   }

@@ -1,9 +1,10 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.protocol.update.Attestation;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.tarnwell.protocol.update.Attestation;
+
 /**
  * How the coalition's members attest the updates that they are shown, without executing them.
  *
@@ -22,13 +23,16 @@ public record VotingPolicy(List<Schedule> schedules, boolean signsForks) {
    *
    * @param periodMicros 0 to attest at once; else the time per update, from the oldest on
    */
-  public record Schedule(Attestation.Kind kind, Recipients recipients, Audience audience, long periodMicros) {}
+  public record Schedule(
+      Attestation.Kind kind, Recipients recipients, Audience audience, long periodMicros) {}
 
   static VotingPolicy drawPolicy(SplittableRandom random, boolean avoidsEvidence) {
     return new VotingPolicy(
         Stream.of(Attestation.Kind.PREVOTE, Attestation.Kind.VOTE, Attestation.Kind.COSIGN)
             .filter(_ -> random.nextInt(4) != 0)
-            .map(kind -> new Schedule(
+            .map(
+                kind ->
+                    new Schedule(
                         kind,
                         Recipients.values()[Math.min(random.nextInt(4), 2)],
                         random.nextBoolean() ? Audience.EVERYONE : Audience.drawAudience(random),

@@ -1,19 +1,19 @@
 package org.tarnwell.lab.simulator.fault;
 
-import java.util.function.IntPredicate;
-import java.util.Objects;
-import org.tarnwell.protocol.chain.OperatorRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
 
@@ -32,7 +32,6 @@ public final class FaultModel implements SimulationObserver {
 
   private static final class EpochFaults {
     private final BitSet faulty = new BitSet();
-    
 
     /** Whether any faulty member is worse than absent. */
     private boolean untrusted;
@@ -63,7 +62,9 @@ public final class FaultModel implements SimulationObserver {
   public void markByzantine(int node, IntPredicate isTarget) {
     byzantineNodes.set(node);
     targetsByNode.merge(node, isTarget, IntPredicate::or);
-    listSeats(node).stream().filter(epoch -> isCorruptSeat(node, epoch)).forEach(epoch -> chargeFault(node, epoch, true));
+    listSeats(node).stream()
+        .filter(epoch -> isCorruptSeat(node, epoch))
+        .forEach(epoch -> chargeFault(node, epoch, true));
   }
 
   /** Returns whether a quorum of ledger has lost its honest majority, which voids its promises. */
@@ -80,7 +81,6 @@ public final class FaultModel implements SimulationObserver {
     return exposedNodes.get(node);
   }
 
-
   public boolean isTerminated(int node) {
     return terminatedNodes.get(node);
   }
@@ -91,7 +91,10 @@ public final class FaultModel implements SimulationObserver {
 
   /** Returns the number of operators that are Byzantine or gone for good. */
   public int countLostOperators() {
-    return (int) IntStream.range(0, world.getNodes().size()).filter(node -> isByzantine(node) || isTerminated(node)).count();
+    return (int)
+        IntStream.range(0, world.getNodes().size())
+            .filter(node -> isByzantine(node) || isTerminated(node))
+            .count();
   }
 
   /** Returns whether a fault has ever touched the process, disk or links of node. */
@@ -130,28 +133,27 @@ public final class FaultModel implements SimulationObserver {
     rollbacks.add(new Rollback(node, imageMicros, world.getLoop().getTimeMicros()));
   }
 
-
   /** Returns whether node may misbehave as a member of epoch. */
   public boolean isCorruptSeat(int node, EpochRecord epoch) {
-    return isByzantine(node) && (epoch.operator() == node || Objects.requireNonNull(targetsByNode.get(node)).test(epoch.ledger()));
+    return isByzantine(node)
+        && (epoch.operator() == node
+            || Objects.requireNonNull(targetsByNode.get(node)).test(epoch.ledger()));
   }
 
   /** Returns whether the open epochs of ledger keep an honest majority if node turns Byzantine. */
   public boolean canCorrupt(int node, int ledger) {
-    return listSeats(node).stream().allMatch(epoch -> epoch.ledger() != ledger || hasRoom(node, epoch));
+    return listSeats(node).stream()
+        .allMatch(epoch -> epoch.ledger() != ledger || hasRoom(node, epoch));
   }
-
 
   /** Returns whether every quorum of node can tolerate one more faulty member. */
   boolean canFail(int node) {
     return listSeats(node).stream().allMatch(epoch -> hasRoom(node, epoch));
   }
 
-
   /** A second terminated node could share a quorum of 3 that is not yet on the chain. */
   boolean canTerminate(int node) {
     return canFail(node)
-        
         && terminatedNodes.cardinality() < world.getTopology().otherQuorumSize() / 2;
   }
 
@@ -173,7 +175,8 @@ public final class FaultModel implements SimulationObserver {
   boolean isReportWindowAtRisk() {
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       Takeover takeover = world.getChain().getLedger(ledger).takeover();
-      if (takeover != null && isPastFirstBlock(takeover) && !isCaptured(ledger)) { EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+      if (takeover != null && isPastFirstBlock(takeover) && !isCaptured(ledger)) {
+        EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
         EpochFaults faults = getFaults(epoch);
         long unreliableCount =
             epoch.members().stream()
@@ -231,11 +234,17 @@ public final class FaultModel implements SimulationObserver {
     faults.untrusted |= untrusted;
     // Lost disks alone capture nothing, because the intact members restore them.
     if (faults.faulty.cardinality() >= epoch.getThresholds().majority()
-        && faults.faulty.stream().anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))
+        && faults.faulty.stream()
+            .anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))
         && !isCaptured(epoch.ledger())) {
       capturedLedgers.set(epoch.ledger());
-      world.getChain().listOpenEpochs(epoch.ledger()).forEach(open -> open.listParticipants().forEach(exposedNodes::set));
-      world.logEvent("ledger_captured", "ledger=%d epoch=%d faulty=%s".formatted(epoch.ledger(), epoch.epoch(), faults.faulty));
+      world
+          .getChain()
+          .listOpenEpochs(epoch.ledger())
+          .forEach(open -> open.listParticipants().forEach(exposedNodes::set));
+      world.logEvent(
+          "ledger_captured",
+          "ledger=%d epoch=%d faulty=%s".formatted(epoch.ledger(), epoch.epoch(), faults.faulty));
     }
   }
 

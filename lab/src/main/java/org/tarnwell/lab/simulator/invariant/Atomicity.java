@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import org.tarnwell.lab.simulator.fault.FaultModel;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -38,7 +38,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   }
 
   private final World world;
- private final FaultModel model;
+  private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
   private final BitSet savingLedgers = new BitSet();
@@ -47,7 +47,9 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   private final int[] liveIntervalCounts;
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
-  public Atomicity(World world, FaultModel model, BooleanSupplier networkHealthy) { this.world = world; this.model = model;
+  public Atomicity(World world, FaultModel model, BooleanSupplier networkHealthy) {
+    this.world = world;
+    this.model = model;
     this.networkHealthy = networkHealthy;
     liveIntervalCounts = new int[world.getNodes().size()];
   }
@@ -95,7 +97,11 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
     // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
     block.outcomes().forEach(outcome -> liveIntervalCounts[outcome.base().ledger()] = 0);
     savingLedgers.clear();
- openTransfers.keySet().removeIf(position -> model.isCaptured(position.source()) || model.isCaptured(position.destination()));
+    openTransfers
+        .keySet()
+        .removeIf(
+            position ->
+                model.isCaptured(position.source()) || model.isCaptured(position.destination()));
     // The first live interval, and the one with the debit, may be partial, so they do not count.
     openTransfers.forEach(
         (position, transfer) -> {
@@ -118,8 +124,10 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
 
   private void checkEntry(int ledger, Result.WalletEntry entry) {
     int otherLedger = Objects.requireNonNull(entry.counterparty()).ledger();
-    if (model.isCaptured(otherLedger)) { return; }
-Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
+    if (model.isCaptured(otherLedger)) {
+      return;
+    }
+    Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
     switch (entry.type()) {
       case DEBIT -> {
         if (openTransfers.put(outbound, new OpenTransfer(entry, world.getChain().getHeight()))

@@ -128,7 +128,9 @@ public final class Durability implements SimulationObserver {
     if (block.height() == 1) {
       world.getGenesis().updates().forEach(updates -> updates.forEach(this::executeUpdate));
     }
-    block.outcomes().stream().filter(outcome -> !model.isCaptured(outcome.base().ledger())).forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
+    block.outcomes().stream()
+        .filter(outcome -> !model.isCaptured(outcome.base().ledger()))
+        .forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
     certifiableUpdates.removeIf(id -> isSaved(id) || model.isCaptured(id.ledger()));
     for (UpdateId id : certifiableUpdates) {
       if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null) {
@@ -140,7 +142,9 @@ public final class Durability implements SimulationObserver {
     }
     for (EpochRecord epoch : block.epochs()) {
       UpdateId head = getSavedHead(epoch.ledger());
-      if (epoch.state() == EpochRecord.State.CANCELLED && head.epoch() == epoch.epoch() && !model.isCaptured(epoch.ledger())) {
+      if (epoch.state() == EpochRecord.State.CANCELLED
+          && head.epoch() == epoch.epoch()
+          && !model.isCaptured(epoch.ledger())) {
         throw new InvariantViolation(
             NAME, "the chain cancelled the epoch of saved update=%s", head);
       }
@@ -213,7 +217,9 @@ public final class Durability implements SimulationObserver {
 
   private @Nullable EpochRecord findEpochIfUnsaved(UpdateId id) {
     EpochRecord epoch = world.getChain().getReader().findEpoch(id.ledger(), id.epoch());
-    return epoch == null || id.height() < 0 || model.isCaptured(id.ledger()) || isSaved(id) ? null : epoch;
+    return epoch == null || id.height() < 0 || model.isCaptured(id.ledger()) || isSaved(id)
+        ? null
+        : epoch;
   }
 
   private void saveCertified(UpdateId id, EpochRecord epoch) {

@@ -93,7 +93,9 @@ public final class HonestNodeSafety implements SimulationObserver {
   @Override
   public void onBlock(Block block) {
     for (OperatorRecord operator : block.operators()) {
-      if (operator.convicted() && !model.isByzantine(operator.id()) && !model.isExposed(operator.id())) {
+      if (operator.convicted()
+          && !model.isByzantine(operator.id())
+          && !model.isExposed(operator.id())) {
         throw new InvariantViolation(
             "HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
       }
@@ -124,7 +126,10 @@ public final class HonestNodeSafety implements SimulationObserver {
     if (event.equals("rollback_disk")) {
       answeringMembers.keySet().removeIf(key -> key.signer() == node);
     }
-    if (event.equals("amnesia") && !model.isByzantine(node) && !model.hasLostDisk(node) && !model.isCaptured(ledger)) {
+    if (event.equals("amnesia")
+        && !model.isByzantine(node)
+        && !model.hasLostDisk(node)
+        && !model.isCaptured(ledger)) {
       throw new InvariantViolation(
           "IntactDisksHaveNoAmnesia", "node=%d ledger=%d %s", node, ledger, detail);
     }
@@ -156,10 +161,17 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   /** Returns whether an intact member that answered proposer had attested its lost proposal. */
   private boolean hasAnsweringHolder(int proposer, UpdateId id, Signed lost) {
-    return answeringMembers.getOrDefault(new SignerEpoch(proposer, id.ledger(), id.epoch()), new BitSet()).stream()
+    return answeringMembers
+        .getOrDefault(new SignerEpoch(proposer, id.ledger(), id.epoch()), new BitSet())
+        .stream()
         .filter(member -> !model.isByzantine(member) && !model.hasLostDisk(member))
-        .mapToObj(member -> signatures.get(new Position(member, id.ledger(), id.epoch(), id.height())))
-        .anyMatch(held -> held != null && held.hash().equals(lost.hash()) && model.isRolledBack(proposer, held.timeMicros()));
+        .mapToObj(
+            member -> signatures.get(new Position(member, id.ledger(), id.epoch(), id.height())))
+        .anyMatch(
+            held ->
+                held != null
+                    && held.hash().equals(lost.hash())
+                    && model.isRolledBack(proposer, held.timeMicros()));
   }
 
   private void recordSignature(int signer, UpdateId id, boolean isProposal) {
@@ -174,7 +186,8 @@ public final class HonestNodeSafety implements SimulationObserver {
       return;
     }
     if (!model.isRolledBack(signer, first.timeMicros())
-        || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch())) || (isProposal && hasAnsweringHolder(signer, id, first))) {
+        || detectedRollbacks.contains(new SignerEpoch(signer, id.ledger(), id.epoch()))
+        || (isProposal && hasAnsweringHolder(signer, id, first))) {
       throw new InvariantViolation(
           "HonestNodesSignOneHistory",
           "node=%d signed update=%s after hash=%s",

@@ -11,20 +11,23 @@ public final class Invariants {
   private final LinearHistory linearHistory = new LinearHistory();
   private final Atomicity atomicity;
   private final Solvency solvency;
- private final Progress progress;
+  private final Progress progress;
   private final NoSilentLoss noSilentLoss;
   private final Durability durability;
   private final HonestNodeSafety honestNodeSafety;
 
   public Invariants(World world, FaultModel model, BooleanSupplier networkHealthy) {
-    atomicity = new Atomicity(world, model,  networkHealthy);
+    atomicity = new Atomicity(world, model, networkHealthy);
     solvency = new Solvency(world, model, linearHistory);
- progress = new Progress(world, model, networkHealthy);
+    progress = new Progress(world, model, networkHealthy);
     noSilentLoss = new NoSilentLoss(world.getVerifier());
     durability =
-        new Durability(world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss, progress));
+        new Durability(
+            world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss, progress));
     honestNodeSafety = new HonestNodeSafety(world, model);
-    world.getObservers().addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress));
+    world
+        .getObservers()
+        .addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress));
   }
 
   public Durability getDurability() {
@@ -35,9 +38,11 @@ public final class Invariants {
     return linearHistory;
   }
 
-  public Progress getProgress() { return progress; }
+  public Progress getProgress() {
+    return progress;
+  }
 
-public NoSilentLoss getNoSilentLoss() {
+  public NoSilentLoss getNoSilentLoss() {
     return noSilentLoss;
   }
 
@@ -48,8 +53,10 @@ public NoSilentLoss getNoSilentLoss() {
       return "transfer " + transfer;
     }
     String withdrawal = progress.findUnpaidWithdrawal();
- if (withdrawal != null) { return withdrawal; }
-int operator = honestNodeSafety.findOperatorAwaitingStake();
+    if (withdrawal != null) {
+      return withdrawal;
+    }
+    int operator = honestNodeSafety.findOperatorAwaitingStake();
     if (operator >= 0) {
       return "the escrowed stake of operator=" + operator;
     }

@@ -2,24 +2,25 @@ package org.tarnwell.lab.simulator.invariant;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import org.tarnwell.protocol.chain.Block;
-import java.util.function.BooleanSupplier;
-import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.lab.simulator.fault.FaultModel;
-import org.tarnwell.protocol.crypto.Hash;
 import java.util.HashMap;
-import org.tarnwell.lab.simulator.runtime.InvariantViolation;
-import org.tarnwell.protocol.chain.LedgerRecord;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.protocol.update.Result;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.tarnwell.protocol.update.Update;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.EntryType;
+
 /**
  * Deadlines for what the system owes its users. A deadline counts consecutive blocks without a
  * transient fault, whatever the Byzantine nodes do in them.
@@ -45,7 +46,12 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
     private final Supplier<String> description;
     private int elapsedBlocks;
 
-    Obligation(String invariant, List<Integer> ledgers, int maxBlocks, BooleanSupplier isMet, Supplier<String> description) {
+    Obligation(
+        String invariant,
+        List<Integer> ledgers,
+        int maxBlocks,
+        BooleanSupplier isMet,
+        Supplier<String> description) {
       this.invariant = invariant;
       this.ledgers = ledgers;
       this.maxBlocks = maxBlocks;
@@ -71,15 +77,21 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
     epochs = new int[world.getNodes().size()];
   }
 
-  /** Requires an answer to a call that its wallet escalates, and that needs ledgers to be active. */
-  public void expectAnswer(List<Integer> ledgers, BooleanSupplier isAnswered, Supplier<String> description) {
-    obligations.add(new Obligation("EscalatedCallsAreDecided", ledgers, CALL_BLOCKS, isAnswered, description));
+  /**
+   * Requires an answer to a call that its wallet escalates, and that needs ledgers to be active.
+   */
+  public void expectAnswer(
+      List<Integer> ledgers, BooleanSupplier isAnswered, Supplier<String> description) {
+    obligations.add(
+        new Obligation("EscalatedCallsAreDecided", ledgers, CALL_BLOCKS, isAnswered, description));
   }
 
   /** Describes a saved withdrawal that the chain has not paid, or returns null. */
   public @Nullable String findUnpaidWithdrawal() {
     return obligations.stream()
-        .filter(obligation -> obligation.invariant.equals("WithdrawalsArePaid") && !isDischarged(obligation))
+        .filter(
+            obligation ->
+                obligation.invariant.equals("WithdrawalsArePaid") && !isDischarged(obligation))
         .map(obligation -> obligation.description.get())
         .findFirst()
         .orElse(null);
@@ -92,14 +104,23 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
       // The coalition collects its own withdrawals, or not.
       if (result instanceof Result.WalletEntry entry
           && entry.type() == EntryType.WITHDRAWAL
-          && Objects.requireNonNull(entry.counterparty()).key().equals(world.createAccountSigner(0).getPublicKey())
-          && world.getNodes().stream().noneMatch(node -> node.getSigner().getPublicKey().equals(entry.wallet()))) {
+          && Objects.requireNonNull(entry.counterparty())
+              .key()
+              .equals(world.createAccountSigner(0).getPublicKey())
+          && world.getNodes().stream()
+              .noneMatch(node -> node.getSigner().getPublicKey().equals(entry.wallet()))) {
         Hash hash = entry.computeHash();
         obligations.add(
             new Obligation(
-                "WithdrawalsArePaid", List.of(ledger), WITHDRAWAL_BLOCKS,
+                "WithdrawalsArePaid",
+                List.of(ledger),
+                WITHDRAWAL_BLOCKS,
                 () -> world.getChain().getState().getPayout(ledger, hash).paid(),
-                () -> "the withdrawal on ledger=" + ledger + " at height=" + update.header().height()));
+                () ->
+                    "the withdrawal on ledger="
+                        + ledger
+                        + " at height="
+                        + update.header().height()));
       }
     }
     long paidToPool = update.header().totals().paidToPool();
@@ -107,7 +128,9 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
       bookedPayments.put(ledger, paidToPool);
       obligations.add(
           new Obligation(
-              "DebtsArePaid", List.of(ledger), DEBT_BLOCKS,
+              "DebtsArePaid",
+              List.of(ledger),
+              DEBT_BLOCKS,
               () -> world.getChain().getLedger(ledger).vault().paidToPool() >= paidToPool,
               () -> "paidToPool=" + paidToPool + " of ledger=" + ledger));
     }
@@ -121,25 +144,40 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       LedgerRecord record = world.getChain().getLedger(ledger);
       boolean isNewEpoch = record.currentEpoch() != epochs[ledger];
-      boolean isFrozen = world.getChain().getCurrentEpoch(ledger).state() != EpochRecord.State.ACTIVE;
+      boolean isFrozen =
+          world.getChain().getCurrentEpoch(ledger).state() != EpochRecord.State.ACTIVE;
       epochs[ledger] = record.currentEpoch();
       interruptedLedgers.set(ledger, isFrozen || isNewEpoch);
-      frozenBlockCounts[ledger] = isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;
+      frozenBlockCounts[ledger] =
+          isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;
       if (frozenBlockCounts[ledger] > FREEZE_BLOCKS && !model.isCaptured(ledger)) {
-        throw new InvariantViolation("FreezesEnd", "after %d blocks ledger=%d has %s", FREEZE_BLOCKS, ledger, String.valueOf(record.takeover()));
+        throw new InvariantViolation(
+            "FreezesEnd",
+            "after %d blocks ledger=%d has %s",
+            FREEZE_BLOCKS,
+            ledger,
+            String.valueOf(record.takeover()));
       }
     }
     obligations.removeIf(this::isDischarged);
     for (Obligation obligation : obligations) {
-      if (!isHealthy || obligation.ledgers.stream().anyMatch(ledger -> ledger >= world.getLedgerCount() || interruptedLedgers.get(ledger))) {
+      if (!isHealthy
+          || obligation.ledgers.stream()
+              .anyMatch(
+                  ledger -> ledger >= world.getLedgerCount() || interruptedLedgers.get(ledger))) {
         obligation.elapsedBlocks = 0;
       } else if (hasRoom && ++obligation.elapsedBlocks > obligation.maxBlocks) {
-        throw new InvariantViolation(obligation.invariant, "after %d blocks, still waiting for %s", obligation.maxBlocks, obligation.description.get());
+        throw new InvariantViolation(
+            obligation.invariant,
+            "after %d blocks, still waiting for %s",
+            obligation.maxBlocks,
+            obligation.description.get());
       }
     }
   }
 
   private boolean isDischarged(Obligation obligation) {
-    return obligation.ledgers.stream().anyMatch(model::isCaptured) || obligation.isMet.getAsBoolean();
+    return obligation.ledgers.stream().anyMatch(model::isCaptured)
+        || obligation.isMet.getAsBoolean();
   }
 }

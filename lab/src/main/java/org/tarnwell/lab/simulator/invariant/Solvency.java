@@ -1,10 +1,10 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import org.tarnwell.lab.simulator.fault.FaultModel;
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -25,7 +25,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   private static final String CONSERVATION = "ValueConservation";
 
   private final World world;
- private final FaultModel model;
+  private final FaultModel model;
   private final LinearHistory history;
   private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
   private final long[] unbookedDeposits;
@@ -34,7 +34,9 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   private long genesisSupply;
 
   /** history must receive each saved update before this checker does. */
-  public Solvency(World world, FaultModel model, LinearHistory history) { this.world = world; this.model = model;
+  public Solvency(World world, FaultModel model, LinearHistory history) {
+    this.world = world;
+    this.model = model;
     this.history = history;
     unbookedDeposits = new long[world.getNodes().size()];
     unearnedFees = new long[world.getNodes().size()];
@@ -42,7 +44,8 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   }
 
   public boolean hasUnbookedDeposit() {
-    return IntStream.range(0, unbookedDeposits.length).anyMatch(ledger -> unbookedDeposits[ledger] > 0 && !model.isCaptured(ledger));
+    return IntStream.range(0, unbookedDeposits.length)
+        .anyMatch(ledger -> unbookedDeposits[ledger] > 0 && !model.isCaptured(ledger));
   }
 
   @Override
@@ -89,7 +92,11 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
     }
     totalsByLedger.forEach(this::checkVault);
     ChainFact.Summary summary = world.getChain().getState().getSummary();
-    long supply = summary.accountBalances() + summary.stakeBalances() + summary.poolBalance() + summary.burned();
+    long supply =
+        summary.accountBalances()
+            + summary.stakeBalances()
+            + summary.poolBalance()
+            + summary.burned();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       supply += world.getChain().getLedger(ledger).vault().balance();
     }
@@ -103,8 +110,10 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   }
 
   private void checkVault(int ledger, Totals totals) {
-    if (model.isCaptured(ledger)) { return; }
-Vault vault = world.getChain().getLedger(ledger).vault();
+    if (model.isCaptured(ledger)) {
+      return;
+    }
+    Vault vault = world.getChain().getLedger(ledger).vault();
     if (totals.getHeadroom() < 0 || totals.reserves() > vault.balance()) {
       throw new InvariantViolation(
           NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);

@@ -1,9 +1,10 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.protocol.api.LedgerCall;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** Stands between a Byzantine node's production code and the network. */
 public interface Interceptor {
   /** Takes the place of sending message. */

@@ -65,7 +65,7 @@ public final class SimulatedNetwork {
   private long callInterval;
   private final Map<Integer, Integer> callCountsByLedger = new HashMap<>();
   private boolean hasMessageLimit = true;
- private @Nullable PeerMessage lastMeasuredMessage;
+  private @Nullable PeerMessage lastMeasuredMessage;
 
   SimulatedNetwork(World world, int nodeCount) {
     this.world = world;

@@ -1,8 +1,5 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.ledger.Ledger;
-import org.tarnwell.protocol.api.LedgerCall;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -14,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.ByzantineNode;
 import org.tarnwell.lab.byzantine.Collusion;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -40,7 +40,7 @@ public final class SimulatedNode {
   private long signatureCheckCount;
   private @Nullable NodeProcess process;
   private Collusion collusion = Collusion.UNRESTRICTED;
- private @Nullable Interceptor interceptor;
+  private @Nullable Interceptor interceptor;
   private Runnable exitListener = () -> {};
   private int startCount;
   private int pauseCount;
@@ -189,7 +189,8 @@ public final class SimulatedNode {
     postInput(
         node -> {
           world.getObservers().forEach(observer -> observer.onReceive(sender, id, message));
-          PeerMessage filtered = interceptor == null ? message : interceptor.filterInbound(sender, id, message);
+          PeerMessage filtered =
+              interceptor == null ? message : interceptor.filterInbound(sender, id, message);
           if (filtered != null) {
             node.onPeerMessage(sender, filtered);
           }

@@ -1,10 +1,11 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.Limits;
-import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** Production drops or refuses a value above these limits, so an honest node must send none. */
 public final class SizeLimits {
   private static final String NAME = "SizeLimits";
@@ -30,7 +31,12 @@ public final class SizeLimits {
     int byteCount = Encoding.encodeValue(type, value).length;
     if (byteCount > maxByteCount) {
       throw new InvariantViolation(
-          NAME, "%s of node=%d has byteCount=%d, which exceeds %d", value.getClass().getSimpleName(), sender, byteCount, maxByteCount);
+          NAME,
+          "%s of node=%d has byteCount=%d, which exceeds %d",
+          value.getClass().getSimpleName(),
+          sender,
+          byteCount,
+          maxByteCount);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.scale;
 
-import org.tarnwell.lab.simulator.fault.FaultModel;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -60,7 +59,7 @@ final class ScaleTraffic {
     mix = workload.phases().getLast().mix();
     layout = WalletLayout.createLayout(network);
     model = new TrafficModel(workload, layout);
-    calls = new WalletCalls(world, new FaultModel(world), null);
+    calls = new WalletCalls(world);
     proofs = new ProofVerifier(world.getChain()::findEpoch, world.getVerifier());
     random = new Seeds(workload.seed()).createRandom("arrivals", 0);
     transfersPerS = workload.phases().getLast().rate();

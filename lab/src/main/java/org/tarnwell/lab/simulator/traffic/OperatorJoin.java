@@ -1,9 +1,9 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import java.util.stream.IntStream;
-import java.util.UUID;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.invariant.LinearHistory;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
@@ -71,12 +71,13 @@ public final class OperatorJoin implements SimulationObserver {
     }
     int appliedCount = countAppliedOrders();
     if (appliedCount < instructions.size()) {
-      
+
       world
           .getChain()
           .submitTransaction(
               world.getNetwork().getWalletEndpoint(),
-              SimulatedAccounts.signOrder(world, signer, new UUID(0, appliedCount), instructions.get(appliedCount)));
+              SimulatedAccounts.signOrder(
+                  world, signer, new UUID(0, appliedCount), instructions.get(appliedCount)));
     }
     if (paymentCount++ < MAX_PAYMENTS) {
       Address sender = wallets.getAddress(world.getRandom().nextInt(ledger), 0);
@@ -93,6 +94,11 @@ public final class OperatorJoin implements SimulationObserver {
   }
 
   private int countAppliedOrders() {
-    return (int) IntStream.range(0, instructions.size()).takeWhile(index -> SimulatedAccounts.isApplied(world, signer.getPublicKey(), new UUID(0, index))).count();
+    return (int)
+        IntStream.range(0, instructions.size())
+            .takeWhile(
+                index ->
+                    SimulatedAccounts.isApplied(world, signer.getPublicKey(), new UUID(0, index)))
+            .count();
   }
 }

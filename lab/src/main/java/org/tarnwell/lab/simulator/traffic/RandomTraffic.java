@@ -54,7 +54,8 @@ public final class RandomTraffic {
   private void startOperation(int ledger) {
     Address wallet = drawWallet(ledger);
     long amount = random.nextLong(1, 1000);
-    switch (random.nextInt(22)) { case 0, 20, 21 -> wallets.withdrawFunds(wallet, amount);
+    switch (random.nextInt(22)) {
+      case 0, 20, 21 -> wallets.withdrawFunds(wallet, amount);
       case 1 -> accounts.depositFunds(wallet, amount);
       case 2, 3 -> wallets.readBalance(wallet);
       case 4 -> wallets.readHistory(wallet, random.nextInt(1, 5), (_, _) -> {});

@@ -1,16 +1,16 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import org.tarnwell.protocol.Limits;
-import org.tarnwell.protocol.chain.OrderRequest;
-import java.util.UUID;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
@@ -23,9 +23,9 @@ public final class SimulatedAccounts implements SimulationObserver {
   private final World world;
   private final List<Signer> signers;
   private final List<Transaction.SubmitOrder> deposits = new ArrayList<>();
-  
+
   private long congestedUntilHeight;
- private long orderCount;
+  private long orderCount;
 
   public SimulatedAccounts(World world) {
     this.world = world;
@@ -37,7 +37,9 @@ public final class SimulatedAccounts implements SimulationObserver {
   }
 
   public void depositFunds(Address wallet, long amount) {
-    deposits.add(signOrder(world, signers.get(DEPOSITOR), createId(), new AccountOrder.Deposit(wallet, amount)));
+    deposits.add(
+        signOrder(
+            world, signers.get(DEPOSITOR), createId(), new AccountOrder.Deposit(wallet, amount)));
     submitPending();
   }
 
@@ -53,23 +55,34 @@ public final class SimulatedAccounts implements SimulationObserver {
     return deposits.isEmpty() ? null : "deposit " + deposits.getFirst().order();
   }
 
-
-
   @Override
   public void onBlock(Block block) {
-    
+
     submitPending();
   }
 
   private void submitPending() {
     deposits.removeIf(deposit -> isApplied(world, deposit.order().account(), deposit.order().id()));
-    deposits.replaceAll(deposit -> deposit.order().expiry() > world.getChain().getHeight() ? deposit : signOrder(world, signers.get(DEPOSITOR), deposit.order().id(), deposit.order().instruction()));
+    deposits.replaceAll(
+        deposit ->
+            deposit.order().expiry() > world.getChain().getHeight()
+                ? deposit
+                : signOrder(
+                    world,
+                    signers.get(DEPOSITOR),
+                    deposit.order().id(),
+                    deposit.order().instruction()));
     deposits.forEach(this::submitTransaction);
-    
-    if (world.getChain().getHeight() < congestedUntilHeight && world.getChain().getState().getSummary().mempoolSize() < signers.size()) {
+
+    if (world.getChain().getHeight() < congestedUntilHeight
+        && world.getChain().getState().getSummary().mempoolSize() < signers.size()) {
       for (int account = DEPOSITOR + 1; account < signers.size(); account++) {
         submitTransaction(
-            signOrder(world, signers.get(account), createId(), new AccountOrder.Pay(getPayoutAccount(), 1)));
+            signOrder(
+                world,
+                signers.get(account),
+                createId(),
+                new AccountOrder.Pay(getPayoutAccount(), 1)));
       }
     }
   }
@@ -78,16 +91,20 @@ public final class SimulatedAccounts implements SimulationObserver {
     return world.getChain().getState().getOrderStatus(account, id).appliedAt() > 0;
   }
 
-
-  static Transaction.SubmitOrder signOrder(World world, Signer signer, UUID id, AccountOrder.Instruction instruction) {
-    OrderRequest order = new OrderRequest(signer.getPublicKey(), id, world.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2, instruction);
+  static Transaction.SubmitOrder signOrder(
+      World world, Signer signer, UUID id, AccountOrder.Instruction instruction) {
+    OrderRequest order =
+        new OrderRequest(
+            signer.getPublicKey(),
+            id,
+            world.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2,
+            instruction);
     return new Transaction.SubmitOrder(order, signer.signRecord(order));
   }
 
   private UUID createId() {
     return new UUID(0, orderCount++);
   }
-
 
   void submitTransaction(Transaction transaction) {
     world.getChain().submitTransaction(world.getNetwork().getWalletEndpoint(), transaction);

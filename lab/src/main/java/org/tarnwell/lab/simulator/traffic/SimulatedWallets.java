@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import org.tarnwell.protocol.chain.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -39,7 +39,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  */
 public final class SimulatedWallets {
   private static final long MAX_FEE = 10;
- private static final int PROOF_RETRY_BLOCKS = 3;
+  private static final int PROOF_RETRY_BLOCKS = 3;
 
   private final World world;
   private final FaultModel model;
@@ -184,16 +184,33 @@ public final class SimulatedWallets {
     WalletCalls.AnswerHandler handler =
         (node, answer) -> {
           if (!(answer instanceof Answer.Outcome outcome)
-              || !acceptAnswer(node, outcome.proof().header(), () -> OutcomeChecks.verifyOutcome(proofs, request.wallet(), request.id(), outcome))
-              || world.getChain().getState().submitTransaction(new Transaction.Withdrawal(outcome.proof())) != null) {
+              || !acceptAnswer(
+                  node,
+                  outcome.proof().header(),
+                  () ->
+                      OutcomeChecks.verifyOutcome(proofs, request.wallet(), request.id(), outcome))
+              || world
+                      .getChain()
+                      .getState()
+                      .submitTransaction(new Transaction.Withdrawal(outcome.proof()))
+                  != null) {
             return false;
           }
           collectWithdrawal(request, outcome.proof());
           return true;
         };
-    world.getLoop().scheduleAfterBlocks(PROOF_RETRY_BLOCKS, () -> {
-              if (!world.getChain().getState().getPayout(ledger, proof.result().computeHash()).paid()) {
-                calls.startCall(ledger, new Call.GetOutcome(request.wallet().key(), request.id()), handler);
+    world
+        .getLoop()
+        .scheduleAfterBlocks(
+            PROOF_RETRY_BLOCKS,
+            () -> {
+              if (!world
+                  .getChain()
+                  .getState()
+                  .getPayout(ledger, proof.result().computeHash())
+                  .paid()) {
+                calls.startCall(
+                    ledger, new Call.GetOutcome(request.wallet().key(), request.id()), handler);
               }
             });
   }
@@ -243,7 +260,10 @@ public final class SimulatedWallets {
       List<Result.WalletEntry> entries,
       BiConsumer<List<Result.WalletEntry>, Header> consumer) {
     // The pages grow, so that the number of reads stays small for a long history.
-    readPage(wallet, entries.size(), Math.clamp(entries.size() / 2, pageSize, Limits.MAX_HISTORY_PAGE_ENTRIES),
+    readPage(
+        wallet,
+        entries.size(),
+        Math.clamp(entries.size() / 2, pageSize, Limits.MAX_HISTORY_PAGE_ENTRIES),
         page -> {
           entries.addAll(page.entries());
           if (entries.size() < page.state().sequence()) {

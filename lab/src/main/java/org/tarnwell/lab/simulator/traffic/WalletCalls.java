@@ -1,22 +1,22 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.lab.simulator.fault.FaultModel;
-import java.util.List;
-import org.tarnwell.lab.simulator.invariant.Progress;
-import org.tarnwell.lab.simulator.runtime.SizeLimits;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.invariant.Progress;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SizeLimits;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.wallet.Action;
 
 /** Delivers wallet API calls as the SDK does: to the operator, then also to the members. */
 public final class WalletCalls {
@@ -30,13 +30,20 @@ public final class WalletCalls {
   }
 
   private final World world;
- private final FaultModel model;
- private final @Nullable Progress progress;
- 
+  private final FaultModel model;
+  private final @Nullable Progress progress;
+
   private final Set<PendingCall> pendingCalls = new LinkedHashSet<>();
 
-  /** progress is null in a run that checks no deadline. */
-public WalletCalls(World world, FaultModel model, @Nullable Progress progress) { this.world = world; this.model = model; this.progress = progress;
+  /** For a run without Byzantine nodes, which checks no deadline. */
+  public WalletCalls(World world) {
+    this(world, new FaultModel(world), null);
+  }
+
+  WalletCalls(World world, FaultModel model, @Nullable Progress progress) {
+    this.world = world;
+    this.model = model;
+    this.progress = progress;
   }
 
   /** Repeats call until handler accepts an answer. */
@@ -44,7 +51,8 @@ public WalletCalls(World world, FaultModel model, @Nullable Progress progress) {
     PendingCall pending = new PendingCall(ledger, call, handler);
     pendingCalls.add(pending);
     if (progress != null && (call instanceof Call.Submit || call instanceof Call.Read)) {
-      progress.expectAnswer(pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
+      progress.expectAnswer(
+          pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
     }
     pending.startAttempt(false);
   }
@@ -53,7 +61,6 @@ public WalletCalls(World world, FaultModel model, @Nullable Progress progress) {
   public @Nullable String findPendingCall() {
     return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next().toString();
   }
-
 
   private final class PendingCall {
     private final int ledger;
@@ -70,7 +77,9 @@ public WalletCalls(World world, FaultModel model, @Nullable Progress progress) {
     /** Returns the ledgers on which an answer depends. */
     List<Integer> listLedgers() {
       return switch (call) {
-        case Call.Submit submit when submit.request().request().action() instanceof Action.Transfer transfer -> List.of(ledger, transfer.recipient().ledger());
+        case Call.Submit submit
+            when submit.request().request().action() instanceof Action.Transfer transfer ->
+            List.of(ledger, transfer.recipient().ledger());
         case Call.GetCredit credit -> List.of(ledger, credit.source());
         default -> List.of(ledger);
       };
@@ -78,7 +87,8 @@ public WalletCalls(World world, FaultModel model, @Nullable Progress progress) {
 
     @Override
     public String toString() {
-      return "%s on ledgers=%s lastAnswer=%s call=%s".formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
+      return "%s on ledgers=%s lastAnswer=%s call=%s"
+          .formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
     }
 
     /** A wallet gives up a call that no promise covers. */
@@ -114,17 +124,16 @@ public WalletCalls(World world, FaultModel model, @Nullable Progress progress) {
                   "HostContract", "node=%d answered call=%s twice", node, call);
             }
             answered[0] = true;
- if (!model.isByzantine(node) && !model.isCaptured(ledger)) { SizeLimits.checkAnswer(node, answer); }
+            if (!model.isByzantine(node) && !model.isCaptured(ledger)) {
+              SizeLimits.checkAnswer(node, answer);
+            }
             network.transmitPacket(
                 node, network.getWalletEndpoint(), () -> receiveAnswer(node, answer));
           };
       network.transmitPacket(
           network.getWalletEndpoint(),
           node,
-          () ->
-              world
-                  .getNode(node)
-                  .receiveCall(new LedgerCall(ledger, escalate, call), reply));
+          () -> world.getNode(node).receiveCall(new LedgerCall(ledger, escalate, call), reply));
     }
 
     private void receiveAnswer(int node, Answer answer) {
