@@ -11,5 +11,11 @@ public enum Admission {
   DESTINATION_UNAVAILABLE,
   /** The entry does not fit in this update, but fits in an empty one. */
   UPDATE_FULL,
-  INVALID
+  INVALID,
+  /** The request's signer may not sign this action for the wallet. */
+  UNAUTHORIZED,
+  /** The request would move no money, and the ration of such results is used up. */
+  RATIONED,
+  /** The delivery was proven at a later time than this update's. */
+  DEFERRED
 }

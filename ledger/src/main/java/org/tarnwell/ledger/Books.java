@@ -24,6 +24,12 @@ final class Books {
   @Domain(36)
   record DebtList(List<Debt> debts) {}
 
+  /** The peak loses 1/n of its value per block, so it halves in about 700 blocks. */
+  private static final int PEAK_DECAY_DIVISOR = 1024;
+
+  /** An idle ledger keeps 1/n of its balances as headroom. */
+  private static final int IDLE_HEADROOM_DIVISOR = 20;
+
   private final Map<PublicKey, Long> debts = new TreeMap<>();
   private @Nullable Hash cachedDebtsDigest;
   private long balances;
@@ -36,6 +42,30 @@ final class Books {
 
   /** The highest drawnFromPool + netPosition of any header: the most that anchors can draw. */
   private long drawLimit;
+
+  /** The highest recent netPosition: the headroom that incoming payments have used at once. */
+  private long peakNetPosition;
+
+  long getPeakNetPosition() {
+    return peakNetPosition;
+  }
+
+  void raisePeak(long value) {
+    peakNetPosition = Math.max(peakNetPosition, value);
+  }
+
+  void decayPeak(long blockCount) {
+    for (long block = 0; block < blockCount && peakNetPosition > 0; block++) {
+      peakNetPosition -= Math.ceilDiv(peakNetPosition, PEAK_DECAY_DIVISOR);
+    }
+  }
+
+  /** Returns the headroom that the ledger's traffic needs, not counting excludedBalance. */
+  long getRequiredHeadroom(long excludedBalance) {
+    return Math.max(
+        2 * Math.min(peakNetPosition, Long.MAX_VALUE / 2),
+        (balances - excludedBalance) / IDLE_HEADROOM_DIVISOR);
+  }
 
   Totals getTotals() {
     return new Totals(
@@ -110,8 +140,12 @@ final class Books {
     if (amount <= 0 || !isSumInRange(drawnFromPool, Math.max(netPosition, 0), amount, 0)) {
       return Reason.AMOUNT_OVERFLOW;
     }
-    // A negative net position is omitted: the credit cancels it before it uses any headroom.
-    return amount > reserves - balances - pendingOutbound ? Reason.NO_HEADROOM : null;
+    return amount > getCreditLimit() ? Reason.NO_HEADROOM : null;
+  }
+
+  /** A negative net position is omitted: a credit cancels it before it uses any headroom. */
+  long getCreditLimit() {
+    return reserves - balances - pendingOutbound;
   }
 
   void bookCredit(long amount) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -24,6 +25,7 @@ final class Channel {
   private long owedCount;
   private long owedValue;
   private long owedSince;
+  private int creditCount;
 
   /** The outbox starts empty; {@link #enqueueMessage} restores it. */
   Channel(int index, ChannelState state) {
@@ -80,6 +82,16 @@ final class Channel {
     return outbox.size();
   }
 
+  /** Returns the credits in the outbox. The peer controls how many other messages it holds. */
+  int getCreditCount() {
+    return creditCount;
+  }
+
+  /** Iterates over the outbox from its oldest message. */
+  Iterator<ChannelMessage> iterateOutbound() {
+    return outbox.stream().map(QueuedMessage::message).iterator();
+  }
+
   long getOwedCount() {
     return owedCount;
   }
@@ -118,10 +130,16 @@ final class Channel {
 
   void enqueueMessage(ChannelMessage message) {
     outbox.addLast(new QueuedMessage(message, extendHead(getOutboundHead(), message)));
+    if (message.payload() instanceof ChannelMessage.Credit) {
+      creditCount++;
+    }
   }
 
   ChannelMessage removeOldest() {
     QueuedMessage oldest = outbox.removeFirst();
+    if (oldest.message().payload() instanceof ChannelMessage.Credit) {
+      creditCount--;
+    }
     acknowledgedSequence++;
     acknowledgedHead = oldest.head();
     return oldest.message();

@@ -36,7 +36,13 @@ final class DeliveryExecutor {
         applyCredit(channel, message.sequence(), credit);
       }
     }
-    channel.setInboundHead(((Result.ChannelHead) delivery.proof().result()).head());
+    if (delivery.laterMessages().isEmpty()) {
+      channel.setInboundHead(((Result.ChannelHead) delivery.proof().result()).head());
+    } else {
+      for (ChannelMessage message : delivery.messages()) {
+        channel.setInboundHead(Channel.extendHead(channel.getInboundHead(), message));
+      }
+    }
   }
 
   private void applyCredit(Channel channel, long sequence, ChannelMessage.Credit credit) {

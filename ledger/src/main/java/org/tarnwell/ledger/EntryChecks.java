@@ -1,15 +1,18 @@
 package org.tarnwell.ledger;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** The checks of an entry that need no ledger state. */
 public final class EntryChecks {
@@ -20,7 +23,8 @@ public final class EntryChecks {
   private static final int HEADER_BYTES = 320;
   private static final int MESSAGE_BYTES = 32;
   private static final int CREDIT_BYTES = 96;
-  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+  private static final int BATCHED_REQUEST_BYTES =
+      REQUEST_BYTES + SignedRequest.MAX_PATH_LENGTH * Hash.LENGTH;
 
   private EntryChecks() {}
 
@@ -56,16 +60,20 @@ public final class EntryChecks {
   /** Returns an upper bound of the encoded size of an entry that can be valid. */
   static long estimateBytes(Entry entry) {
     return switch (entry) {
-      case Entry.Submission _, Entry.Acknowledge _ -> REQUEST_BYTES;
+      case Entry.Submission submission ->
+          submission.request().batchPath() == null ? REQUEST_BYTES : BATCHED_REQUEST_BYTES;
+      case Entry.Acknowledge _ -> REQUEST_BYTES;
       case Entry.Allocation allocation ->
           (1L + allocation.wallets().size()) * OPENING_BALANCE_BYTES;
       case Entry.Delivery delivery -> {
         long bytes =
-            PROOF_BYTES + (long) delivery.proof().header().ancestors().size() * HEADER_BYTES;
+            PROOF_BYTES
+                + (long) delivery.proof().header().ancestors().size() * HEADER_BYTES
+                + (long) delivery.laterMessages().size() * Hash.LENGTH;
         for (ChannelMessage message : delivery.messages()) {
           bytes += MESSAGE_BYTES;
           if (message.payload() instanceof ChannelMessage.Credit credit) {
-            bytes += CREDIT_BYTES + (long) credit.memo().length() * MAX_UTF8_BYTES_PER_CHAR;
+            bytes += CREDIT_BYTES + credit.memo().getBytes(StandardCharsets.UTF_8).length;
           }
         }
         yield bytes;
@@ -87,6 +95,17 @@ public final class EntryChecks {
     return entries.size() >= Limits.MAX_UPDATE_ENTRIES / 2
         || messageCount >= LedgerLimits.MAX_UPDATE_MESSAGES / 2
         || byteCount >= LedgerLimits.MAX_ENTRY_BYTES / 2;
+  }
+
+  /**
+   * Returns whether delivery fits after any requests, so that none can crowd it out. Format 1 lacks
+   * this rule.
+   */
+  static boolean isBounded(Entry.Delivery delivery) {
+    return delivery.proof().header().ancestors().size() <= Limits.MAX_PROOF_ANCESTORS
+        && estimateBytes(delivery)
+            <= LedgerLimits.MAX_ENTRY_BYTES
+                - (long) Limits.MAX_UPDATE_ENTRIES * BATCHED_REQUEST_BYTES;
   }
 
   static boolean fitsEmptyUpdate(Entry entry) {

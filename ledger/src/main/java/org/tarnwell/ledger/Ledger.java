@@ -3,11 +3,16 @@ package org.tarnwell.ledger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -16,6 +21,7 @@ import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /**
@@ -92,15 +98,28 @@ public final class Ledger {
     return state.replayWindow.getFingerprintCount();
   }
 
-  /** Starts the operator's next update and books the vault events up to chainHeight. */
+  /** Starts an update of format 1, which cannot follow one of format 2. */
   public UpdateBuilder beginUpdate(int epoch, long chainHeight, ChainReader chain) {
+    return beginUpdate(epoch, chainHeight, 0, null, chain);
+  }
+
+  /**
+   * Starts the next proposal and books the vault events up to chainHeight.
+   *
+   * @param clockMillis Unix time; the update has the head's time if that is later
+   * @param salt a value that only the ledger's participants will learn; null only for format 1
+   */
+  public UpdateBuilder beginUpdate(
+      int epoch, long chainHeight, long clockMillis, @Nullable Hash salt, ChainReader chain) {
     requireStateAtHead();
-    String violation = checkSuccessor(epoch, chainHeight, chain);
+    long timeMillis = Math.max(clockMillis, state.timeMillis);
+    String violation = checkSuccessor(epoch, chainHeight, timeMillis, salt, chain);
     if (violation != null) {
       throw new IllegalArgumentException(violation);
     }
     isUpdating = true;
-    return new UpdateBuilder(this, epoch, chainHeight, epoch == 0 ? null : chain, true);
+    return new UpdateBuilder(
+        this, epoch, chainHeight, timeMillis, salt, epoch == 0 ? null : chain, true);
   }
 
   /**
@@ -129,7 +148,9 @@ public final class Ledger {
   private Execution executeUpdate(Update update, ChainReader chain, boolean checksStateRoot) {
     requireStateAtHead();
     Header header = update.header();
-    String violation = checkSuccessor(header.epoch(), header.chainHeight(), chain);
+    String violation =
+        checkSuccessor(
+            header.epoch(), header.chainHeight(), header.timeMillis(), update.body().salt(), chain);
     if (violation == null) {
       int nonceCount = update.body().nonces().size();
       violation = UpdateBuilder.checkTrailer(header.epoch(), nonceCount, header.handoverEpoch());
@@ -140,7 +161,13 @@ public final class Ledger {
     isUpdating = true;
     UpdateBuilder builder =
         new UpdateBuilder(
-            this, header.epoch(), header.chainHeight(), header.epoch() == 0 ? null : chain, false);
+            this,
+            header.epoch(),
+            header.chainHeight(),
+            header.timeMillis(),
+            update.body().salt(),
+            header.epoch() == 0 ? null : chain,
+            false);
     for (Entry entry : update.body().entries()) {
       Admission admission = builder.addEntry(entry);
       if (admission != Admission.APPLIED) {
@@ -162,23 +189,62 @@ public final class Ledger {
   }
 
   /** Returns what {@link UpdateBuilder#addEntry} would answer at the current chain height. */
+  public Admission checkRequest(SignedRequest signed, ChainReader chain) {
+    LedgerRecord record = Objects.requireNonNull(chain.findLedger(state.ledgerId));
+    EpochRecord epoch =
+        Objects.requireNonNull(chain.findEpoch(state.ledgerId, record.currentEpoch()));
+    return new RequestRules(state, chain, record, epoch.getAccountKey())
+        .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
+  }
+
+  /** As above, for a request that the key of its wallet's address signs. */
   public Admission checkRequest(Request request, ChainReader chain) {
-    return AdmissionRules.checkProposedRequest(
-        state, request, ReplayWindow.computeFingerprint(request), chain);
+    return checkRequest(
+        new SignedRequest(request, Signature.wrapArray(new byte[Signature.LENGTH])), chain);
+  }
+
+  /** Returns whether the request's signer may sign its action now. Checks no signature. */
+  public boolean isAuthorized(SignedRequest signed) {
+    Request request = signed.request();
+    return state
+        .wallets
+        .getKeys(request.wallet().key())
+        .canSign(signed.getSigner(), request.action());
+  }
+
+  /** Returns whether key is the wallet's signing key, its recovery key or one of its view keys. */
+  public boolean canRead(PublicKey wallet, PublicKey key) {
+    return state.wallets.getKeys(wallet).canRead(key);
+  }
+
+  /** Returns the headroom that the ledger's traffic needs, below which no liquidity is released. */
+  public long getRequiredHeadroom(ChainReader chain) {
+    return Math.max(
+        Objects.requireNonNull(chain.findLedger(state.ledgerId)).minimumHeadroom(),
+        state.books.getRequiredHeadroom(0));
+  }
+
+  /**
+   * Returns how many of messages, which start after the inbound cursor, precede the first credit
+   * that should wait for headroom. Messages up to overdueSequence never wait. Valid during an
+   * update too.
+   */
+  public int countReadyMessages(int source, List<ChannelMessage> messages, long overdueSequence) {
+    return DeliveryRules.countReadyMessages(state, source, messages, overdueSequence);
   }
 
   /**
    * Returns whether the delivery has new messages and, without those up to the inbound cursor,
-   * would be applied at the newest chain height. Checks no signature.
+   * would be applied at the newest chain height and a late enough time. Checks no signature.
    */
   public boolean isDeliverable(Entry.Delivery delivery, ChainReader chain) {
-    return AdmissionRules.checkDelivery(state, delivery, chain.getHeight(), chain)
-        == Admission.APPLIED;
+    return EntryChecks.isBounded(delivery)
+        && DeliveryRules.checkDelivery(state, delivery, chain.getHeight(), chain)
+            == Admission.APPLIED;
   }
 
   public @Nullable WalletState findWallet(PublicKey key) {
-    int index = state.wallets.findIndex(key);
-    return index == WalletTable.ABSENT ? null : state.wallets.getState(index);
+    return state.wallets.findState(key);
   }
 
   /** Returns the path from the hash of an existing wallet's state to the head's state root. */
@@ -219,7 +285,7 @@ public final class Ledger {
   }
 
   UpdateBuilder beginGenesisUpdate() {
-    return new UpdateBuilder(this, 0, 0, null, true);
+    return new UpdateBuilder(this, 0, 0, 0, null, null, true);
   }
 
   LedgerState getState() {
@@ -233,7 +299,8 @@ public final class Ledger {
   }
 
   /** Returns why no update with these values can follow the head, or null. */
-  private @Nullable String checkSuccessor(int epoch, long chainHeight, ChainReader chain) {
+  private @Nullable String checkSuccessor(
+      int epoch, long chainHeight, long timeMillis, @Nullable Hash salt, ChainReader chain) {
     int minEpoch = headId.epoch() + (head != null && head.handoverEpoch() != 0 ? 1 : 0);
     if (epoch < minEpoch) {
       return "epoch=" + epoch + " must be at least " + minEpoch;
@@ -241,8 +308,20 @@ public final class Ledger {
     if (chainHeight < state.chainHeight) {
       return "chainHeight=" + chainHeight + " must be at least " + state.chainHeight;
     }
+    if (timeMillis < state.timeMillis) {
+      return "timeMillis=" + timeMillis + " must be at least " + state.timeMillis;
+    }
+    if ((timeMillis == 0) != (salt == null)) {
+      return "timeMillis=" + timeMillis + " must be 0 exactly if the body has no salt";
+    }
     if (epoch == 0) {
-      return chainHeight == 0 ? null : "chainHeight=" + chainHeight + " must be 0 in epoch 0";
+      return chainHeight == 0 && timeMillis == 0
+          ? null
+          : "chainHeight="
+              + chainHeight
+              + " and timeMillis="
+              + timeMillis
+              + " must be 0 in epoch 0";
     }
     // A caller whose chain is behind must wait; that is no evidence against the update.
     if (chainHeight > chain.getHeight() || chain.findEpoch(state.ledgerId, epoch) == null) {

@@ -5,6 +5,7 @@ import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.update.Totals;
 
 /** Everything that the state root commits to. */
@@ -20,18 +21,31 @@ final class LedgerState {
       Hash enrollmentRoot,
       Hash channelRoot,
       Hash replayDigest,
-      Hash debtsDigest) {}
+      Hash debtsDigest,
+      @Since(2) int unpaidResultCount,
+      @Since(2) int workCount,
+      @Since(2) long peakNetPosition) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
   final ChannelTable channels = new ChannelTable();
   final ReplayWindow replayWindow = new ReplayWindow();
   final Books books = new Books();
+  final Rations rations = new Rations(this);
   long chainHeight;
+
+  /** The time of the head, or of the update in progress. The header commits to it. */
+  long timeMillis;
+
   private Hash summaryHash = Hash.ZERO;
 
   LedgerState(int ledgerId) {
     this.ledgerId = ledgerId;
+  }
+
+  /** Returns whether the rules of format 1 apply, under which stored updates must replay. */
+  boolean isFormatOne() {
+    return timeMillis == 0;
   }
 
   Hash computeRoot() {
@@ -46,7 +60,10 @@ final class LedgerState {
                 wallets.computeEnrollmentRoot(),
                 channels.computeRoot(),
                 replayWindow.computeDigest(),
-                books.computeDebtsDigest()));
+                books.computeDebtsDigest(),
+                rations.unpaidResultCount,
+                rations.workCount,
+                books.getPeakNetPosition()));
     return Hashing.combineHashes(wallets.computeRoot(), summaryHash);
   }
 

@@ -1,6 +1,5 @@
 package org.tarnwell.ledger;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,8 +13,8 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestKey;
 
 /**
  * The 128-bit fingerprints of the (wallet, id) pairs of the recently saved requests. A
@@ -32,9 +31,6 @@ final class ReplayWindow {
    * while the request was pending, even if the header's chain height lagged by three blocks.
    */
   static final int RETENTION_BLOCKS = Limits.MAX_EXPIRY_BLOCKS + 3;
-
-  @Domain(32)
-  record RequestKey(PublicKey wallet, UUID id) {}
 
   /** Extends the hash chain of one expiry. */
   @Domain(33)
@@ -75,9 +71,7 @@ final class ReplayWindow {
   private @Nullable Hash cachedDigest;
 
   static UUID computeFingerprint(Request request) {
-    Hash hash = Hashing.hashRecord(new RequestKey(request.wallet().key(), request.id()));
-    ByteBuffer words = ByteBuffer.wrap(hash.getArray());
-    return new UUID(words.getLong(), words.getLong());
+    return new RequestKey(request.wallet().key(), request.id()).computeFingerprint();
   }
 
   int getFingerprintCount() {

@@ -1,8 +1,9 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Result;
@@ -11,11 +12,11 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
+import org.tarnwell.protocol.wallet.WalletState;
 
-/**
- * Executes admitted requests. Each action's method returns null after applying it, or the reason
- * for its rejection before changing anything.
- */
+/** Executes the requests that {@link RequestRules} admits. */
 final class RequestExecutor {
   private final UpdateContext context;
   private final LedgerState state;
@@ -29,138 +30,118 @@ final class RequestExecutor {
     log = context.log;
   }
 
-  void executeRequest(Request request, UUID fingerprint) {
+  void executeRequest(SignedRequest signed, UUID fingerprint) {
+    Request request = signed.request();
+    Reason reason = context.rules.findRejection(signed);
+    if (reason != null || request.action() instanceof Action.KeyChange) {
+      state.rations.chargeResult(signed);
+    }
     state.replayWindow.addFingerprint(
         fingerprint, state.chainHeight + ReplayWindow.RETENTION_BLOCKS);
-    Reason reason = applyAction(request);
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));
+      return;
+    }
+    int walletIndex = wallets.findIndex(request.wallet().key());
+    switch (request.action()) {
+      case Action.Open _ -> openWallet(request);
+      case Action.Transfer transfer -> applyTransfer(request, walletIndex, transfer);
+      case Action.Withdraw withdrawal -> applyWithdrawal(request, walletIndex, withdrawal);
+      case Action.Enroll enrollment -> applyEnrollment(request, walletIndex, enrollment);
+      case Action.ReleaseLiquidity release -> applyRelease(request, walletIndex, release.amount());
+      case Action.KeyChange change -> applyKeyChange(request, walletIndex, change);
+      case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");
     }
   }
 
-  private @Nullable Reason applyAction(Request request) {
-    int signerIndex = wallets.findIndex(request.wallet().key());
-    if (signerIndex == WalletTable.ABSENT) {
-      return request.action() instanceof Action.Open ? openWallet(request) : Reason.UNKNOWN_WALLET;
-    }
-    return switch (request.action()) {
-      case Action.Open _ -> Reason.ALREADY_OPEN;
-      case Action.Transfer transfer -> applyTransfer(request, signerIndex, transfer);
-      case Action.Withdraw withdrawal -> applyWithdrawal(request, signerIndex, withdrawal);
-      case Action.Enroll enrollment -> applyEnrollment(request, signerIndex, enrollment);
-      case Action.ReleaseLiquidity release -> applyRelease(request, signerIndex, release.amount());
-    };
-  }
-
-  private @Nullable Reason openWallet(Request request) {
-    if (wallets.getWalletCount() >= LedgerLimits.MAX_WALLETS) {
-      return Reason.LEDGER_FULL;
-    }
-    int walletIndex = wallets.openIfAbsent(request.wallet().key());
+  private void openWallet(Request request) {
+    state.rations.chargeWallet();
+    int walletIndex =
+        wallets.appendWallet(
+            new WalletState(request.wallet().key(), 0, 0, Hash.ZERO, null, !state.isFormatOne()));
     log.postEntry(walletIndex, EntryType.OPEN, 0, 0, request.id(), null, 0, "");
-    return null;
   }
 
-  private @Nullable Reason applyTransfer(
-      Request request, int senderIndex, Action.Transfer transfer) {
+  private void applyTransfer(Request request, int senderIndex, Action.Transfer transfer) {
     long fee = context.ledger.fee();
-    if (fee > transfer.maxFee()) {
-      return Reason.FEE_TOO_HIGH;
-    }
-    if (transfer.amount() > Long.MAX_VALUE - fee) {
-      return Reason.AMOUNT_OVERFLOW;
-    }
-    if (transfer.amount() + fee > wallets.getBalance(senderIndex)) {
-      return Reason.INSUFFICIENT_FUNDS;
-    }
-    if (transfer.recipient().ledger() != state.ledgerId) {
-      return sendCredit(request, senderIndex, transfer, fee);
-    }
-    int recipientIndex = wallets.findIndex(transfer.recipient().key());
-    if (recipientIndex == WalletTable.ABSENT) {
-      return Reason.UNKNOWN_RECIPIENT;
-    }
     long amount = transfer.amount();
+    Address recipient = transfer.recipient();
     String memo = transfer.memo();
     UUID id = request.id();
-    log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, transfer.recipient(), 0, memo);
-    log.postEntry(recipientIndex, EntryType.CREDIT, amount, 0, id, request.wallet(), 0, memo);
-    context.earnFee(fee);
-    return null;
-  }
-
-  private @Nullable Reason sendCredit(
-      Request request, int senderIndex, Action.Transfer transfer, long fee) {
-    Address recipient = transfer.recipient();
-    long amount = transfer.amount();
-    LedgerRecord destination = context.chain.findLedger(recipient.ledger());
-    if (destination == null || destination.createdAt() > state.chainHeight) {
-      return Reason.UNKNOWN_LEDGER;
+    state.rations.restoreResults(1);
+    if (recipient.ledger() == state.ledgerId) {
+      log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, 0, memo);
+      log.postEntry(
+          wallets.findIndex(recipient.key()),
+          EntryType.CREDIT,
+          amount,
+          0,
+          id,
+          request.wallet(),
+          0,
+          memo);
+      context.earnFee(fee);
+      return;
     }
-    if (!state.books.canSend(amount)) {
-      return Reason.AMOUNT_OVERFLOW;
-    }
-    ChannelMessage.Credit credit =
-        new ChannelMessage.Credit(
-            request.wallet().key(), recipient.key(), request.id(), amount, transfer.memo());
-    long sequence = context.sendMessage(recipient.ledger(), credit);
+    long sequence =
+        context.sendMessage(
+            recipient.ledger(),
+            new ChannelMessage.Credit(request.wallet().key(), recipient.key(), id, amount, memo));
     state.books.bookDebit(amount + fee);
-    log.postEntry(
-        senderIndex, EntryType.DEBIT, amount, fee, credit.id(), recipient, sequence, credit.memo());
-    return null;
+    log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
   }
 
-  private @Nullable Reason applyWithdrawal(
-      Request request, int signerIndex, Action.Withdraw withdrawal) {
+  private void applyWithdrawal(Request request, int walletIndex, Action.Withdraw withdrawal) {
     long amount = withdrawal.amount();
-    if (amount > wallets.getBalance(signerIndex)) {
-      return Reason.INSUFFICIENT_FUNDS;
-    }
-    if (!state.books.canWithdraw(amount)) {
-      return Reason.AMOUNT_OVERFLOW;
-    }
     state.books.bookWithdrawal(amount);
     Address account = new Address(state.ledgerId, withdrawal.account());
-    log.postEntry(signerIndex, EntryType.WITHDRAWAL, amount, 0, request.id(), account, 0, "");
-    return null;
+    log.postEntry(walletIndex, EntryType.WITHDRAWAL, amount, 0, request.id(), account, 0, "");
   }
 
-  private @Nullable Reason applyEnrollment(
-      Request request, int signerIndex, Action.Enroll enrollment) {
-    if (signerIndex != context.operatorIndex) {
-      return Reason.NOT_PERMITTED;
-    }
-    int existingIndex = wallets.findIndex(enrollment.customer());
-    if (existingIndex == WalletTable.ABSENT) {
-      if (wallets.getWalletCount() >= LedgerLimits.MAX_WALLETS) {
-        return Reason.LEDGER_FULL;
-      }
-    } else if (wallets.isEnrolled(existingIndex)) {
-      return Reason.ALREADY_OPEN;
-    }
+  private void applyEnrollment(Request request, int operatorIndex, Action.Enroll enrollment) {
     long amount = enrollment.amount();
-    if (amount > wallets.getBalance(signerIndex)) {
-      return Reason.INSUFFICIENT_FUNDS;
-    }
     int customerIndex = wallets.openIfAbsent(enrollment.customer());
     wallets.markEnrolled(customerIndex);
     Address customer = new Address(state.ledgerId, enrollment.customer());
-    log.postEntry(signerIndex, EntryType.DEBIT, amount, 0, request.id(), customer, 0, "");
+    log.postEntry(operatorIndex, EntryType.DEBIT, amount, 0, request.id(), customer, 0, "");
     log.postEntry(
         customerIndex, EntryType.CREDIT, amount, 0, request.id(), request.wallet(), 0, "");
-    return null;
   }
 
-  private @Nullable Reason applyRelease(Request request, int signerIndex, long amount) {
-    PublicKey provider = request.wallet().key();
-    if (amount > state.books.getDebt(provider)) {
-      return Reason.INSUFFICIENT_FUNDS;
+  private void applyRelease(Request request, int walletIndex, long amount) {
+    state.books.bookRelease(request.wallet().key(), amount);
+    log.postEntry(walletIndex, EntryType.LIQUIDITY_RELEASE, amount, 0, request.id(), null, 0, "");
+  }
+
+  private void applyKeyChange(Request request, int walletIndex, Action.KeyChange change) {
+    WalletKeys keys = wallets.getKeys(request.wallet().key());
+    PublicKey key = change.key();
+    wallets.setKeys(
+        walletIndex,
+        switch (change) {
+          // Whoever stole the old key may have issued view keys.
+          case Action.SetSigningKey _ -> new WalletKeys(key, keys.recoveryKey(), List.of());
+          case Action.SetRecoveryKey _ -> new WalletKeys(keys.signingKey(), key, keys.viewKeys());
+          case Action.AddViewKey _ -> setViewKey(keys, key, true);
+          case Action.RemoveViewKey _ -> setViewKey(keys, key, false);
+        });
+    log.postEntry(
+        walletIndex,
+        change.getEntryType(),
+        0,
+        0,
+        request.id(),
+        new Address(state.ledgerId, key),
+        0,
+        "");
+  }
+
+  private static WalletKeys setViewKey(WalletKeys keys, PublicKey key, boolean isPresent) {
+    List<PublicKey> viewKeys = new ArrayList<>(keys.viewKeys());
+    viewKeys.remove(key);
+    if (isPresent) {
+      viewKeys.add(key);
     }
-    if (state.books.getHeadroom() - amount < Math.max(0, context.ledger.minimumHeadroom())) {
-      return Reason.NO_HEADROOM;
-    }
-    state.books.bookRelease(provider, amount);
-    log.postEntry(signerIndex, EntryType.LIQUIDITY_RELEASE, amount, 0, request.id(), null, 0, "");
-    return null;
+    return new WalletKeys(keys.signingKey(), keys.recoveryKey(), List.copyOf(viewKeys));
   }
 }

@@ -1,11 +1,14 @@
 package org.tarnwell.ledger;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
@@ -16,14 +19,20 @@ import org.tarnwell.protocol.wallet.WalletState;
 final class ResultLog {
   private static final UUID NO_ID = new UUID(0, 0);
 
+  /** Hashed into the salt of the entry at index. */
+  @Domain(67)
+  record SaltInput(Hash updateSalt, int index) {}
+
   private final LedgerState state;
+  private final @Nullable Hash salt;
   private final List<Result> results = new ArrayList<>();
   private final List<Hash> leaves = new ArrayList<>();
 
   /** The wallets' net change, which must equal that of the books' balances. */
   private long balanceChange;
 
-  ResultLog(LedgerState state) {
+  ResultLog(LedgerState state, @Nullable Hash salt) {
+    this.salt = salt;
     this.state = state;
   }
 
@@ -39,11 +48,9 @@ final class ResultLog {
     return new MerkleTree(leaves);
   }
 
-  Hash appendResult(Result result) {
-    Hash hash = result.computeHash();
+  void appendResult(Result result) {
     results.add(result);
-    leaves.add(hash);
-    return hash;
+    leaves.add(result.computeHash());
   }
 
   /** Appends an entry that no request caused. */
@@ -81,8 +88,22 @@ final class ResultLog {
             id,
             counterparty,
             channelSequence,
-            memo);
-    state.wallets.updateWallet(walletIndex, balance, entry.sequence(), appendResult(entry));
+            memo,
+            state.timeMillis,
+            deriveEntrySalt());
+    Hash linkHash = entry.computeLinkHash();
+    results.add(entry);
+    leaves.add(salt == null ? linkHash : entry.redact(linkHash).computeHash());
+    state.wallets.updateWallet(walletIndex, balance, entry.sequence(), linkHash);
     balanceChange += change;
+  }
+
+  private @Nullable UUID deriveEntrySalt() {
+    if (salt == null) {
+      return null;
+    }
+    ByteBuffer words =
+        ByteBuffer.wrap(Hashing.hashRecord(new SaltInput(salt, results.size())).getArray());
+    return new UUID(words.getLong(), words.getLong());
   }
 }

@@ -27,6 +27,7 @@ public final class SnapshotReader {
     remainingChunkCount = chunkCount;
     state = new LedgerState(header.ledger());
     state.chainHeight = header.chainHeight();
+    state.timeMillis = header.timeMillis();
   }
 
   /**
@@ -64,6 +65,11 @@ public final class SnapshotReader {
     switch (item) {
       case SnapshotChunk.DrawLimit limit ->
           state.books.restoreTotals(header.totals(), limit.value());
+      case SnapshotChunk.Counters counters -> {
+        state.rations.unpaidResultCount = counters.unpaidResultCount();
+        state.rations.workCount = counters.workCount();
+        state.books.raisePeak(counters.peakNetPosition());
+      }
       case SnapshotChunk.Debt debt -> state.books.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
       case SnapshotChunk.ChannelStart channel -> {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 
@@ -18,6 +20,8 @@ import org.tarnwell.protocol.encoding.Encoding;
 public final class SnapshotWriter {
   // Upper bounds of encoded sizes.
   private static final int ROW_BYTES = 96;
+  private static final int ROW_WITH_KEYS_BYTES =
+      ROW_BYTES + (3 + Limits.MAX_VIEW_KEYS) * PublicKey.LENGTH;
   private static final int CHANNEL_ITEM_BYTES = 320;
 
   private static final int FINGERPRINTS_PER_ITEM = 1024;
@@ -27,6 +31,12 @@ public final class SnapshotWriter {
 
   SnapshotWriter(LedgerState state) {
     nextItem = new SnapshotChunk.DrawLimit(state.books.getDrawLimit());
+    addSource(
+        Stream.of(
+            new SnapshotChunk.Counters(
+                state.rations.unpaidResultCount,
+                state.rations.workCount,
+                state.books.getPeakNetPosition())));
     addSource(
         state.books.listDebts().stream()
             .map(debt -> new SnapshotChunk.Debt(debt.provider(), debt.amount())));
@@ -78,7 +88,9 @@ public final class SnapshotWriter {
 
   private static int estimateBytes(SnapshotChunk.Item item) {
     return switch (item) {
-      case SnapshotChunk.Wallet _, SnapshotChunk.DrawLimit _, SnapshotChunk.Debt _ -> ROW_BYTES;
+      case SnapshotChunk.Wallet wallet ->
+          wallet.state().keys() == null ? ROW_BYTES : ROW_WITH_KEYS_BYTES;
+      case SnapshotChunk.Counters _, SnapshotChunk.DrawLimit _, SnapshotChunk.Debt _ -> ROW_BYTES;
       case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;
       case SnapshotChunk.Fingerprints fingerprints ->
           ROW_BYTES + fingerprints.values().size() * SnapshotChunk.FINGERPRINT_BYTES;

@@ -20,7 +20,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /**
@@ -33,6 +33,7 @@ public final class UpdateBuilder {
   private final int epoch;
   private final boolean isProposal;
   private final boolean scansChannels;
+  private final @Nullable Hash salt;
   private final ResultLog log;
 
   /** Null in epoch 0, which has no operator and reads no chain. */
@@ -48,12 +49,20 @@ public final class UpdateBuilder {
    * @param isProposal whether the operator's admission policy applies beside the validity rules
    */
   UpdateBuilder(
-      Ledger ledger, int epoch, long chainHeight, @Nullable ChainReader chain, boolean isProposal) {
+      Ledger ledger,
+      int epoch,
+      long chainHeight,
+      long timeMillis,
+      @Nullable Hash salt,
+      @Nullable ChainReader chain,
+      boolean isProposal) {
+    this.salt = salt;
     this.ledger = ledger;
     this.epoch = epoch;
     this.isProposal = isProposal;
     state = ledger.getState();
-    log = new ResultLog(state);
+    state.timeMillis = timeMillis;
+    log = new ResultLog(state, salt);
     scansChannels = chainHeight > state.chainHeight || epoch != ledger.getHeadId().epoch();
     if (chain == null) {
       context = null;
@@ -95,7 +104,7 @@ public final class UpdateBuilder {
     if (violation != null) {
       throw new IllegalArgumentException(violation);
     }
-    UpdateBody body = new UpdateBody(List.copyOf(entries), List.copyOf(nonces));
+    UpdateBody body = new UpdateBody(List.copyOf(entries), List.copyOf(nonces), salt);
     return finishBody(body, Hashing.hashRecord(body), handoverEpoch, null);
   }
 
@@ -134,7 +143,8 @@ public final class UpdateBuilder {
             knownStateRoot == null ? state.computeRoot() : knownStateRoot,
             readsTree.getRoot(),
             state.books.getTotals(),
-            handoverEpoch);
+            handoverEpoch,
+            state.timeMillis);
     ledger.setHead(header);
     return new Execution(
         header, ledger.getHeadId(), body, log.getResults(), resultsTree, readsTree);
@@ -142,19 +152,19 @@ public final class UpdateBuilder {
 
   private Admission applyEntry(UpdateContext context, Entry entry) {
     return switch (entry) {
-      case Entry.Submission submission -> applyRequest(context, submission.request().request());
+      case Entry.Submission submission -> applyRequest(context, submission.request());
       case Entry.Delivery delivery -> applyDelivery(context, delivery);
       case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
       case Entry.Allocation _ -> Admission.INVALID;
     };
   }
 
-  private Admission applyRequest(UpdateContext context, Request request) {
-    UUID fingerprint = ReplayWindow.computeFingerprint(request);
+  private Admission applyRequest(UpdateContext context, SignedRequest request) {
+    UUID fingerprint = ReplayWindow.computeFingerprint(request.request());
     Admission admission =
         isProposal
-            ? AdmissionRules.checkProposedRequest(state, request, fingerprint, context.chain)
-            : AdmissionRules.checkRequest(state, request, fingerprint);
+            ? context.rules.checkProposedRequest(request, fingerprint)
+            : context.rules.checkRequest(request, fingerprint);
     if (admission == Admission.APPLIED) {
       new RequestExecutor(context).executeRequest(request, fingerprint);
     }
@@ -163,13 +173,17 @@ public final class UpdateBuilder {
 
   private Admission applyDelivery(UpdateContext context, Entry.Delivery delivery) {
     Admission admission =
-        AdmissionRules.checkDelivery(state, delivery, state.chainHeight, context.chain);
+        DeliveryRules.checkDelivery(state, delivery, state.chainHeight, context.chain);
     if (admission != Admission.APPLIED) {
       return admission;
     }
     long cursor = state.channels.getChannel(delivery.getSource()).getInboundSequence();
-    if (delivery.messages().getFirst().sequence() != cursor + 1) {
+    if (delivery.messages().getFirst().sequence() != cursor + 1
+        || !(state.isFormatOne() || EntryChecks.isBounded(delivery))) {
       return Admission.INVALID;
+    }
+    if (delivery.proof().header().getHeader().timeMillis() > state.timeMillis) {
+      return Admission.DEFERRED;
     }
     new DeliveryExecutor(context).executeDelivery(delivery);
     return Admission.APPLIED;

@@ -24,7 +24,8 @@ final class UpdateContext {
   /** Only the immutable fields may be read. */
   final LedgerRecord ledger;
 
-  final int operatorIndex;
+  final RequestRules rules;
+  private final int operatorIndex;
 
   private final long openingBalances;
   private final BitSet appendedChannels = new BitSet(0);
@@ -35,7 +36,8 @@ final class UpdateContext {
     this.log = log;
     this.chain = chain;
     ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
-    operatorIndex = state.wallets.openIfAbsent(epoch.operatorKey());
+    operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
+    rules = new RequestRules(state, chain, ledger, epoch.getAccountKey());
     openingBalances = state.books.getTotals().balances();
   }
 
@@ -43,6 +45,8 @@ final class UpdateContext {
     long previousHeight = state.chainHeight;
     state.chainHeight = chainHeight;
     state.replayWindow.removeExpired(chainHeight);
+    state.rations.advanceBlocks(chainHeight - previousHeight);
+    state.books.decayPeak(chainHeight - previousHeight);
     chain.listVaultEvents(state.ledgerId, previousHeight, chainHeight).forEach(this::bookEvent);
   }
 
@@ -80,6 +84,9 @@ final class UpdateContext {
               channel.peer, channel.getOutboundSequence(), channel.getOutboundHead()));
     }
     state.books.closeUpdate();
+    if (!state.isFormatOne()) {
+      state.books.raisePeak(state.books.getTotals().netPosition());
+    }
     long bookedChange = state.books.getTotals().balances() - openingBalances;
     if (log.getBalanceChange() != bookedChange) {
       throw new IllegalStateException(

@@ -2,14 +2,17 @@ package org.tarnwell.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /** All wallets of a ledger, in the order in which they were opened. Wallets are never removed. */
@@ -35,6 +38,9 @@ final class WalletTable {
       new IncrementalTree(
           word -> Hashing.hashRecord(new EnrollmentWord(enrollmentWords.getLong(word, 0))));
 
+  private final Map<Integer, WalletKeys> changedKeys = new HashMap<>();
+  private final BitSet unfunded = new BitSet(0);
+  private int unfundedCount;
   private final List<Cursor> cursors = new ArrayList<>(0);
 
   /** Iterates over the wallets as of its creation, by keeping the old value of changed rows. */
@@ -93,6 +99,13 @@ final class WalletTable {
     rows.setBytes(index, KEY_OFFSET, state.key().getArray());
     keyIndex.insertKey(state.key(), index);
     updateWallet(index, state.balance(), state.sequence(), state.head());
+    if (state.keys() != null) {
+      changedKeys.put(index, state.keys());
+    }
+    if (state.awaitsFunds()) {
+      unfunded.set(index);
+      unfundedCount++;
+    }
     if (index % Long.SIZE == 0) {
       enrollmentTree.markDirty(enrollmentWords.appendRow());
     }
@@ -106,6 +119,10 @@ final class WalletTable {
 
   void updateWallet(int index, long balance, long sequence, Hash head) {
     preserveRow(index);
+    if (balance > 0 && unfunded.get(index)) {
+      unfunded.clear(index);
+      unfundedCount--;
+    }
     rows.setLong(index, BALANCE_OFFSET, balance);
     rows.setLong(index, SEQUENCE_OFFSET, sequence);
     rows.setBytes(index, HEAD_OFFSET, head.getArray());
@@ -121,7 +138,30 @@ final class WalletTable {
         getKey(index),
         getBalance(index),
         rows.getLong(index, SEQUENCE_OFFSET),
-        Hash.wrapArray(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH)));
+        Hash.wrapArray(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH)),
+        changedKeys.isEmpty() ? null : changedKeys.get(index),
+        unfunded.get(index));
+  }
+
+  @Nullable WalletState findState(PublicKey key) {
+    int index = findIndex(key);
+    return index == ABSENT ? null : getState(index);
+  }
+
+  /** Returns the default keys for a wallet that is not open. */
+  WalletKeys getKeys(PublicKey wallet) {
+    WalletKeys keys = changedKeys.isEmpty() ? null : changedKeys.get(findIndex(wallet));
+    return keys == null ? WalletKeys.createDefault(wallet) : keys;
+  }
+
+  void setKeys(int index, WalletKeys keys) {
+    preserveRow(index);
+    changedKeys.put(index, keys);
+    tree.markDirty(index);
+  }
+
+  int getUnfundedCount() {
+    return unfundedCount;
   }
 
   boolean isEnrolled(int index) {

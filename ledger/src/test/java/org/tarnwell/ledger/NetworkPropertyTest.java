@@ -187,7 +187,8 @@ final class NetworkPropertyTest {
         assertThat(entry.previous()).isEqualTo(old.head());
         assertThat(entry.balance()).isEqualTo(old.balance() + change).isNotNegative();
         expected.put(
-            key, new WalletState(key, entry.balance(), old.sequence() + 1, entry.computeHash()));
+            key,
+            new WalletState(key, entry.balance(), old.sequence() + 1, entry.computeLinkHash()));
       }
     }
     for (WalletState wallet : expected.values()) {

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -36,6 +38,8 @@ final class TestLedger {
   final Map<Integer, List<ResultProof>> headProofs = new HashMap<>();
 
   Ledger member;
+  long clockMillis = 1_000_000;
+  Hash salt = Hashing.hashBytes(new byte[1]);
   private long requestCount;
 
   TestLedger(int id, TestChain chain, int walletCount, long balance, long liquidity) {
@@ -101,7 +105,8 @@ final class TestLedger {
   }
 
   UpdateBuilder beginUpdate() {
-    return operator.beginUpdate(chain.getCurrentEpoch(id), chain.getHeight(), chain);
+    return operator.beginUpdate(
+        chain.getCurrentEpoch(id), chain.getHeight(), clockMillis, salt, chain);
   }
 
   Execution finishUpdate(UpdateBuilder builder) {

@@ -13,8 +13,19 @@ public final class Limits {
   /** The most entries, and the most read nonces, in one update. */
   public static final int MAX_UPDATE_ENTRIES = 4096;
 
-  /** The most unacknowledged messages on a channel before its source defers new debits. */
+  /** The most unacknowledged credits on a channel before its source defers new debits. */
   public static final int MAX_CHANNEL_BACKLOG = 16_384;
+
+  /** The most requests under one signature. */
+  public static final int MAX_SIGNED_BATCH = 1024;
+
+  public static final int MAX_VIEW_KEYS = 16;
+
+  /** The most headers between a delivery's proven header and its certificate. */
+  public static final int MAX_PROOF_ANCESTORS = 128;
+
+  /** How far a header's time may be ahead of the clock of a member that signs it. */
+  public static final long MAX_CLOCK_SKEW_MILLIS = 30_000;
 
   public static final int MAX_HISTORY_PAGE_ENTRIES = 1000;
   public static final int MAX_BATCH_CALLS = 1024;

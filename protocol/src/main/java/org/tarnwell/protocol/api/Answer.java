@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
@@ -55,4 +56,8 @@ public sealed interface Answer {
       return new Problem(code, detail, null);
     }
   }
+
+  /** One member's statement. It counts only together with those of a majority. */
+  @Tag(6)
+  record SignedStatement(Statement statement, NodeSignature signature) implements Answer {}
 }

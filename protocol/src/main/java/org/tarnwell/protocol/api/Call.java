@@ -1,10 +1,13 @@
 package org.tarnwell.protocol.api;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** One operation of the wallet API, addressed to a ledger. */
@@ -60,4 +63,40 @@ public sealed interface Call {
   /** Answered with the newest {@link Answer.Head} by any replica. */
   @Tag(7)
   record GetHead() implements Call {}
+
+  /**
+   * Answered by any member that holds the whole history, with a signed {@link Statement.Absence}.
+   */
+  @Tag(8)
+  record GetAbsence(PublicKey wallet, List<UUID> ids) implements Call {
+    public GetAbsence {
+      if (ids.size() > Limits.MAX_BATCH_CALLS) {
+        throw new IllegalArgumentException(
+            "ids has " + ids.size() + " items; the limit is " + Limits.MAX_BATCH_CALLS);
+      }
+    }
+  }
+
+  /**
+   * Answered by any member that holds the header at height, with a signed {@link Statement.Commit}.
+   */
+  @Tag(9)
+  record GetCommit(long height) implements Call {}
+
+  /**
+   * Answered with the {@link Answer.Outcome} of the wallet's CREDIT or REFUND with this id, or with
+   * NOT_FOUND, which proves nothing.
+   *
+   * @param counterparty the other wallet; null for the earliest entry with any, since senders
+   *     choose ids
+   */
+  @Tag(10)
+  record GetIncoming(PublicKey wallet, UUID id, EntryType type, @Nullable Address counterparty)
+      implements Call {
+    public GetIncoming {
+      if (type != EntryType.CREDIT && type != EntryType.REFUND) {
+        throw new IllegalArgumentException("type=" + type + " must be CREDIT or REFUND");
+      }
+    }
+  }
 }

@@ -71,7 +71,7 @@ public sealed interface Credential {
   record Payment(Hash token) implements Credential {
     /** Returns the credential of a DEBIT or CREDIT entry saved on ledger, and otherwise null. */
     public static @Nullable Payment findCredential(int ledger, Result result) {
-      if (!(result instanceof Result.WalletEntry entry)
+      if (!(result instanceof Result.Posting entry)
           || entry.counterparty() == null
           || (entry.type() != EntryType.DEBIT && entry.type() != EntryType.CREDIT)) {
         return null;

@@ -22,7 +22,9 @@ public enum ProblemCode {
   CONFLICT(409, false),
   UNAUTHORIZED(401, false),
   /** The chain cannot apply the transaction. */
-  INVALID_TRANSACTION(422, false);
+  INVALID_TRANSACTION(422, false),
+  /** The ledger has used up its ration of results that move no money. */
+  RATIONED(429, true);
 
   private final int httpStatus;
   private final boolean retryable;

@@ -1,7 +1,15 @@
 package org.tarnwell.protocol.crypto;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
 /** Verifies the signatures of one network. Thread-safe. */
 public final class Verifier {
+  private static final int CACHE_SLOT_COUNT = 1 << 10;
+
+  /** Recent valid checks, direct-mapped by digest, so that a batch of requests costs one. */
+  private final AtomicReferenceArray<SignatureCheck> validChecks =
+      new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
+
   private final SignatureScheme scheme;
   private final Hash networkId;
 
@@ -19,7 +27,16 @@ public final class Verifier {
   }
 
   public boolean verifySignature(SignatureCheck check) {
-    return scheme.verifySignature(
-        check.key(), SignedMessage.createMessage(networkId, check.digest()), check.signature());
+    int slot = check.digest().hashCode() & (CACHE_SLOT_COUNT - 1);
+    if (check.equals(validChecks.get(slot))) {
+      return true;
+    }
+    boolean isValid =
+        scheme.verifySignature(
+            check.key(), SignedMessage.createMessage(networkId, check.digest()), check.signature());
+    if (isValid) {
+      validChecks.set(slot, check);
+    }
+    return isValid;
   }
 }

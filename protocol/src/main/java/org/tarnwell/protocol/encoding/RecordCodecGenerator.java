@@ -101,9 +101,9 @@ final class RecordCodecGenerator {
   private void emitWrite(CodeBuilder code) {
     code.aload(RECORD_SLOT).checkcast(recordClass).astore(RECORD_SLOT);
     code.aload(STREAM_SLOT).invokevirtual(WRITER, "enterRecord", MTD_void);
-    emitBeginExtensible(code, WRITER);
     List<Field> fields = shape.getFields();
     for (int index = 0; index < fields.size(); index++) {
+      emitBeginExtensible(code, WRITER, index);
       if (index == extensionIndex) {
         emitStoreOffset(code, WRITER, "getLength", EXTENSION_OFFSET_SLOT);
       }
@@ -143,12 +143,12 @@ final class RecordCodecGenerator {
 
   private void emitRead(CodeBuilder code) {
     code.aload(STREAM_SLOT).invokevirtual(READER, "enterRecord", MTD_void);
-    emitBeginExtensible(code, READER);
     code.aload(STREAM_SLOT).astore(OUTER_READER_SLOT);
     code.new_(recordClass).dup();
     List<Field> fields = shape.getFields();
     ClassDesc[] types = new ClassDesc[fields.size()];
     for (int index = 0; index < types.length; index++) {
+      emitBeginExtensible(code, READER, index);
       if (index == extensionIndex) {
         emitStoreOffset(code, READER, "getPosition", EXTENSION_OFFSET_SLOT);
         code.aload(STREAM_SLOT)
@@ -182,8 +182,8 @@ final class RecordCodecGenerator {
     code.aload(STREAM_SLOT).invokevirtual(READER, "leaveRecord", MTD_void).areturn();
   }
 
-  private void emitBeginExtensible(CodeBuilder code, ClassDesc stream) {
-    if (extensionIndex >= 0) {
+  private void emitBeginExtensible(CodeBuilder code, ClassDesc stream, int index) {
+    if (extensionIndex >= 0 && index == Shapes.findPrefixIndex(shape.getFields())) {
       emitStoreOffset(code, stream, "beginExtensible", PREFIX_OFFSET_SLOT);
     }
   }

@@ -147,12 +147,25 @@ final class Shapes {
                 + " must be @Since, and be nullable or have a default");
       }
     }
-    if (firstIndex < fields.size() && (firstIndex == 0 || !hasSmallFirstByte(fields.getFirst()))) {
+    int prefixIndex = findPrefixIndex(fields);
+    if (firstIndex < fields.size()
+        && (firstIndex <= prefixIndex || !hasSmallFirstByte(fields.get(prefixIndex)))) {
       throw new IllegalStateException(
           "type="
               + type.getName()
-              + " cannot have @Since components: its first byte in format 1 may be 0x82");
+              + " cannot have @Since components: the byte at its prefix may be 0x82 in format 1");
     }
+  }
+
+  /**
+   * Returns the index of the field that the prefix precedes: the first that is not opaque bytes.
+   */
+  static int findPrefixIndex(List<Field> fields) {
+    List<Shape> opaque = List.of(Scalar.HASH, Scalar.PUBLIC_KEY, Scalar.UUID, Scalar.SIGNATURE);
+    return (int)
+        fields.stream()
+            .takeWhile(field -> !field.nullable() && opaque.contains(field.shape()))
+            .count();
   }
 
   private static boolean hasSmallFirstByte(Field field) {

@@ -1,7 +1,9 @@
 package org.tarnwell.protocol.update;
 
 import java.util.List;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -13,11 +15,19 @@ public sealed interface Entry {
   /**
    * Consecutive channel messages from the ledger that the proof's header names.
    *
-   * @param messages from the destination's next expected message to the proven head
+   * @param messages from the destination's next expected message
    * @param proof of a {@link Result.ChannelHead}
+   * @param laterMessages the hashes of the remaining messages up to the proven head, which a later
+   *     update processes
    */
   @Tag(2)
-  record Delivery(List<ChannelMessage> messages, ResultProof proof) implements Entry {
+  record Delivery(
+      List<ChannelMessage> messages, ResultProof proof, @Since(2) List<Hash> laterMessages)
+      implements Entry {
+    public Delivery(List<ChannelMessage> messages, ResultProof proof) {
+      this(messages, proof, List.of());
+    }
+
     public int getSource() {
       return proof.header().getHeader().ledger();
     }

@@ -6,27 +6,62 @@ import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 
-/** A leaf of an update's results tree. The leaf hash is the record's own hash. */
+/** A leaf of an update's results tree. */
 public sealed interface Result {
+  /** Returns the leaf hash, which is equal for an entry and its redacted form. */
   default Hash computeHash() {
-    return Hashing.hashRecord((Record) this);
+    return Hashing.hashRecord((Record) redact());
+  }
+
+  /**
+   * Returns the form that shows no balance. An entry of format 1 has none, and is returned as is.
+   */
+  default Result redact() {
+    return this;
+  }
+
+  /** What a {@link WalletEntry} and its {@link RedactedEntry} both show. */
+  sealed interface Posting extends Result {
+    PublicKey wallet();
+
+    long chainHeight();
+
+    /** Returns the header's Unix time, or 0 for an entry of format 1. */
+    long timeMillis();
+
+    EntryType type();
+
+    long amount();
+
+    long fee();
+
+    UUID id();
+
+    @Nullable Address counterparty();
+
+    long channelSequence();
+
+    String memo();
   }
 
   /**
    * One link of a wallet's history.
    *
    * @param sequence starts at 1
-   * @param previous the hash of the wallet's preceding entry, or zero
+   * @param previous the link hash of the wallet's preceding entry, or zero
    * @param balance the balance after the entry
    * @param id the request's id; all zero for DEPOSIT and FEE
-   * @param counterparty the other wallet; for DEPOSIT and WITHDRAWAL the chain account's key
+   * @param counterparty the other wallet; for DEPOSIT and WITHDRAWAL the chain account's key; for a
+   *     key change that key
    * @param channelSequence the credit's channel message; 0 unless the transfer crosses ledgers
+   * @param salt hides the balance from whoever knows the redacted entry; null in format 1
    */
   @Tag(1)
   @Domain(3)
@@ -42,8 +77,88 @@ public sealed interface Result {
       UUID id,
       @Nullable Address counterparty,
       long channelSequence,
-      String memo)
-      implements Result {}
+      String memo,
+      @Since(2) long timeMillis,
+      @Since(2) @Nullable UUID salt)
+      implements Posting {
+    /** Creates an entry of format 1. */
+    public WalletEntry(
+        PublicKey wallet,
+        long sequence,
+        Hash previous,
+        long chainHeight,
+        EntryType type,
+        long amount,
+        long fee,
+        long balance,
+        UUID id,
+        @Nullable Address counterparty,
+        long channelSequence,
+        String memo) {
+      this(
+          wallet,
+          sequence,
+          previous,
+          chainHeight,
+          type,
+          amount,
+          fee,
+          balance,
+          id,
+          counterparty,
+          channelSequence,
+          memo,
+          0,
+          null);
+    }
+
+    /** Returns the value of the next entry's previous, which only the wallet's readers learn. */
+    public Hash computeLinkHash() {
+      return Hashing.hashRecord(this);
+    }
+
+    @Override
+    public Posting redact() {
+      return salt == null ? this : redact(computeLinkHash());
+    }
+
+    /** As {@link #redact()} for an entry with a salt, given its link hash. */
+    public RedactedEntry redact(Hash linkHash) {
+      return new RedactedEntry(
+          wallet,
+          chainHeight,
+          timeMillis,
+          type,
+          amount,
+          fee,
+          id,
+          counterparty,
+          channelSequence,
+          memo,
+          Hashing.hashRecord(new EntryCommitment(linkHash)));
+    }
+  }
+
+  /**
+   * A {@link WalletEntry} without its balance and its position in the history.
+   *
+   * @param commitment the hash of the {@link EntryCommitment}
+   */
+  @Tag(5)
+  @Domain(60)
+  record RedactedEntry(
+      PublicKey wallet,
+      long chainHeight,
+      long timeMillis,
+      EntryType type,
+      long amount,
+      long fee,
+      UUID id,
+      @Nullable Address counterparty,
+      long channelSequence,
+      String memo,
+      Hash commitment)
+      implements Posting {}
 
   /** A request that was saved without effect. It consumes the id and is in no history. */
   @Tag(2)

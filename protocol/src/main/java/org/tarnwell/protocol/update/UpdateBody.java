@@ -1,8 +1,22 @@
 package org.tarnwell.protocol.update;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Since;
 
-/** The inputs of one update. */
+/**
+ * The inputs of one update.
+ *
+ * @param salt the proposer's secret, from which each wallet entry's salt derives; present exactly
+ *     if the header has a time
+ */
 @Domain(10)
-public record UpdateBody(List<Entry> entries, List<ReadNonce> nonces) {}
+public record UpdateBody(
+    List<Entry> entries, List<ReadNonce> nonces, @Since(2) @Nullable Hash salt) {
+  /** Creates a body of format 1. */
+  public UpdateBody(List<Entry> entries, List<ReadNonce> nonces) {
+    this(entries, nonces, null);
+  }
+}

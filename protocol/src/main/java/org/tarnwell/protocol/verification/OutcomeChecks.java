@@ -4,6 +4,7 @@ import static org.tarnwell.protocol.verification.VerificationException.requireEq
 
 import java.util.UUID;
 import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.Result;
@@ -31,7 +32,7 @@ public final class OutcomeChecks {
     proofs.verifyResult(wallet.ledger(), outcome.proof());
     ResultProof credit = outcome.credit();
     boolean isLocalTransfer =
-        result instanceof Result.WalletEntry entry
+        result instanceof Result.Posting entry
             && entry.type() == EntryType.DEBIT
             && getRecipient(entry).ledger() == wallet.ledger();
     requireEqual("presence of a local credit", isLocalTransfer, credit != null);
@@ -48,24 +49,23 @@ public final class OutcomeChecks {
     if (result instanceof Result.Rejection rejection) {
       return rejection.request().wallet().equals(wallet) && rejection.request().id().equals(id);
     }
-    return result instanceof Result.WalletEntry entry
+    return result instanceof Result.Posting entry
         && entry.wallet().equals(wallet.key())
         && entry.id().equals(id)
-        && switch (entry.type()) {
-          case OPEN, DEBIT, WITHDRAWAL, LIQUIDITY_RELEASE -> true;
-          case CREDIT, REFUND, DEPOSIT, FEE -> false;
-        };
+        && entry.type().isRequestOutcome();
   }
 
   /**
    * Returns whether the saved outcome of a request's id has the request's content; false is a
-   * conflict. The expiry and maxFee are not content.
+   * conflict. The expiry and maxFee are not content, and a cancellation conflicts with nothing.
    */
   public static boolean hasSameContent(Request request, Result outcome) {
     if (outcome instanceof Result.Rejection rejection) {
-      return removeMaxFee(rejection.request().action()).equals(removeMaxFee(request.action()));
+      return request.action() instanceof Action.Cancel
+          || rejection.request().action() instanceof Action.Cancel
+          || removeMaxFee(rejection.request().action()).equals(removeMaxFee(request.action()));
     }
-    if (!(outcome instanceof Result.WalletEntry entry)) {
+    if (!(outcome instanceof Result.Posting entry)) {
       return false;
     }
     int ledger = request.wallet().ledger();
@@ -83,6 +83,10 @@ public final class OutcomeChecks {
               && counterparty.key().equals(withdraw.account());
       case Action.ReleaseLiquidity release ->
           entry.type() == EntryType.LIQUIDITY_RELEASE && entry.amount() == release.amount();
+      case Action.KeyChange change ->
+          entry.type() == change.getEntryType()
+              && new Address(ledger, change.key()).equals(counterparty);
+      case Action.Cancel _ -> true;
     };
   }
 
@@ -92,11 +96,24 @@ public final class OutcomeChecks {
       verifyCredit(proofs, debit, decision);
       return;
     }
-    Result.WalletEntry debitEntry = getEntry("debit", EntryType.DEBIT, debit);
+    Result.Posting debitEntry = getEntry("debit", EntryType.DEBIT, debit);
     requireEqual("refusal.source", debit.header().getHeader().ledger(), refusal.source());
     requireEqual(
         "refusal.channelSequence", debitEntry.channelSequence(), refusal.channelSequence());
     proofs.verifyResult(getRecipient(debitEntry).ledger(), decision);
+  }
+
+  /** Verifies that proof is the saved CREDIT or REFUND that call asks of ledger, and returns it. */
+  public static Result.Posting verifyIncoming(
+      ProofVerifier proofs, int ledger, Call.GetIncoming call, ResultProof proof) {
+    Result.Posting entry = getEntry("result", call.type(), proof);
+    requireEqual("entry.wallet", call.wallet(), entry.wallet());
+    requireEqual("entry.id", call.id(), entry.id());
+    if (call.counterparty() != null) {
+      requireEqual("entry.counterparty", call.counterparty(), entry.counterparty());
+    }
+    proofs.verifyResult(ledger, proof);
+    return entry;
   }
 
   /** Verifies that receipt proves the debit and the credit of one transfer. */
@@ -107,7 +124,7 @@ public final class OutcomeChecks {
   }
 
   /** Returns the counterparty of a DEBIT entry. */
-  public static Address getRecipient(Result.WalletEntry debit) {
+  public static Address getRecipient(Result.Posting debit) {
     Address recipient = debit.counterparty();
     if (recipient == null) {
       throw new VerificationException("debit has no counterparty");
@@ -117,8 +134,8 @@ public final class OutcomeChecks {
 
   private static void verifyCredit(
       ProofVerifier proofs, ResultProof debitProof, ResultProof creditProof) {
-    Result.WalletEntry debit = getEntry("debit", EntryType.DEBIT, debitProof);
-    Result.WalletEntry credit = getEntry("credit", EntryType.CREDIT, creditProof);
+    Result.Posting debit = getEntry("debit", EntryType.DEBIT, debitProof);
+    Result.Posting credit = getEntry("credit", EntryType.CREDIT, creditProof);
     Header debitHeader = debitProof.header().getHeader();
     Address recipient = getRecipient(debit);
     requireEqual("credit.wallet", recipient.key(), credit.wallet());
@@ -138,16 +155,15 @@ public final class OutcomeChecks {
     proofs.verifyResult(recipient.ledger(), creditProof);
   }
 
-  private static Result.WalletEntry getEntry(
-      String name, EntryType expectedType, ResultProof proof) {
-    if (proof.result() instanceof Result.WalletEntry entry && entry.type() == expectedType) {
+  private static Result.Posting getEntry(String name, EntryType expectedType, ResultProof proof) {
+    if (proof.result() instanceof Result.Posting entry && entry.type() == expectedType) {
       return entry;
     }
     throw new VerificationException(name + " is not a wallet entry of type=" + expectedType);
   }
 
   private static boolean isDebit(
-      Result.WalletEntry entry, Address recipient, long amount, String memo) {
+      Result.Posting entry, Address recipient, long amount, String memo) {
     return entry.type() == EntryType.DEBIT
         && recipient.equals(entry.counterparty())
         && entry.amount() == amount

@@ -51,7 +51,7 @@ public final class PageChecks {
 
   /** Verifies that entry follows previous in the hash chain and in the running balance. */
   public static void verifySuccessor(Result.WalletEntry previous, Result.WalletEntry entry) {
-    requireEqual("entry.previous", previous.computeHash(), entry.previous());
+    requireEqual("entry.previous", previous.computeLinkHash(), entry.previous());
     long change = entry.amount() + entry.fee();
     requireEqual(
         "entry.balance",
@@ -84,12 +84,12 @@ public final class PageChecks {
       return;
     }
     if (last.sequence() >= state.sequence()) {
-      requireEqual("hash of the last entry", state.head(), last.computeHash());
+      requireEqual("hash of the last entry", state.head(), last.computeLinkHash());
       requireEqual("balance of the last entry", state.balance(), last.balance());
       return;
     }
     ResultProof anchor = page.anchor();
-    if (anchor == null || !anchor.result().equals(last)) {
+    if (anchor == null || !anchor.result().computeHash().equals(last.computeHash())) {
       throw new VerificationException(
           "page has no anchor for its last entry at sequence=" + last.sequence());
     }

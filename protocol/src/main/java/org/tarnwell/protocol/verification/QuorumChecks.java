@@ -30,7 +30,7 @@ public final class QuorumChecks {
     Header header = proof.header();
     UpdateId end = epoch.end();
     if (epoch.state() == EpochRecord.State.CANCELLED
-        || (end != null && header.height() > end.height())) {
+        || (end != null && header.height() >= end.height() && !header.computeId().equals(end))) {
       return null;
     }
     return listChecksIgnoringEnd(proof, epoch);

@@ -58,6 +58,53 @@ public sealed interface Action {
     }
   }
 
+  /** Changes the wallet's {@link WalletKeys}. Its entry's counterparty holds the key. */
+  sealed interface KeyChange extends Action {
+    PublicKey key();
+
+    EntryType getEntryType();
+  }
+
+  /** Replaces the signing key and revokes all view keys. The recovery key may sign it too. */
+  @Tag(6)
+  record SetSigningKey(PublicKey key) implements KeyChange {
+    @Override
+    public EntryType getEntryType() {
+      return EntryType.SIGNING_KEY_SET;
+    }
+  }
+
+  /** Names the recovery key. Once there is one, only that key can replace it. */
+  @Tag(7)
+  record SetRecoveryKey(PublicKey key) implements KeyChange {
+    @Override
+    public EntryType getEntryType() {
+      return EntryType.RECOVERY_KEY_SET;
+    }
+  }
+
+  /** Lets key read the wallet. */
+  @Tag(8)
+  record AddViewKey(PublicKey key) implements KeyChange {
+    @Override
+    public EntryType getEntryType() {
+      return EntryType.VIEW_KEY_ADDED;
+    }
+  }
+
+  /** Revokes a view key. */
+  @Tag(9)
+  record RemoveViewKey(PublicKey key) implements KeyChange {
+    @Override
+    public EntryType getEntryType() {
+      return EntryType.VIEW_KEY_REMOVED;
+    }
+  }
+
+  /** Consumes the id of an expired request with a rejection, so that no repeat of it can apply. */
+  @Tag(10)
+  record Cancel() implements Action {}
+
   private static void requirePositiveAmount(long amount) {
     if (amount <= 0) {
       throw new IllegalArgumentException("amount=" + amount + " must be at least 1");

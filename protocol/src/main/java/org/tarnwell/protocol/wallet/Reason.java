@@ -11,5 +11,7 @@ public enum Reason {
   AMOUNT_OVERFLOW,
   ALREADY_OPEN,
   NOT_PERMITTED,
-  LEDGER_FULL
+  LEDGER_FULL,
+  /** The wallet cancelled the id with {@link Action.Cancel}. */
+  EXPIRED
 }

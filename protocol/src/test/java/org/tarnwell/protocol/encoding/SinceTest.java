@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Samples.Extended;
@@ -33,6 +34,16 @@ class SinceTest {
         Extended.class,
         new Extended(7, 9, null, List.of()),
         "820000000700000000000000090000000000");
+  }
+
+  record StartsWithId(UUID id, int count, @Since(2) boolean flag) {}
+
+  @Test
+  void prefixFollowsLeadingOpaqueFields() {
+    UUID id = new UUID(0x82L << 56, 0);
+    String idHex = "82" + "00".repeat(15);
+    assertEncoding(StartsWithId.class, new StartsWithId(id, 7, false), idHex + "00000007");
+    assertEncoding(StartsWithId.class, new StartsWithId(id, 7, true), idHex + "820000000701");
   }
 
   @Test

@@ -1,0 +1,96 @@
+package org.tarnwell.ledger;
+
+import java.util.Iterator;
+import java.util.List;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.QuorumChecks;
+
+/** Decides, without effect, whether a delivery may enter an update, and how much of it should. */
+final class DeliveryRules {
+  private DeliveryRules() {}
+
+  /**
+   * Checks everything but the signatures and the time. Messages up to the inbound cursor are
+   * skipped, so APPLIED refers to the delivery without them.
+   */
+  static Admission checkDelivery(
+      LedgerState state, Entry.Delivery delivery, long chainHeight, ChainReader chain) {
+    EpochRecord epoch = EntryChecks.findCertifyingEpoch(delivery, chain);
+    if (!(delivery.proof().result() instanceof Result.ChannelHead proven)
+        || proven.destination() != state.ledgerId
+        || delivery.getSource() == state.ledgerId
+        || epoch == null
+        || !epoch.isLiveAt(chainHeight)) {
+      return Admission.INVALID;
+    }
+    Channel channel = state.channels.getChannel(delivery.getSource());
+    int laterCount = delivery.laterMessages().size();
+    if (proven.sequence() <= channel.getInboundSequence() + laterCount) {
+      return Admission.DUPLICATE;
+    }
+    long sequence = proven.sequence() - laterCount - delivery.messages().size();
+    if (sequence > channel.getInboundSequence() || !EntryChecks.fitsEmptyUpdate(delivery)) {
+      return Admission.INVALID;
+    }
+    Hash head = channel.getInboundHead();
+    for (ChannelMessage message : delivery.messages()) {
+      sequence++;
+      if (message.sequence() != sequence) {
+        return Admission.INVALID;
+      }
+      if (sequence > channel.getInboundSequence()) {
+        head = Channel.extendHead(head, message);
+      }
+    }
+    for (Hash later : delivery.laterMessages()) {
+      head = Hashing.combineHashes(head, later);
+    }
+    return head.equals(proven.head()) && QuorumChecks.isLinked(delivery.proof())
+        ? Admission.APPLIED
+        : Admission.INVALID;
+  }
+
+  /**
+   * Returns how many of messages precede the first credit that should wait for headroom. A credit
+   * waits only if settling the net position would make room for it.
+   *
+   * @param messages from the channel's next expected message
+   * @param overdueSequence messages up to this one have waited long enough
+   */
+  static int countReadyMessages(
+      LedgerState state, int source, List<ChannelMessage> messages, long overdueSequence) {
+    long limit = state.books.getCreditLimit();
+    long liquidity = limit + state.books.getTotals().netPosition();
+    Channel channel = state.channels.getChannel(source);
+    Iterator<ChannelMessage> outbox = channel.iterateOutbound();
+    long acknowledged = channel.getAcknowledgedSequence();
+    for (int index = 0; index < messages.size(); index++) {
+      ChannelMessage message = messages.get(index);
+      long refunded =
+          message.payload() instanceof ChannelMessage.Refund refund ? refund.creditSequence() : 0;
+      while (acknowledged < message.acknowledged() && outbox.hasNext()) {
+        acknowledged++;
+        if (outbox.next().payload() instanceof ChannelMessage.Credit sent
+            && acknowledged != refunded) {
+          limit += sent.amount();
+        }
+      }
+      if (message.payload() instanceof ChannelMessage.Credit credit
+          && credit.amount() > 0
+          && state.wallets.findIndex(credit.recipient()) != WalletTable.ABSENT) {
+        if (credit.amount() <= limit) {
+          limit -= credit.amount();
+        } else if (credit.amount() <= liquidity && message.sequence() > overdueSequence) {
+          return index;
+        }
+      }
+    }
+    return messages.size();
+  }
+}

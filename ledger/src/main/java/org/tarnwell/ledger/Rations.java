@@ -1,0 +1,113 @@
+package org.tarnwell.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.RequestWork;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletState;
+
+/**
+ * Limits what a client can make the ledger store without paying: wallets that never hold money, and
+ * unpaid results (rejections and key changes). See journal/rations.md.
+ */
+final class Rations {
+  /** Never-funded wallets that open without work, beyond one for each funded wallet. */
+  static final int FREE_WALLETS = 65_536;
+
+  /** The shared allowance of unpaid results. Each block and each transfer restores one. */
+  static final int FREE_RESULTS = 32_768;
+
+  /** A funded wallet's own unpaid results per replay window, once the shared ones are gone. */
+  static final int WALLET_SLOTS = 16;
+
+  /** Each request that a block admits past the rations needs this much more work. */
+  static final int WORK_STEP_BITS = 4;
+
+  /** A slot is in use while its fingerprint is in the replay window. */
+  @Domain(66)
+  record Slot(PublicKey wallet, boolean isRecovery, int index) {}
+
+  private final LedgerState state;
+  int unpaidResultCount;
+  int workCount;
+
+  Rations(LedgerState state) {
+    this.state = state;
+  }
+
+  boolean hasFreeWallet() {
+    int unfundedCount = state.wallets.getUnfundedCount();
+    return unfundedCount < FREE_WALLETS + state.wallets.getWalletCount() - unfundedCount;
+  }
+
+  boolean hasFreeResult() {
+    return unpaidResultCount < FREE_RESULTS;
+  }
+
+  boolean canOpenWallet(UUID fingerprint) {
+    return hasFreeWallet() || hasWork(fingerprint);
+  }
+
+  boolean canStoreResult(SignedRequest signed, UUID fingerprint) {
+    return hasFreeResult() || findSlot(signed) != null || hasWork(fingerprint);
+  }
+
+  void chargeWallet() {
+    if (!hasFreeWallet()) {
+      workCount++;
+    }
+  }
+
+  void chargeResult(SignedRequest signed) {
+    if (state.isFormatOne()) {
+      return;
+    }
+    if (hasFreeResult()) {
+      unpaidResultCount++;
+      return;
+    }
+    UUID slot = findSlot(signed);
+    if (slot == null) {
+      workCount++;
+    } else {
+      state.replayWindow.addFingerprint(slot, state.chainHeight + ReplayWindow.RETENTION_BLOCKS);
+    }
+  }
+
+  void restoreResults(long count) {
+    unpaidResultCount = (int) Math.max(0, unpaidResultCount - count);
+  }
+
+  void advanceBlocks(long blockCount) {
+    restoreResults(blockCount);
+    workCount = 0;
+  }
+
+  private boolean hasWork(UUID fingerprint) {
+    return RequestWork.countBits(fingerprint) >= WORK_STEP_BITS * workCount;
+  }
+
+  /** The recovery key has slots of its own, so that a thief cannot use them up. */
+  private @Nullable UUID findSlot(SignedRequest signed) {
+    WalletState wallet = state.wallets.findState(signed.request().wallet().key());
+    if (wallet == null
+        || wallet.awaitsFunds()
+        || state.replayWindow.getFingerprintCount() + 1 >= LedgerLimits.MAX_REPLAY_FINGERPRINTS) {
+      return null;
+    }
+    boolean isRecovery = signed.getSigner().equals(wallet.getKeys().recoveryKey());
+    for (int index = 0; index < WALLET_SLOTS; index++) {
+      ByteBuffer words =
+          ByteBuffer.wrap(Hashing.hashRecord(new Slot(wallet.key(), isRecovery, index)).getArray());
+      UUID slot = new UUID(words.getLong(), words.getLong());
+      if (!state.replayWindow.containsFingerprint(slot)) {
+        return slot;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,203 @@
+package org.tarnwell.ledger;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
+
+/** Decides, without effect, whether a request may enter an update and whether it is rejected. */
+final class RequestRules {
+  private final LedgerState state;
+  private final WalletTable wallets;
+  private final ChainReader chain;
+  private final LedgerRecord ledger;
+  private final PublicKey operatorWallet;
+
+  RequestRules(
+      LedgerState state, ChainReader chain, LedgerRecord ledger, PublicKey operatorWallet) {
+    this.state = state;
+    this.chain = chain;
+    this.ledger = ledger;
+    this.operatorWallet = operatorWallet;
+    wallets = state.wallets;
+  }
+
+  /** The validity rules, which every replica applies. */
+  Admission checkRequest(SignedRequest signed, UUID fingerprint) {
+    Request request = signed.request();
+    if (request.wallet().ledger() != state.ledgerId) {
+      return Admission.INVALID;
+    }
+    if (state.replayWindow.containsFingerprint(fingerprint)) {
+      return Admission.DUPLICATE;
+    }
+    if (request.expiry() < state.chainHeight) {
+      return Admission.EXPIRED;
+    }
+    if (request.expiry() - state.chainHeight > Limits.MAX_EXPIRY_BLOCKS) {
+      return Admission.EXPIRY_TOO_FAR;
+    }
+    // A saved rejection would let anyone consume the wallet's ids.
+    if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request.action())) {
+      return Admission.UNAUTHORIZED;
+    }
+    boolean isBacklogged =
+        request.action() instanceof Action.Transfer transfer
+            && transfer.recipient().ledger() != state.ledgerId
+            && state.channels.getChannel(transfer.recipient().ledger()).getCreditCount()
+                >= Limits.MAX_CHANNEL_BACKLOG;
+    if (isBacklogged
+        || state.replayWindow.getFingerprintCount() >= LedgerLimits.MAX_REPLAY_FINGERPRINTS) {
+      return Admission.DESTINATION_UNAVAILABLE;
+    }
+    return isWithinRations(signed, fingerprint) ? Admission.APPLIED : Admission.RATIONED;
+  }
+
+  /**
+   * The validity rules and the proposer's policy of deferring debits to a ledger that cannot serve.
+   * The policy reads the newest chain records, which differ between replicas, so it never decides
+   * whether an update is valid.
+   */
+  Admission checkProposedRequest(SignedRequest signed, UUID fingerprint) {
+    Admission admission = checkRequest(signed, fingerprint);
+    if (admission != Admission.APPLIED
+        || !(signed.request().action() instanceof Action.Transfer transfer)
+        || transfer.recipient().ledger() == state.ledgerId) {
+      return admission;
+    }
+    LedgerRecord destination = chain.findLedger(transfer.recipient().ledger());
+    if (destination == null) {
+      return Admission.APPLIED;
+    }
+    EpochRecord epoch = chain.findEpoch(destination.id(), destination.currentEpoch());
+    boolean isServing =
+        destination.createdAt() <= state.chainHeight
+            && epoch != null
+            && epoch.state() != EpochRecord.State.FROZEN
+            && epoch.state() != EpochRecord.State.FORMING;
+    return isServing ? Admission.APPLIED : Admission.DESTINATION_UNAVAILABLE;
+  }
+
+  /** Returns why an admitted request is saved without effect, or null if it takes effect. */
+  @Nullable Reason findRejection(SignedRequest signed) {
+    PublicKey wallet = signed.request().wallet().key();
+    Action action = signed.request().action();
+    int index = wallets.findIndex(wallet);
+    if (index == WalletTable.ABSENT
+        && !(action instanceof Action.Open || action instanceof Action.Cancel)) {
+      return Reason.UNKNOWN_WALLET;
+    }
+    return switch (action) {
+      case Action.Open _ -> index == WalletTable.ABSENT ? checkOpen() : Reason.ALREADY_OPEN;
+      case Action.Transfer transfer -> checkTransfer(wallets.getBalance(index), transfer);
+      case Action.Withdraw withdrawal ->
+          checkWithdrawal(wallets.getBalance(index), withdrawal.amount());
+      case Action.Enroll enrollment ->
+          wallet.equals(operatorWallet)
+              ? checkEnrollment(wallets.getBalance(index), enrollment)
+              : Reason.NOT_PERMITTED;
+      case Action.ReleaseLiquidity release ->
+          checkRelease(wallet, wallets.getBalance(index), release.amount());
+      case Action.KeyChange change ->
+          isPermitted(wallets.getKeys(wallet), signed.getSigner(), change)
+              ? null
+              : Reason.NOT_PERMITTED;
+      case Action.Cancel _ -> Reason.EXPIRED;
+    };
+  }
+
+  private boolean isWithinRations(SignedRequest signed, UUID fingerprint) {
+    Rations rations = state.rations;
+    if (rations.hasFreeResult() && rations.hasFreeWallet()) {
+      return true;
+    }
+    Action action = signed.request().action();
+    if (action instanceof Action.KeyChange || findRejection(signed) != null) {
+      return rations.canStoreResult(signed, fingerprint);
+    }
+    return !(action instanceof Action.Open) || rations.canOpenWallet(fingerprint);
+  }
+
+  private @Nullable Reason checkOpen() {
+    return wallets.getWalletCount() >= LedgerLimits.MAX_WALLETS
+            || wallets.getUnfundedCount() >= LedgerLimits.MAX_UNFUNDED_WALLETS
+        ? Reason.LEDGER_FULL
+        : null;
+  }
+
+  private @Nullable Reason checkTransfer(long balance, Action.Transfer transfer) {
+    long fee = ledger.fee();
+    if (fee > transfer.maxFee()) {
+      return Reason.FEE_TOO_HIGH;
+    }
+    if (transfer.amount() > Long.MAX_VALUE - fee) {
+      return Reason.AMOUNT_OVERFLOW;
+    }
+    if (transfer.amount() + fee > balance) {
+      return Reason.INSUFFICIENT_FUNDS;
+    }
+    Address recipient = transfer.recipient();
+    if (recipient.ledger() == state.ledgerId) {
+      return wallets.findIndex(recipient.key()) == WalletTable.ABSENT
+          ? Reason.UNKNOWN_RECIPIENT
+          : null;
+    }
+    LedgerRecord destination = chain.findLedger(recipient.ledger());
+    if (destination == null || destination.createdAt() > state.chainHeight) {
+      return Reason.UNKNOWN_LEDGER;
+    }
+    return state.books.canSend(transfer.amount()) ? null : Reason.AMOUNT_OVERFLOW;
+  }
+
+  private @Nullable Reason checkWithdrawal(long balance, long amount) {
+    if (amount > balance) {
+      return Reason.INSUFFICIENT_FUNDS;
+    }
+    return state.books.canWithdraw(amount) ? null : Reason.AMOUNT_OVERFLOW;
+  }
+
+  private @Nullable Reason checkEnrollment(long balance, Action.Enroll enrollment) {
+    int customerIndex = wallets.findIndex(enrollment.customer());
+    if (customerIndex == WalletTable.ABSENT) {
+      if (wallets.getWalletCount() >= LedgerLimits.MAX_WALLETS) {
+        return Reason.LEDGER_FULL;
+      }
+    } else if (wallets.isEnrolled(customerIndex)) {
+      return Reason.ALREADY_OPEN;
+    }
+    return enrollment.amount() > balance ? Reason.INSUFFICIENT_FUNDS : null;
+  }
+
+  private @Nullable Reason checkRelease(PublicKey provider, long balance, long amount) {
+    if (amount > state.books.getDebt(provider)) {
+      return Reason.INSUFFICIENT_FUNDS;
+    }
+    long requiredHeadroom =
+        Math.max(
+            ledger.minimumHeadroom(),
+            state.isFormatOne() ? 0 : state.books.getRequiredHeadroom(balance));
+    return state.books.getHeadroom() - amount < requiredHeadroom ? Reason.NO_HEADROOM : null;
+  }
+
+  /** The signing and recovery keys stay distinct, so that stealing one never yields both. */
+  private static boolean isPermitted(WalletKeys keys, PublicKey signer, Action.KeyChange change) {
+    return switch (change) {
+      case Action.SetSigningKey _ -> !change.key().equals(keys.recoveryKey());
+      case Action.SetRecoveryKey _ ->
+          !change.key().equals(keys.signingKey())
+              && (keys.recoveryKey() == null || signer.equals(keys.recoveryKey()));
+      case Action.AddViewKey _ ->
+          keys.viewKeys().size() < Limits.MAX_VIEW_KEYS || keys.viewKeys().contains(change.key());
+      case Action.RemoveViewKey _ -> true;
+    };
+  }
+}
