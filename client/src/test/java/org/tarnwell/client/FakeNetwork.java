@@ -115,7 +115,7 @@ final class FakeNetwork implements AutoCloseable {
   synchronized Answer answerHonestly(LedgerCall call) {
     FakeLedger ledger = ledgers.get(call.ledger());
     return switch (call.call()) {
-      case Call.Submit(SignedRequest(Request request, _)) -> {
+      case Call.Submit(SignedRequest(Request request, _, _, _)) -> {
         if (ledger.chainHeight > request.expiry() && !ledger.outcomes.containsKey(request.id())) {
           yield createProblem(ProblemCode.EXPIRED);
         }
@@ -152,7 +152,8 @@ final class FakeNetwork implements AutoCloseable {
               : createProblem(ProblemCode.TIMEOUT);
       case Call.GetHead _ ->
           new Answer.Head(ledger.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO).certificate());
-      case Call.GetUpdates _ -> new Answer.UpdatePage(List.of());
+      case Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _, Call.GetIncoming _ ->
+          new Answer.UpdatePage(List.of());
     };
   }
 

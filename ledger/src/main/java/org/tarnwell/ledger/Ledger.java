@@ -12,7 +12,6 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -195,12 +194,6 @@ public final class Ledger {
         Objects.requireNonNull(chain.findEpoch(state.ledgerId, record.currentEpoch()));
     return new RequestRules(state, chain, record, epoch.getAccountKey())
         .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
-  }
-
-  /** As above, for a request that the key of its wallet's address signs. */
-  public Admission checkRequest(Request request, ChainReader chain) {
-    return checkRequest(
-        new SignedRequest(request, Signature.wrapArray(new byte[Signature.LENGTH])), chain);
   }
 
   /** Returns whether the request's signer may sign its action now. Checks no signature. */

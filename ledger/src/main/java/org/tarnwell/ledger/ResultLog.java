@@ -17,7 +17,7 @@ import org.tarnwell.protocol.wallet.WalletState;
 
 /** Collects one update's results, and links each wallet entry into its wallet's history. */
 final class ResultLog {
-  private static final UUID NO_ID = new UUID(0, 0);
+  static final UUID NO_ID = new UUID(0, 0);
 
   /** Hashed into the salt of the entry at index. */
   @Domain(67)
@@ -51,11 +51,6 @@ final class ResultLog {
   void appendResult(Result result) {
     results.add(result);
     leaves.add(result.computeHash());
-  }
-
-  /** Appends an entry that no request caused. */
-  void postEntry(int walletIndex, EntryType type, long amount, @Nullable Address counterparty) {
-    postEntry(walletIndex, type, amount, 0, NO_ID, counterparty, 0, "");
   }
 
   void postEntry(

@@ -34,7 +34,7 @@ record SnapshotChunk(int version, List<Item> items) {
   @Tag(6)
   record Fingerprints(long expiry, List<UUID> values) implements Item {}
 
-  /** Absent from snapshots of format 1, where all are 0. */
+  /** Absent while all are 0, as in format 1. */
   @Tag(7)
   record Counters(int unpaidResultCount, int workCount, long peakNetPosition) implements Item {}
 }

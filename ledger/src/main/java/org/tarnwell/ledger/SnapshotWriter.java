@@ -31,12 +31,10 @@ public final class SnapshotWriter {
 
   SnapshotWriter(LedgerState state) {
     nextItem = new SnapshotChunk.DrawLimit(state.books.getDrawLimit());
-    addSource(
-        Stream.of(
-            new SnapshotChunk.Counters(
-                state.rations.unpaidResultCount,
-                state.rations.workCount,
-                state.books.getPeakNetPosition())));
+SnapshotChunk.Counters counters = new SnapshotChunk.Counters(state.rations.unpaidResultCount, state.rations.workCount, state.books.getPeakNetPosition());
+    if (!counters.equals(new SnapshotChunk.Counters(0, 0, 0))) {
+      addSource(Stream.of(counters));
+    }
     addSource(
         state.books.listDebts().stream()
             .map(debt -> new SnapshotChunk.Debt(debt.provider(), debt.amount())));

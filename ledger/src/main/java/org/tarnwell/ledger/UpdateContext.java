@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -69,7 +70,7 @@ final class UpdateContext {
    */
   void closeUpdate(boolean scansChannels) {
     if (earnedFees > 0) {
-      log.postEntry(operatorIndex, EntryType.FEE, earnedFees, null);
+      log.postEntry(operatorIndex, EntryType.FEE, earnedFees, 0, ResultLog.NO_ID, null, 0, "");
     }
     List<Channel> channels = state.channels.getChannels();
     if (scansChannels) {
@@ -110,7 +111,8 @@ final class UpdateContext {
         int walletIndex = state.wallets.openIfAbsent(Objects.requireNonNull(event.wallet()));
         state.books.bookDeposit(event.amount());
         Address depositor = new Address(state.ledgerId, getAccount(event));
-        log.postEntry(walletIndex, EntryType.DEPOSIT, event.amount(), depositor);
+        UUID id = event.orderId() == null ? ResultLog.NO_ID : event.orderId();
+        log.postEntry(walletIndex, EntryType.DEPOSIT, event.amount(), 0, id, depositor, 0, "");
       }
       case ADD_LIQUIDITY -> state.books.bookLiquidity(getAccount(event), event.amount());
       case FORFEIT_LIQUIDITY -> state.books.setDebt(getAccount(event), 0);

@@ -101,7 +101,7 @@ final class HostileSourceTest {
 
   @Test
   void refusesADeliveryThatNoUpdateCanHold() {
-    ChannelMessage message = new ChannelMessage(1, 0, createCredit(0, 1, "x".repeat(5_000_000)));
+    ChannelMessage message = new ChannelMessage(1, 0, createCredit(0, 1, "x".repeat(13_000_000)));
     Entry.Delivery delivery = forgeDelivery(List.of(message));
     assertThat(victim.operator.isDeliverable(delivery, chain)).isFalse();
     assertThat(victim.offerEntry(delivery)).isEqualTo(Admission.INVALID);

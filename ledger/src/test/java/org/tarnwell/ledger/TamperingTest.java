@@ -34,7 +34,9 @@ final class TamperingTest {
     ledger.applyEntries(
         ledger.createTransfer(0, peer.getAddress(0), 5),
         peer.createDelivery(ledger),
-        ledger.createRequest(ledger.getOperatorAddress(), enrollment));
+        ledger.createRequest(ledger.getOperatorAddress(), enrollment),
+        ledger.createRequest(ledger.getAddress(8), new Action.Open()),
+        ledger.createRequest(ledger.getAddress(1), new Action.AddViewKey(ledger.getAddress(2).key())));
     head = ledger.operator.getHead();
     snapshot = ledger.operator.createSnapshot();
   }
@@ -65,8 +67,7 @@ final class TamperingTest {
         zero,
         zero,
         zero,
-        head.totals(),
-        0);
+head.totals(), 0, head.timeMillis());
   }
 
   @Test
@@ -78,7 +79,7 @@ final class TamperingTest {
       corruptions.add(Arrays.copyOf(bytes, index));
     }
     List<SnapshotChunk.Item> items = Encoding.decodeValue(SnapshotChunk.class, bytes).items();
-    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(6);
+    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(7);
     for (int index = 0; index < items.size(); index++) {
       List<SnapshotChunk.Item> remaining = new ArrayList<>(items);
       remaining.remove(index);
@@ -120,7 +121,8 @@ final class TamperingTest {
     Update update = ledger.updates.getLast();
     byte[] bytes = Encoding.encodeValue(Header.class, update.header());
     int checkedCount = 0;
-    for (int index = 0; index < bytes.length; index++) {
+    // The first byte is the prefix of format 2.
+    for (int index = 1; index < bytes.length; index++) {
       Header header = Encoding.decodeValue(Header.class, flipBit(bytes, index));
       // The caller checks the body hash, the epoch, the handover and its own chain height.
       if (header.bodyHash().equals(update.header().bodyHash())
@@ -139,6 +141,7 @@ final class TamperingTest {
     UpdateBody empty = new UpdateBody(List.of(), List.of());
     assertInvalid(createHeader(1, 4), empty, "chainHeight=4 must be at least 5");
     assertInvalid(createHeader(0, 5), empty, "epoch=0 must be at least 1");
+    assertInvalid(createHeader(1, 5), empty, "must be 0 exactly if the body has no salt");
   }
 
   @Test
@@ -147,9 +150,9 @@ final class TamperingTest {
         new Entry.Allocation(List.of(new Entry.OpeningBalance(ledger.getAddress(9).key(), 1)));
     Entry repeated = ledger.updates.getLast().body().entries().getFirst();
     Entry foreign = peer.createTransfer(0, ledger.getAddress(0), 1);
-    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(allocation), List.of()), "INVALID");
-    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(repeated), List.of()), "DUPLICATE");
-    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(foreign), List.of()), "INVALID");
+    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(allocation), List.of(), ledger.salt), "INVALID");
+    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(repeated), List.of(), ledger.salt), "DUPLICATE");
+    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(foreign), List.of(), ledger.salt), "INVALID");
   }
 
   @Test

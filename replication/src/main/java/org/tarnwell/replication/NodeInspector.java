@@ -15,10 +15,11 @@ record NodeInspector(ChainView chain, IntFunction<@Nullable Ledger> ledgers)
     implements NodeQueries {
   @Override
   public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
-    if (ledgers.apply(ledger) == null) {
+    Ledger state = ledgers.apply(ledger);
+    if (state == null) {
       return ReadAccess.UNKNOWN;
     }
-    return wallet.equals(key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
+    return state.canRead(wallet, key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
   }
 
   @Override

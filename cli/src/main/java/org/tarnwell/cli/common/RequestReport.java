@@ -70,6 +70,7 @@ public record RequestReport(
           case AMOUNT_OVERFLOW -> "the amount would overflow 64 bits; use a smaller one";
           case ALREADY_OPEN -> "the wallet is open already";
           case NOT_PERMITTED -> "only the ledger's current operator may do this";
+          case EXPIRED -> "the request expired and its id was cancelled; use a new id";
           case LEDGER_FULL -> "the ledger holds its maximum of wallets; choose another ledger";
         };
     return reason.name().toLowerCase(Locale.ROOT) + ": " + explanation;

@@ -144,6 +144,11 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
+    public long getEpochMillis() {
+      return host.getEpochMillis();
+    }
+
+    @Override
     public void scheduleTask(long delayMicros, Runnable task) {
       host.scheduleTask(delayMicros, task);
     }

@@ -148,7 +148,12 @@ final class Fork {
 
   private Branch createBranch(Update original) {
     UpdateBuilder builder =
-        state.beginUpdate(epoch.epoch(), original.header().chainHeight(), context.getChain());
+        state.beginUpdate(
+            epoch.epoch(),
+            original.header().chainHeight(),
+            original.header().timeMillis(),
+            original.body().salt(),
+            context.getChain());
     if (behavior == Behavior.FORGE_TRANSFER && branches.isEmpty()) {
       // Members share out signature checks by index, so the index of the forgery varies.
       for (int count = context.random.nextInt(epoch.members().size()); count > 0; count--) {
@@ -209,7 +214,8 @@ final class Fork {
             totals.paidToPool(),
             totals.drawnFromPool(),
             totals.withdrawn()),
-        0);
+        0,
+        header.timeMillis());
   }
 
   private void spendBranch(Branch branch, Map<Integer, Signature> signatures) {

@@ -74,7 +74,7 @@ public final class WalletAudit {
     sequence++;
     balance = entry.balance();
     chainHeight = entry.chainHeight();
-    head = entry.computeHash();
+    head = entry.computeLinkHash();
 
     matchTransfer(entry);
     checkReads();

@@ -79,6 +79,11 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
+  public long getEpochMillis() {
+    return host.getEpochMillis();
+  }
+
+  @Override
   public void scheduleTask(long delayMicros, Runnable task) {
     host.scheduleTask(delayMicros, task);
   }

@@ -332,7 +332,7 @@ class RecordCheckerTest {
             WALLETS.getKey(wallet),
             history.getLast().balance(),
             history.size(),
-            history.getLast().computeHash());
+            history.getLast().computeLinkHash());
   }
 
   private List<Violation> listViolations() {

@@ -147,7 +147,7 @@ final class NodeFuzzTest {
               endorse.ledger(),
               endorse.configuration(),
               signer.signRecord(endorse.configuration()));
-      case SignedRequest(Request request, Signature _) -> {
+      case SignedRequest(Request request, Signature _, _, _) -> {
         Request own =
             new Request(
                 new Address(request.wallet().ledger(), signer.getPublicKey()),

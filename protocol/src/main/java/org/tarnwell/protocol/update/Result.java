@@ -57,7 +57,7 @@ public sealed interface Result {
    * @param sequence starts at 1
    * @param previous the link hash of the wallet's preceding entry, or zero
    * @param balance the balance after the entry
-   * @param id the request's id; all zero for DEPOSIT and FEE
+   * @param id the id of the request, or of a DEPOSIT's order; otherwise all zero
    * @param counterparty the other wallet; for DEPOSIT and WITHDRAWAL the chain account's key; for a
    *     key change that key
    * @param channelSequence the credit's channel message; 0 unless the transfer crosses ledgers

@@ -17,6 +17,9 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.channel.InboundChannels;
@@ -49,6 +52,7 @@ public final class CallHandler {
   private final PendingCalls pendingCalls;
   private final Escalations escalations;
   private final RequestQueue queue;
+  private final MemberStatements statements;
 
   /** The calls that arrived while the ledger had no leader, oldest first. */
   private final Deque<HeldCall> heldCalls = new ArrayDeque<>();
@@ -72,6 +76,7 @@ public final class CallHandler {
     this.pendingCalls = pendingCalls;
     this.escalations = escalations;
     this.queue = queue;
+    statements = new MemberStatements(context, log);
   }
 
   public void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
@@ -105,7 +110,11 @@ public final class CallHandler {
           pendingCalls.addWatch(watch, reply);
         }
       }
-      case Call.GetHead _, Call.GetUpdates _ ->
+      case Call.GetIncoming get ->
+          reply.accept(
+              createNotFound(
+                  "this node holds no committed " + get.type() + " with id=" + get.id()));
+      case Call.GetHead _, Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
           reply.accept(createUnavailable("this node holds no certificate yet"));
     }
   }
@@ -150,6 +159,9 @@ public final class CallHandler {
                   || get.channelSequence() > ledger.getInboundSequence(get.source())
               ? null
               : findOutcome(index.findCredit(new CreditKey(get.source(), get.channelSequence())));
+      case Call.GetIncoming get -> findOutcome(index.findIncoming(get));
+      case Call.GetAbsence get -> statements.getAbsence(get);
+      case Call.GetCommit get -> statements.getCommit(get);
       default -> null;
     };
   }
@@ -207,9 +219,8 @@ public final class CallHandler {
     }
     // Retries pile up while a destination is frozen, and must not cost a signature check each.
     Request request = submission.request().request();
-    Admission admission =
-        Objects.requireNonNull(log.findLedger()).checkRequest(request, context.chain());
-    if (admission == Admission.DESTINATION_UNAVAILABLE
+    Admission admission = checkRequest(submission.request());
+    if ((admission == Admission.DESTINATION_UNAVAILABLE || admission == Admission.RATIONED)
         && log.getStorage().getIndex().findRequest(RequestKey.createKey(request)) == null) {
       submission.reply().accept(PendingCalls.createProblem(request, admission));
       return;
@@ -236,7 +247,7 @@ public final class CallHandler {
                         ? submitRequest(batch.get(index))
                         : Answer.Problem.createProblem(
                             ProblemCode.BAD_SIGNATURE,
-                            "the signature is not the wallet's, for this request on this network");
+                            "the signature is not the signer's, for this request on this network");
                 if (answer != null) {
                   batch.get(index).reply().accept(answer);
                 }
@@ -249,6 +260,13 @@ public final class CallHandler {
     SignedRequest signed = submission.request();
     RequestKey key = RequestKey.createKey(signed.request());
     Location location = log.getStorage().getIndex().findRequest(key);
+    Ledger ledger = log.findLedger();
+    if (ledger == null) {
+      return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
+    }
+    if (!ledger.isAuthorized(signed)) {
+      return answerUnauthorized(signed.request(), location);
+    }
     Answer answer = findOutcome(location);
     if (answer == null) {
       answer = findRefusal(submission.escalate(), new Call.GetHead());
@@ -263,8 +281,7 @@ public final class CallHandler {
         return createUnavailable(
             "this member is fetching the history of ledger=" + log.getLedgerId());
       }
-      Admission admission =
-          Objects.requireNonNull(log.findLedger()).checkRequest(signed.request(), context.chain());
+      Admission admission = checkRequest(signed);
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);
       }
@@ -278,6 +295,32 @@ public final class CallHandler {
       queue.addRequest(signed);
     }
     return null;
+  }
+
+  private Admission checkRequest(SignedRequest signed) {
+    Admission admission =
+        Objects.requireNonNull(log.findLedger()).checkRequest(signed, context.chain());
+    return admission == Admission.APPLIED && queue.hasStalledDestination(signed)
+        ? Admission.DESTINATION_UNAVAILABLE
+        : admission;
+  }
+
+  /**
+   * A request may be repeated after its signer was replaced, even by that very request. Anyone can
+   * sign, so the answer is an entry only if the request already holds its content.
+   */
+  private Answer answerUnauthorized(Request request, @Nullable Location location) {
+    Answer saved = findOutcome(location);
+    if (saved instanceof Answer.Outcome outcome
+        && outcome.proof().result() instanceof Result.Posting entry
+        && !(request.action() instanceof Action.Cancel)
+        && OutcomeChecks.hasSameContent(request, entry)) {
+      return outcome;
+    }
+    return (location != null && saved == null) || !leadership.isReady()
+        ? createUnavailable(
+            "this node has not committed the newest updates of ledger=" + log.getLedgerId())
+        : PendingCalls.createProblem(request, Admission.UNAUTHORIZED);
   }
 
   private void getOutcome(RequestKey key, Consumer<Answer> reply) {

@@ -1,8 +1,11 @@
 package org.tarnwell.replication.call;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
@@ -33,6 +36,9 @@ public final class Escalations {
   private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
 
+  /** The requests that no update can admit for now. They keep their waiting times. */
+  private final Set<SignedRequest> paused = new LinkedHashSet<>();
+
   private int admittedInTickCount;
   private int ticksSinceFullUpdate = NodeContext.TICKS_PER_BLOCK;
 
@@ -45,7 +51,8 @@ public final class Escalations {
   }
 
   public boolean isFull() {
-    return requests.size() + nonces.size() >= MAX_OPEN || admittedInTickCount >= MAX_OPEN;
+    return requests.size() - paused.size() + nonces.size() >= MAX_OPEN
+        || admittedInTickCount >= MAX_OPEN;
   }
 
   public void onTick() {
@@ -64,15 +71,24 @@ public final class Escalations {
 
   public void addRequest(SignedRequest request) {
     if (requests.putIfAbsent(request, 0L) == null) {
-      admittedInTickCount++;
+      countAdmission();
       sendToLeader(new PeerMessage.Forward(log.getLedgerId(), List.of(request), List.of()));
     }
   }
 
   public void addNonce(ReadNonce nonce) {
     if (nonces.putIfAbsent(nonce, 0L) == null) {
-      admittedInTickCount++;
+      countAdmission();
       sendToLeader(new PeerMessage.Forward(log.getLedgerId(), List.of(), List.of(nonce)));
+    }
+  }
+
+  private void countAdmission() {
+    admittedInTickCount++;
+    Iterator<SignedRequest> oldest = paused.iterator();
+    if (requests.size() + nonces.size() > MAX_OPEN && oldest.hasNext()) {
+      requests.remove(oldest.next());
+      oldest.remove();
     }
   }
 
@@ -102,18 +118,15 @@ public final class Escalations {
    * again.
    */
   public long advanceTimers(long watchedMicros) {
-    Ledger ledger = log.findLedger();
-    // The state forgets an id after its replay window, but the operator's index does not.
-    HistoryIndex index = log.getStorage().getIndex();
-    requests
-        .keySet()
-        .removeIf(
-            signed ->
-                ledger == null
-                    || index.findRequest(HistoryIndex.RequestKey.createKey(signed.request()))
-                        != null
-                    || ledger.checkRequest(signed.request(), context.chain()) != Admission.APPLIED);
-    requests.replaceAll((_, micros) -> micros + watchedMicros);
+    paused.clear();
+    for (SignedRequest signed : List.copyOf(requests.keySet())) {
+      switch (checkRequest(signed)) {
+        case APPLIED -> requests.merge(signed, watchedMicros, Long::sum);
+        // The leader can cause both at will, and must not reset a timer that way.
+        case DESTINATION_UNAVAILABLE, RATIONED -> paused.add(signed);
+        default -> requests.remove(signed);
+      }
+    }
     nonces.replaceAll((_, micros) -> micros + watchedMicros);
     long deliveryMicros = inbound.advanceTimers(watchedMicros);
     long longestMicros =
@@ -130,6 +143,18 @@ public final class Escalations {
                   .formatted(requests.size(), nonces.size(), deliveryMicros / 1000));
     }
     return longestMicros;
+  }
+
+  private Admission checkRequest(SignedRequest signed) {
+    Ledger ledger = log.findLedger();
+    // The state forgets an id after its replay window, but the leader's index does not.
+    return ledger == null
+            || log.getStorage()
+                    .getIndex()
+                    .findRequest(HistoryIndex.RequestKey.createKey(signed.request()))
+                != null
+        ? Admission.DUPLICATE
+        : ledger.checkRequest(signed, context.chain());
   }
 
   private void sendToLeader(PeerMessage.Forward forward) {

@@ -285,11 +285,19 @@ public final class PendingCalls {
       case DESTINATION_UNAVAILABLE ->
           Answer.Problem.createProblem(
               ProblemCode.DESTINATION_UNAVAILABLE,
-              "the recipient's ledger is frozen or too far behind");
+              "the recipient's ledger is stalled, frozen or too far behind");
       case INVALID ->
           Answer.Problem.createProblem(
               ProblemCode.MALFORMED, "the request is not valid on this ledger");
-      case APPLIED, DUPLICATE, UPDATE_FULL ->
+      case UNAUTHORIZED ->
+          Answer.Problem.createProblem(
+              ProblemCode.UNAUTHORIZED,
+              "the request's signer is not the signing key of wallet=" + request.wallet());
+      case RATIONED ->
+          Answer.Problem.createProblem(
+              ProblemCode.RATIONED,
+              "the request would move no money, and the ledger's ration of such requests is used up");
+      case APPLIED, DUPLICATE, UPDATE_FULL, DEFERRED ->
           Answer.Problem.createProblem(
               ProblemCode.UNAVAILABLE, "the result is not available here yet");
     };

@@ -15,6 +15,7 @@ import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
@@ -73,7 +74,7 @@ public final class RequestQueue {
       HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
       if (ledger != null
           && !signed.equals(escalated.get(key))
-          && ledger.checkRequest(signed.request(), context.chain()) == Admission.APPLIED
+          && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
           && log.getStorage().getIndex().findRequest(key) == null
           && context.settings().verifier().verifySignature(signed.createCheck())) {
         escalated.put(key, signed);
@@ -94,9 +95,25 @@ public final class RequestQueue {
   }
 
   public void addOtherRequests(UpdateBuilder builder) {
-    while (!requests.isEmpty() && addEntry(builder, requests.getFirst())) {
+    while (!requests.isEmpty()) {
+      SignedRequest request = requests.getFirst();
+      if (hasStalledDestination(request)) {
+        pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
+      } else if (!addEntry(builder, request)) {
+        return;
+      }
       requests.removeFirst();
     }
+  }
+
+  /**
+   * Returns whether the debit should be deferred, because its credit could not follow. Nodes learn
+   * of a stall at different times, so this never holds back a request that a member escalated.
+   */
+  boolean hasStalledDestination(SignedRequest signed) {
+    return signed.request().action() instanceof Action.Transfer transfer
+        && transfer.recipient().ledger() != log.getLedgerId()
+        && context.leaders().isStalled(transfer.recipient().ledger());
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */

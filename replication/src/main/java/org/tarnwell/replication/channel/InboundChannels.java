@@ -1,7 +1,6 @@
 package org.tarnwell.replication.channel;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -38,27 +37,10 @@ public final class InboundChannels {
     int remainingTickCount;
   }
 
-  /** A verified delivery, and for how long a member has watched the operator omit it. */
-  private static final class Held {
-    Entry.Delivery delivery;
-    final long firstSequence;
-
-    /** The sources that full updates have served during the wait. */
-    final BitSet servedSources = new BitSet(0);
-
-    long watchedMicros;
-    int tickCount;
-
-    Held(Entry.Delivery delivery) {
-      this.delivery = delivery;
-      this.firstSequence = getLastSequence(delivery);
-    }
-  }
-
   private final NodeContext context;
   private final LedgerHead log;
   private final Leadership leadership;
-  private final Map<Integer, Held> held = new LinkedHashMap<>();
+  private final Map<Integer, HeldDelivery> held = new LinkedHashMap<>();
   private final Map<Integer, Expectation> expectations = new TreeMap<>();
 
   /** The sources that were pulled for a gap since the last poll. */
@@ -88,7 +70,7 @@ public final class InboundChannels {
         || context.chain().findLedger(source) == null) {
       return false;
     }
-    Held earlier = held.get(source);
+    HeldDelivery earlier = held.get(source);
     return getLastSequence(received)
         > (earlier != null && isLive(earlier.delivery)
             ? getLastSequence(earlier.delivery)
@@ -102,7 +84,7 @@ public final class InboundChannels {
     }
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     int source = received.getSource();
-    Held earlier = held.get(source);
+    HeldDelivery earlier = held.get(source);
     List<ChannelMessage> messages = new ArrayList<>();
     long sequence = ledger.getInboundSequence(source);
     if (earlier != null) {
@@ -134,7 +116,7 @@ public final class InboundChannels {
     sourceCertificates.addCertificate(delivery);
     messageCount = Math.min(Limits.MAX_UPDATE_ENTRIES, messageCount + received.messages().size());
     if (earlier == null) {
-      held.put(source, new Held(delivery));
+      held.put(source, new HeldDelivery(delivery));
     } else {
       earlier.delivery = delivery;
     }
@@ -195,37 +177,51 @@ public final class InboundChannels {
     return messageCount;
   }
 
+  /** Returns the time of the next proposal: the clock, raised to the times of held deliveries. */
+  public long chooseTimeMillis() {
+    long clockMillis = context.host().getEpochMillis();
+    long timeMillis = clockMillis;
+    for (HeldDelivery waiting : held.values()) {
+      // Members allow the other half for the difference between their clocks and this one.
+      if (waiting.getTimeMillis() <= clockMillis + Limits.MAX_CLOCK_SKEW_MILLIS / 2) {
+        timeMillis = Math.max(timeMillis, waiting.getTimeMillis());
+      }
+    }
+    return timeMillis;
+  }
+
   /** Returns whether an update at chainHeight could include a held delivery. */
   public boolean hasDeliveries(long chainHeight) {
-    for (Held entry : held.values()) {
-      if (isLiveAt(entry.delivery, chainHeight)) {
+    for (HeldDelivery waiting : held.values()) {
+      if (isDue(waiting, chainHeight)) {
         return true;
       }
     }
     return false;
   }
 
+  private boolean isDue(HeldDelivery waiting, long chainHeight) {
+    return chainHeight > waiting.deferredAtChainHeight && isLiveAt(waiting.delivery, chainHeight);
+  }
+
+  /** Adds the held deliveries in turn. One that does not fit stays ahead of those that did. */
   public void addDeliveries(UpdateBuilder builder, long chainHeight) {
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     messageCount = 0;
-    Iterator<Held> iterator = held.values().iterator();
+    Iterator<HeldDelivery> iterator = held.values().iterator();
     while (iterator.hasNext()) {
-      Entry.Delivery delivery = iterator.next().delivery;
-      if (!isLiveAt(delivery, chainHeight)) {
+      HeldDelivery waiting = iterator.next();
+      if (!isDue(waiting, chainHeight)) {
         continue;
       }
-      List<ChannelMessage> messages = new ArrayList<>();
-      appendAfter(
-          messages,
-          delivery.messages(),
-          ledger.getInboundSequence(delivery.getSource()),
-          Long.MAX_VALUE);
-      if (!messages.isEmpty()
-          && builder.addEntry(new Entry.Delivery(messages, delivery.proof()))
-              == Admission.UPDATE_FULL) {
-        return;
+      Entry.Delivery part = waiting.createReadyPart(ledger);
+      Admission admission = part.messages().isEmpty() ? Admission.APPLIED : builder.addEntry(part);
+      if (admission == Admission.DEFERRED
+          || (admission == Admission.APPLIED && !part.laterMessages().isEmpty())) {
+        waiting.deferredAtChainHeight = chainHeight;
+      } else if (admission != Admission.UPDATE_FULL) {
+        iterator.remove();
       }
-      iterator.remove();
     }
   }
 
@@ -270,17 +266,18 @@ public final class InboundChannels {
           .entrySet()
           .removeIf(entry -> !pullIfOverdue(entry.getKey(), entry.getValue(), ledger));
     }
-    for (Map.Entry<Integer, Held> entry : List.copyOf(held.entrySet())) {
+    for (Map.Entry<Integer, HeldDelivery> entry : List.copyOf(held.entrySet())) {
       int source = entry.getKey();
-      Held waiting = entry.getValue();
+      HeldDelivery waiting = entry.getValue();
       long sequence = ledger.getInboundSequence(source);
+      waiting.onTick();
       // A source without an honest majority can certify two forks of a channel. The operator is
       // not blamed for omitting the fork that the ledger did not follow.
       if (!ledger.isDeliverable(waiting.delivery, context.chain())) {
         held.remove(source);
         expectMessages(source, getLastSequence(waiting.delivery), -1);
-      } else if (sequence >= waiting.firstSequence) {
-        held.put(source, new Held(waiting.delivery));
+      } else if (sequence >= waiting.timedSequence) {
+        waiting.restartTimer();
       } else if (!leadership.isLeading() && isServing && ++waiting.tickCount % 3 == 2) {
         // The other members must time the operator too, since only a majority can depose it.
         context.broadcastMessage(
@@ -291,7 +288,7 @@ public final class InboundChannels {
 
   /** Pulls for an expectation that has waited a whole tick. Returns whether it is still open. */
   private boolean pullIfOverdue(int source, Expectation expectation, Ledger ledger) {
-    Held waiting = held.get(source);
+    HeldDelivery waiting = held.get(source);
     long sequence =
         waiting == null ? ledger.getInboundSequence(source) : getLastSequence(waiting.delivery);
     EpochRecord epoch = context.chain().findCurrentEpoch(source);
@@ -322,7 +319,7 @@ public final class InboundChannels {
     if (leadership.isLeading() || !EntryChecks.isMostlyFull(deliveries)) {
       return;
     }
-    for (Held waiting : held.values()) {
+    for (HeldDelivery waiting : held.values()) {
       if (waiting.watchedMicros == 0) {
         continue;
       }
@@ -340,11 +337,12 @@ public final class InboundChannels {
   public long advanceTimers(long watchedMicros) {
     Ledger ledger = log.findLedger();
     long longest = 0;
-    for (Map.Entry<Integer, Held> entry : held.entrySet()) {
-      Held waiting = entry.getValue();
+    for (HeldDelivery waiting : held.values()) {
       if (ledger != null
-          && ledger.getInboundSequence(entry.getKey()) < waiting.firstSequence
-          && isLive(waiting.delivery)) {
+          && isLive(waiting.delivery)
+          && waiting.getTimeMillis()
+              <= context.host().getEpochMillis() + Limits.MAX_CLOCK_SKEW_MILLIS / 4
+          && waiting.isTimedPartReady(ledger)) {
         waiting.watchedMicros += watchedMicros;
         longest = Math.max(longest, waiting.watchedMicros);
       }

@@ -8,6 +8,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MacKey;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -21,6 +22,11 @@ public final class MacKeys {
   @Domain(46)
   public record SecretInput(int version) {}
 
+  /** Hashed into the salt of this node's proposal on top of parent. */
+  @Domain(68)
+  record SaltInput(Hash secret, UpdateId parent) {}
+
+  private final Hash secret;
   private final MacKey masterKey;
   private final Map<Integer, MacKey> bySigner = new HashMap<>();
   private final Map<Integer, MacKey> byVerifier = new HashMap<>();
@@ -29,7 +35,13 @@ public final class MacKeys {
   private int requestCount;
 
   public MacKeys(Signer signer) {
-    masterKey = new MacKey(Hashing.hashBytes(signer.signRecord(new SecretInput(1)).getArray()));
+    secret = Hashing.hashBytes(signer.signRecord(new SecretInput(1)).getArray());
+    masterKey = new MacKey(secret);
+  }
+
+  /** Returns a value for {@code UpdateBody.salt} that no other node can predict. */
+  public Hash createSalt(UpdateId parent) {
+    return Hashing.hashRecord(new SaltInput(secret, parent));
   }
 
   public void onTick() {

@@ -16,6 +16,9 @@ public interface NodeHost {
   /** Returns monotonic time with an arbitrary origin. */
   long getTimeMicros();
 
+  /** Returns the wall clock's Unix time, which may jump. */
+  long getEpochMillis();
+
   /** Runs task after delayMicros; with 0, after the events that are already queued. */
   void scheduleTask(long delayMicros, Runnable task);
 

@@ -176,7 +176,13 @@ final class Proposer {
         areAcknowledgementsDue
             ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
             : List.of();
-    UpdateBuilder builder = ledger.beginUpdate(session.epoch, chainHeight, context.chain());
+    UpdateBuilder builder =
+        ledger.beginUpdate(
+            session.epoch,
+            chainHeight,
+            replica.inbound.chooseTimeMillis(),
+            context.macKeys().createSalt(ledger.getHeadId()),
+            context.chain());
     replica.queue.addEscalatedRequests(builder);
     replica.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));

@@ -2,14 +2,17 @@ package org.tarnwell.replication.storage;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.replication.host.Store;
@@ -22,6 +25,10 @@ public final class HistoryIndex {
 
   private static final int UPDATE_WORK = 32;
   private static final int WALLET_PREFIX_BYTES = 16;
+  private static final int COUNTERPARTY_BYTES = Integer.BYTES + WALLET_PREFIX_BYTES;
+
+  /** A lookup without a counterparty compares this many senders of one id. */
+  private static final int MAX_SCANNED_SENDERS = 64;
 
   /** A history entry and its position. */
   public record HistoryRow(Location location, Result.WalletEntry entry) {}
@@ -32,12 +39,8 @@ public final class HistoryIndex {
     public static @Nullable RequestKey findForResult(Result result) {
       return switch (result) {
         case Result.Rejection rejection -> createKey(rejection.request());
-        case Result.WalletEntry entry ->
-            switch (entry.type()) {
-              case OPEN, DEBIT, WITHDRAWAL, LIQUIDITY_RELEASE ->
-                  new RequestKey(entry.wallet(), entry.id());
-              case CREDIT, REFUND, DEPOSIT, FEE -> null;
-            };
+        case Result.WalletEntry entry when entry.type().isRequestOutcome() ->
+            new RequestKey(entry.wallet(), entry.id());
         default -> null;
       };
     }
@@ -86,13 +89,13 @@ public final class HistoryIndex {
     credits = new SequenceIndex<>(store, source -> Table.CHANNEL_INDEX.createKey(ledger, source));
   }
 
-  /** Indexes the outcomes of requests, which are stored at once. */
+  /** Indexes the outcomes of requests and the incoming payments by id, which are stored at once. */
   void addRequests(long height, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
-      RequestKey request = RequestKey.findForResult(results.get(index));
-      if (request != null) {
+      byte[] key = findIdKey(results.get(index));
+      if (key != null) {
         store.putValue(
-            createRequestKey(request),
+            key,
             ByteBuffer.allocate(Long.BYTES)
                 .putLong(new Location(height, index).packBits())
                 .array());
@@ -142,16 +145,36 @@ public final class HistoryIndex {
       if (credit != null && sources.add(credit.source())) {
         credits.removeFrom(credit.source(), credit.sequence());
       }
-      RequestKey request = RequestKey.findForResult(result);
-      if (request != null) {
-        store.deleteKey(createRequestKey(request));
+      byte[] key = findIdKey(result);
+      if (key != null) {
+        store.deleteKey(key);
       }
     }
   }
 
   public @Nullable Location findRequest(RequestKey request) {
     byte[] value = store.getValue(createRequestKey(request));
-    return value == null ? null : Location.unpackBits(ByteBuffer.wrap(value).getLong());
+    return value == null ? null : decodeLocation(value);
+  }
+
+  /** Returns the earliest entry that matches call. */
+  public @Nullable Location findIncoming(Call.GetIncoming call) {
+    ByteBuffer key = beginIncomingKey(call.wallet(), call.id(), call.type());
+    Address counterparty = call.counterparty();
+    if (counterparty != null) {
+      byte[] value = store.getValue(finishIncomingKey(key, counterparty));
+      return value == null ? null : decodeLocation(value);
+    }
+    byte[] fromKey = key.array().clone();
+    // No ledger id is negative, so this follows every counterparty.
+    return store.scanRange(fromKey, key.putInt(-1).array(), MAX_SCANNED_SENDERS).stream()
+        .map(row -> decodeLocation(row.value().getArray()))
+        .min(Comparator.comparingLong(Location::packBits))
+        .orElse(null);
+  }
+
+  private static Location decodeLocation(byte[] value) {
+    return Location.unpackBits(ByteBuffer.wrap(value).getLong());
   }
 
   public @Nullable Location findCredit(CreditKey credit) {
@@ -183,6 +206,35 @@ public final class HistoryIndex {
         .putLong(request.id().getMostSignificantBits())
         .putLong(request.id().getLeastSignificantBits())
         .put(request.wallet().getArray(), 0, WALLET_PREFIX_BYTES)
+        .array();
+  }
+
+  /** Returns the key under which result is found by its id, or null. */
+  private byte @Nullable [] findIdKey(Result result) {
+    RequestKey request = RequestKey.findForResult(result);
+    if (request != null) {
+      return createRequestKey(request);
+    }
+    return result instanceof Result.WalletEntry entry
+            && (entry.type() == EntryType.CREDIT || entry.type() == EntryType.REFUND)
+            && entry.counterparty() != null
+        ? finishIncomingKey(
+            beginIncomingKey(entry.wallet(), entry.id(), entry.type()), entry.counterparty())
+        : null;
+  }
+
+  private ByteBuffer beginIncomingKey(PublicKey wallet, UUID id, EntryType type) {
+    return Table.INCOMING_INDEX
+        .beginKey(ledger, 2 * Long.BYTES + WALLET_PREFIX_BYTES + 1 + COUNTERPARTY_BYTES)
+        .putLong(id.getMostSignificantBits())
+        .putLong(id.getLeastSignificantBits())
+        .put(wallet.getArray(), 0, WALLET_PREFIX_BYTES)
+        .put((byte) (type == EntryType.CREDIT ? 0 : 1));
+  }
+
+  private static byte[] finishIncomingKey(ByteBuffer key, Address counterparty) {
+    return key.putInt(counterparty.ledger())
+        .put(counterparty.key().getArray(), 0, WALLET_PREFIX_BYTES)
         .array();
   }
 }

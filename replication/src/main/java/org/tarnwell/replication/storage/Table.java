@@ -21,7 +21,8 @@ public enum Table {
   SNAPSHOT_CHUNK,
   EPOCH_STATE,
   RESULT_BLOCK,
-  SOURCE_CERTIFICATE;
+  SOURCE_CERTIFICATE,
+  INCOMING_INDEX;
 
   /** Returns whether key is in a table of large values that only a rollback ever deletes. */
   public static boolean isArchiveKey(byte[] key) {

@@ -235,6 +235,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public void scheduleTask(long delayMicros, Runnable task) {
     if (delayMicros <= 0) {
       loop.deferEvent(task);

@@ -86,7 +86,7 @@ public final class LinearHistory implements SavedUpdateListener {
 
   private void appendEntry(Address wallet, Result.WalletEntry entry) {
     List<Result.WalletEntry> history = histories.computeIfAbsent(wallet, _ -> new ArrayList<>());
-    Hash expectedPrevious = history.isEmpty() ? Hash.ZERO : history.getLast().computeHash();
+    Hash expectedPrevious = history.isEmpty() ? Hash.ZERO : history.getLast().computeLinkHash();
     long change = entry.amount() + entry.fee();
     addBalance(wallet, entry.type().isOutflow() ? -change : change);
     if (entry.sequence() != history.size() + 1

@@ -252,6 +252,8 @@ public final class SimulatedNode {
 
   /** One run of the node's program. Its pending callbacks die with it. */
   private final class NodeProcess implements NodeHost {
+    private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
+
     private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
     private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
     private final ByzantineNode node;
@@ -293,6 +295,11 @@ public final class SimulatedNode {
     @Override
     public long getTimeMicros() {
       return clockOriginMicros + clockOffsetMicros + world.getLoop().getTimeMicros();
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return START_EPOCH_MILLIS + getTimeMicros() / 1000;
     }
 
     @Override

@@ -1,0 +1,93 @@
+package org.tarnwell.replication.channel;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.replication.context.NodeContext;
+
+/** One source's verified messages that no update has included, and how long they have waited. */
+final class HeldDelivery {
+  /** Settling takes up to two blocks. The third of a transfer's three is left for its refund. */
+  private static final int HEADROOM_WAIT_TICKS = 5 * NodeContext.TICKS_PER_BLOCK / 2;
+
+  static final long NOT_DEFERRED = -1;
+
+  Entry.Delivery delivery;
+
+  /** A member times the leader until the inbound cursor reaches this sequence. */
+  long timedSequence;
+
+  /** The sources that full updates have served during that time. */
+  final BitSet servedSources = new BitSet(0);
+
+  long watchedMicros;
+  int tickCount;
+
+  /** The chain height at which the leader deferred the rest. It retries in each block and tick. */
+  long deferredAtChainHeight = NOT_DEFERRED;
+
+  /** The last held sequence at each recent tick, oldest first. */
+  private final Deque<Long> tickSequences = new ArrayDeque<>(1);
+
+  /** Credits up to this sequence wait for headroom no longer. */
+  private long overdueSequence;
+
+  HeldDelivery(Entry.Delivery delivery) {
+    this.delivery = delivery;
+    timedSequence = getLastSequence();
+  }
+
+  long getLastSequence() {
+    return delivery.messages().getLast().sequence();
+  }
+
+  long getTimeMillis() {
+    return delivery.proof().header().getHeader().timeMillis();
+  }
+
+  void onTick() {
+    deferredAtChainHeight = NOT_DEFERRED;
+    tickSequences.addLast(getLastSequence());
+    if (tickSequences.size() >= HEADROOM_WAIT_TICKS) {
+      overdueSequence = tickSequences.removeFirst();
+    }
+  }
+
+  void restartTimer() {
+    timedSequence = getLastSequence();
+    servedSources.clear();
+    watchedMicros = 0;
+    tickCount = 0;
+  }
+
+  /** Returns the messages after ledger's cursor, up to the first credit that waits for headroom. */
+  Entry.Delivery createReadyPart(Ledger ledger) {
+    List<ChannelMessage> messages = listUnprocessed(ledger);
+    int readyCount = ledger.countReadyMessages(delivery.getSource(), messages, overdueSequence);
+    return new Entry.Delivery(
+        List.copyOf(messages.subList(0, readyCount)),
+        delivery.proof(),
+        messages.subList(readyCount, messages.size()).stream().map(Hashing::hashRecord).toList());
+  }
+
+  /** Returns whether a leader should include the messages up to timedSequence now. */
+  boolean isTimedPartReady(Ledger ledger) {
+    int source = delivery.getSource();
+    long timedCount = timedSequence - ledger.getInboundSequence(source);
+    return timedCount > 0
+        && ledger.countReadyMessages(source, listUnprocessed(ledger), overdueSequence)
+            >= timedCount;
+  }
+
+  private List<ChannelMessage> listUnprocessed(Ledger ledger) {
+    List<ChannelMessage> messages = delivery.messages();
+    long processedCount =
+        ledger.getInboundSequence(delivery.getSource()) + 1 - messages.getFirst().sequence();
+    return messages.subList(Math.clamp(processedCount, 0, messages.size()), messages.size());
+  }
+}
