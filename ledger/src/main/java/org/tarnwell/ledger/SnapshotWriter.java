@@ -31,7 +31,11 @@ public final class SnapshotWriter {
 
   SnapshotWriter(LedgerState state) {
     nextItem = new SnapshotChunk.DrawLimit(state.books.getDrawLimit());
-SnapshotChunk.Counters counters = new SnapshotChunk.Counters(state.rations.unpaidResultCount, state.rations.workCount, state.books.getPeakNetPosition());
+    SnapshotChunk.Counters counters =
+        new SnapshotChunk.Counters(
+            state.rations.unpaidResultCount,
+            state.rations.workCount,
+            state.books.getPeakNetPosition());
     if (!counters.equals(new SnapshotChunk.Counters(0, 0, 0))) {
       addSource(Stream.of(counters));
     }

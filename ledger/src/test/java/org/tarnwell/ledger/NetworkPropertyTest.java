@@ -1,6 +1,5 @@
 package org.tarnwell.ledger;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -187,8 +186,17 @@ final class NetworkPropertyTest {
         long change = (entry.amount() + entry.fee()) * (entry.type().isOutflow() ? -1 : 1);
         assertThat(entry.previous()).isEqualTo(old.head());
         assertThat(entry.balance()).isEqualTo(old.balance() + change).isNotNegative();
-        boolean awaitsFunds = entry.balance() == 0 && (old.awaitsFunds() || entry.type() == EntryType.OPEN);
-        expected.put(key, new WalletState(key, entry.balance(), old.sequence() + 1, entry.computeLinkHash(), null, awaitsFunds));
+        boolean awaitsFunds =
+            entry.balance() == 0 && (old.awaitsFunds() || entry.type() == EntryType.OPEN);
+        expected.put(
+            key,
+            new WalletState(
+                key,
+                entry.balance(),
+                old.sequence() + 1,
+                entry.computeLinkHash(),
+                null,
+                awaitsFunds));
       }
     }
     for (WalletState wallet : expected.values()) {

@@ -98,7 +98,10 @@ final class RequestTest {
     // 5% of the balances must remain.
     assertRejected(operator, new Action.ReleaseLiquidity(51), Reason.NO_HEADROOM);
     ledger.applyEntries(ledger.createRequest(operator, new Action.ReleaseLiquidity(50)));
-    ledger.applyEntries(ledger.createRequest(first, new Action.Withdraw(first.key(), 1000)), ledger.createRequest(second, new Action.Withdraw(first.key(), 1000)), ledger.createRequest(ledger.getAddress(2), new Action.Withdraw(first.key(), 1000)));
+    ledger.applyEntries(
+        ledger.createRequest(first, new Action.Withdraw(first.key(), 1000)),
+        ledger.createRequest(second, new Action.Withdraw(first.key(), 1000)),
+        ledger.createRequest(ledger.getAddress(2), new Action.Withdraw(first.key(), 1000)));
     assertRejected(operator, new Action.ReleaseLiquidity(101), Reason.NO_HEADROOM);
     ledger.applyEntries(ledger.createRequest(operator, new Action.ReleaseLiquidity(50)));
     assertThat(ledger.getBalance(operator)).isEqualTo(100);

@@ -36,7 +36,8 @@ final class TamperingTest {
         peer.createDelivery(ledger),
         ledger.createRequest(ledger.getOperatorAddress(), enrollment),
         ledger.createRequest(ledger.getAddress(8), new Action.Open()),
-        ledger.createRequest(ledger.getAddress(1), new Action.AddViewKey(ledger.getAddress(2).key())));
+        ledger.createRequest(
+            ledger.getAddress(1), new Action.AddViewKey(ledger.getAddress(2).key())));
     head = ledger.operator.getHead();
     snapshot = ledger.operator.createSnapshot();
   }
@@ -67,7 +68,9 @@ final class TamperingTest {
         zero,
         zero,
         zero,
-head.totals(), 0, head.timeMillis());
+        head.totals(),
+        0,
+        head.timeMillis());
   }
 
   @Test
@@ -150,9 +153,12 @@ head.totals(), 0, head.timeMillis());
         new Entry.Allocation(List.of(new Entry.OpeningBalance(ledger.getAddress(9).key(), 1)));
     Entry repeated = ledger.updates.getLast().body().entries().getFirst();
     Entry foreign = peer.createTransfer(0, ledger.getAddress(0), 1);
-    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(allocation), List.of(), ledger.salt), "INVALID");
-    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(repeated), List.of(), ledger.salt), "DUPLICATE");
-    assertInvalid(createHeader(1, 5), new UpdateBody(List.of(foreign), List.of(), ledger.salt), "INVALID");
+    assertInvalid(
+        createHeader(1, 5), new UpdateBody(List.of(allocation), List.of(), ledger.salt), "INVALID");
+    assertInvalid(
+        createHeader(1, 5), new UpdateBody(List.of(repeated), List.of(), ledger.salt), "DUPLICATE");
+    assertInvalid(
+        createHeader(1, 5), new UpdateBody(List.of(foreign), List.of(), ledger.salt), "INVALID");
   }
 
   @Test
