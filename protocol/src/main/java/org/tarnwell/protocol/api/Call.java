@@ -58,7 +58,13 @@ public sealed interface Call {
 
   /** Answered with an {@link Answer.UpdatePage} by any node that holds the ledger. */
   @Tag(6)
-  record GetUpdates(long fromHeight) implements Call {}
+  record GetUpdates(long fromHeight) implements Call {
+    public GetUpdates {
+      if (fromHeight < 1) {
+        throw new IllegalArgumentException("fromHeight=" + fromHeight + " must be at least 1");
+      }
+    }
+  }
 
   /** Answered with the newest {@link Answer.Head} by any replica. */
   @Tag(7)

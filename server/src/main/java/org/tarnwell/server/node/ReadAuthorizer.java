@@ -47,7 +47,7 @@ final class ReadAuthorizer {
       return;
     } // TRANSITION
     switch (call.call()) {
-      case Call.Submit _, Call.GetHead _ -> node.onCall(call, reply);
+      case Call.Submit _, Call.GetHead _, Call.GetCommit _ -> node.onCall(call, reply);
       case Call.Read read -> readWallet(call, read.wallet(), reply);
       case Call.Watch watch -> readWallet(call, watch.wallet(), reply);
       case Call.GetOutcome _ when call.credential() instanceof Credential.Payment ->
@@ -61,6 +61,8 @@ final class ReadAuthorizer {
                           ? answer
                           : NO_PAYMENT));
       case Call.GetOutcome get -> readWallet(call, get.wallet(), reply);
+      case Call.GetAbsence get -> readWallet(call, get.wallet(), reply);
+      case Call.GetIncoming get -> readWallet(call, get.wallet(), reply);
       case Call.GetCredit _ -> readCredit(call, reply);
       case Call.GetUpdates _ ->
           readWithKey(
