@@ -77,7 +77,9 @@ class WorkloadIT {
         {'at_s': 2, 'action': 'delay', 'target': 'all', 'delay_ms': 10, 'duration_s': 2},
         {'at_s': 3, 'action': 'partition', 'target': ['operator:2', 'operator:3'], 'duration_s': 1},
         {'at_s': 5, 'action': 'pause', 'target': 'random:1', 'duration_s': 1},
-        {'at_s': 7, 'action': 'corrupt_disk', 'target': 'operator:4', 'duration_s': 1}
+        {'at_s': 5, 'action': 'throttle_cpu', 'target': 'operator:0', 'cpu_percent': 50, 'duration_s': 2},
+            {'at_s': 9, 'action': 'stop', 'target': 'operator:5', 'duration_s': 1},
+            {'at_s': 7, 'action': 'corrupt_disk', 'target': 'operator:4', 'duration_s': 1}
         """));
   }
 

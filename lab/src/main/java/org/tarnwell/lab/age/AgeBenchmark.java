@@ -50,13 +50,13 @@ public final class AgeBenchmark {
 
   private final LocalCluster cluster;
   private final NetworkClient client;
-  private final WalletDirectory wallets;
+
   private final TransferFiller filler;
 
   private AgeBenchmark(LocalCluster cluster, NetworkClient client, WalletDirectory wallets) {
     this.cluster = cluster;
     this.client = client;
-    this.wallets = wallets;
+
     this.filler = new TransferFiller(client, SEEDS, wallets);
   }
 
@@ -102,16 +102,16 @@ public final class AgeBenchmark {
     List<Double> restartS = measureRestarts(transferCount, stepCount);
     SplittableRandom random = SEEDS.createRandom("reads", transferCount);
     double balanceMs =
-        measureReadMs(() -> client.getBalance(wallets.getAddress(filler.drawWallet(random))));
+        measureReadMs(() -> filler.getWallet(filler.drawWallet(random)).getBalance());
     double newestPageMs =
         measureReadMs(
             () ->
-                client.getHistory(
-                    wallets.getAddress(filler.drawWallet(random)), Call.Read.LATEST, PAGE_ENTRIES));
+                filler
+                    .getWallet(filler.drawWallet(random))
+                    .getHistory(Call.Read.LATEST, PAGE_ENTRIES));
     double oldestPageMs =
         measureReadMs(
-            () ->
-                client.getHistory(wallets.getAddress(filler.drawWallet(random)), 0, PAGE_ENTRIES));
+            () -> filler.getWallet(filler.drawWallet(random)).getHistory(0, PAGE_ENTRIES));
     long byteCount = 0;
     for (Path file :
         FileTrees.listTree(
@@ -148,7 +148,7 @@ public final class AgeBenchmark {
     }
     long startNs = System.nanoTime();
     cluster.startAll(TIMEOUT);
-    client.getBalance(wallets.getAddress(0)).join();
+    filler.getWallet(0).getBalance().join();
     return (System.nanoTime() - startNs) / 1e9;
   }
 

@@ -73,11 +73,13 @@ final class TransferFiller {
   private CompletableFuture<RequestResult> sendTransfer(int index) {
     SplittableRandom random = seeds.createRandom("age", index);
     int sender = drawWallet(random);
-    Wallet wallet =
-        sender < CACHED_WALLETS
-            ? busiestWallets.computeIfAbsent(sender, this::loadWallet)
-            : loadWallet(sender);
-    return wallet.sendPayment(wallets.getAddress(drawWallet(random)), 1, "");
+    return getWallet(sender).sendPayment(wallets.getAddress(drawWallet(random)), 1, "");
+  }
+
+  Wallet getWallet(int index) {
+    return index < CACHED_WALLETS
+        ? busiestWallets.computeIfAbsent(index, this::loadWallet)
+        : loadWallet(index);
   }
 
   private Wallet loadWallet(int index) {

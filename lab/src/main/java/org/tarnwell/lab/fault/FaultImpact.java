@@ -11,10 +11,10 @@ import org.tarnwell.protocol.chain.EpochRecord;
 
 /**
  * What a completed fault schedule entitles the network to: lost stake, outages and slow transfers.
+ *
+ * @param silenceS an operator that stays away this long may forfeit its stake
  */
-public record FaultImpact(List<ResolvedFault> faults, int blockIntervalMs) {
-  /** An operator that stays away this long may forfeit its stake. */
-  private static final int PROLONGED_SILENCE_BLOCKS = 30;
+public record FaultImpact(List<ResolvedFault> faults, double silenceS) {
 
   public Stream<Fault> listFaults(int process) {
     return faults.stream()
@@ -22,9 +22,7 @@ public record FaultImpact(List<ResolvedFault> faults, int blockIntervalMs) {
         .map(ResolvedFault::fault);
   }
 
-  /**
-   * Returns whether, up to timeS, the operator was never Byzantine and never gone for 30 blocks.
-   */
+  /** Returns whether, up to timeS, the operator was never Byzantine and never gone for silenceS. */
   public boolean isHonest(int operator, double timeS) {
     if (listFaults(operator)
         .anyMatch(fault -> fault.action().isByzantine() && fault.atS() <= timeS)) {
@@ -44,8 +42,7 @@ public record FaultImpact(List<ResolvedFault> faults, int blockIntervalMs) {
         absenceStartS = fault.atS();
       }
       absenceEndS = Math.max(absenceEndS, Math.min(fault.getEndS(), timeS));
-      if ((absenceEndS - absenceStartS) * 1000
-          >= (double) PROLONGED_SILENCE_BLOCKS * blockIntervalMs) {
+      if (absenceEndS - absenceStartS >= silenceS) {
         return false;
       }
     }

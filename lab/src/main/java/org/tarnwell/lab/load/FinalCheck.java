@@ -14,11 +14,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.lab.check.LedgerBooks;
 import org.tarnwell.lab.check.RecordChecker;
@@ -32,6 +34,9 @@ import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -205,8 +210,13 @@ final class FinalCheck {
     Address address = record.wallets().getAddress(wallet);
     Header probed = Objects.requireNonNull(totals.get(address.ledger())).header();
     WalletAudit audit = openAudits.computeIfAbsent(wallet, checker::beginAudit);
+    Signer signer = createSigner(wallet);
+    IntFunction<Credential> credentials =
+        node ->
+            Credential.Reader.createCredential(
+                signer, address.ledger(), node, probed.chainHeight());
     return new HistoryJob(
-        after -> replicas.readPage(address, after),
+        after -> replicas.readPage(address, credentials, after),
         0,
         expectedSequence,
         page -> {
@@ -226,10 +236,12 @@ final class FinalCheck {
   }
 
   private HistoryJob createLinearizableJob(int wallet, long expectedSequence, boolean isRecovery) {
-    Address address = isRecovery ? recoverAddress(wallet) : record.wallets().getAddress(wallet);
+    // This uses only what the key file holds: the secret seed and the ledger.
+    Wallet reader = client.getWallet(layout.getLedger(wallet), createSigner(wallet));
+    client.removeWallet(reader.getAddress());
     WalletAudit audit = openAudits.computeIfAbsent(wallet, checker::beginAudit);
     return new HistoryJob(
-        after -> client.getHistory(address, after, HistoryJob.PAGE_ENTRIES),
+        after -> reader.getHistory(after, HistoryJob.PAGE_ENTRIES),
         audit.getSequence(),
         expectedSequence,
         page -> {
@@ -252,10 +264,11 @@ final class FinalCheck {
     return consistent;
   }
 
-  /** Uses only what the wallet's key file holds: its secret seed and its ledger. */
-  private Address recoverAddress(int wallet) {
-    byte[] seed = new Seeds(workload.seed()).deriveWalletSeed(wallet);
-    return client.getWallet(layout.getLedger(wallet), seed).getAddress();
+  private Signer createSigner(int wallet) {
+    return new Signer(
+        Ed25519.SCHEME,
+        client.getNetwork().networkId(),
+        new Seeds(workload.seed()).deriveWalletSeed(wallet));
   }
 
   private void reportUnavailable(int ledger, Throwable failure) {

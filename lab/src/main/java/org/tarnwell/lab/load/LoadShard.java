@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
@@ -35,6 +34,7 @@ import org.tarnwell.lab.fault.FaultPlan;
 import org.tarnwell.lab.fault.FaultState;
 import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.network.ChainObserver;
+import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ChainState;
@@ -111,6 +111,7 @@ public final class LoadShard implements AutoCloseable {
   private final SpendableBalances balances;
   private final Violations violations = new Violations();
   private final Map<Integer, LedgerTotals> openingTotals = new ConcurrentHashMap<>();
+  private final OperatorKeys operatorKeys;
   private final int threadCount;
   private final OverloadObserver overloads;
   private final @Nullable ClientTracer tracer;
@@ -125,6 +126,7 @@ public final class LoadShard implements AutoCloseable {
     this.shared = shared;
     this.maxInFlight = maxInFlight;
     this.observer = observer;
+    operatorKeys = OperatorKeys.deriveKeys(workload);
     Workload.NetworkSpec network = workload.network();
     model = new TrafficModel(workload, shared.wallets().getLayout());
     record =
@@ -189,7 +191,7 @@ public final class LoadShard implements AutoCloseable {
     WalletLayout layout = shared.wallets().getLayout();
     CompletableFuture.allOf(trafficClient.prefetchRoutes(), checkClient.prefetchRoutes()).join();
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-    ChainState state = observer.replayState();
+    ChainState state = operatorKeys.authorizeClient(trafficClient, observer.replayState());
     Predicate<Address> needsHistory =
         LedgerTotals.findCheaterParties(trafficClient, state, _ -> true);
     QuerySweep.runQueries(
@@ -217,7 +219,10 @@ public final class LoadShard implements AutoCloseable {
 
   private CompletableFuture<Boolean> readOpeningBalance(int wallet) {
     return trafficClient
-        .getBalance(shared.wallets().getAddress(wallet))
+        .getWallet(
+            shared.wallets().getLayout().getLedger(wallet),
+            new Seeds(workload.seed()).deriveWalletSeed(wallet))
+        .getBalance()
         .thenAccept(view -> balances.addAmount(wallet, view.getBalance()))
         .thenApply(_ -> true);
   }
@@ -262,7 +267,9 @@ public final class LoadShard implements AutoCloseable {
     trafficClient.close();
 
     FaultImpact impact =
-        new FaultImpact(plan.resolveFaults(clock.getTimeS()), workload.network().blockIntervalMs());
+        new FaultImpact(
+            plan.resolveFaults(clock.getTimeS()),
+            workload.network().silenceBlocks() * workload.network().blockIntervalMs() / 1000.0);
     List<Violation> uncheckedViolations = new ArrayList<>(violations.listViolations());
     uncheckedViolations.add(
         new Violation(
@@ -309,11 +316,11 @@ public final class LoadShard implements AutoCloseable {
               0,
               PROGRESS_INTERVAL_S,
               TimeUnit.SECONDS);
-      check.probeLedgers(observer.replayState(), impact);
+      check.probeLedgers(operatorKeys.authorizeClient(checkClient, observer.replayState()), impact);
       check.auditWallets(model, driver::getKnownSequence);
       List<LedgerBooks> books =
           check.closeBooks(
-              observer.replayState(),
+              operatorKeys.authorizeClient(checkClient, observer.replayState()),
               openingTotals,
               overloads.listOverloadedLedgers(impact.listAffectedLedgers(observer.replayState())));
       ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
@@ -329,16 +336,14 @@ public final class LoadShard implements AutoCloseable {
   private ReplicaPageReader createReplicaReader(FaultImpact impact) {
     ChainState state = observer.replayState();
     Duration timeout = Duration.ofMillis(workload.network().blockIntervalMs());
+    BatchCaller caller = new BatchCaller(checkTransport, timeout);
     return new ReplicaPageReader(
-        new BatchCaller(checkTransport, timeout)::sendCall,
+        (node, call) -> caller.sendCall(shared.cluster().getNode(node).getUrl(), call),
         new ProofVerifier(
             state::findEpoch, new Verifier(Ed25519.SCHEME, checkClient.getNetwork().networkId())),
         ledger ->
-            Stream.concat(
-                    state.listMembers(ledger).stream(),
-                    Stream.of(state.getCurrentEpoch(ledger).operator()))
+            state.getCurrentEpoch(ledger).listParticipants().stream()
                 .filter(node -> !impact.hasLastingFault(node))
-                .map(node -> shared.cluster().getNode(node).getUrl())
                 .toList());
   }
 

@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
@@ -23,55 +24,56 @@ import org.tarnwell.protocol.wallet.Address;
  * Thread-safe.
  */
 final class ReplicaPageReader {
-  private final BiFunction<String, LedgerCall, CompletableFuture<Answer>> caller;
+  private final BiFunction<Integer, LedgerCall, CompletableFuture<Answer>> caller;
   private final ProofVerifier proofs;
-  private final IntFunction<List<String>> replicaUrlLookup;
+  private final IntFunction<List<Integer>> replicaLookup;
   private final Map<Integer, Replicas> replicasByLedger = new ConcurrentHashMap<>();
 
-  private record Replicas(List<String> urls, Set<String> failedUrls, AtomicInteger readCount) {}
+  private record Replicas(List<Integer> nodes, Set<Integer> failedNodes, AtomicInteger readCount) {}
 
-  /** caller sends a call to the node with a given URL. replicaUrlLookup takes a ledger. */
+  /** caller sends a call to the node with a given id. replicaLookup takes a ledger. */
   ReplicaPageReader(
-      BiFunction<String, LedgerCall, CompletableFuture<Answer>> caller,
+      BiFunction<Integer, LedgerCall, CompletableFuture<Answer>> caller,
       ProofVerifier proofs,
-      IntFunction<List<String>> replicaUrlLookup) {
+      IntFunction<List<Integer>> replicaLookup) {
     this.caller = caller;
     this.proofs = proofs;
-    this.replicaUrlLookup = replicaUrlLookup;
+    this.replicaLookup = replicaLookup;
   }
 
   /** Fails if no replica's answer verifies. A replica that has failed is not asked again. */
-  CompletableFuture<WalletView> readPage(Address wallet, long after) {
+  CompletableFuture<WalletView> readPage(
+      Address wallet, IntFunction<Credential> credentialsByNode, long after) {
     Replicas replicas =
         replicasByLedger.computeIfAbsent(
             wallet.ledger(),
             ledger ->
                 new Replicas(
-                    replicaUrlLookup.apply(ledger),
+                    replicaLookup.apply(ledger),
                     ConcurrentHashMap.newKeySet(),
                     new AtomicInteger()));
-    List<String> urls =
-        replicas.urls().stream().filter(url -> !replicas.failedUrls().contains(url)).toList();
-    if (urls.isEmpty()) {
+    List<Integer> nodes =
+        replicas.nodes().stream().filter(node -> !replicas.failedNodes().contains(node)).toList();
+    if (nodes.isEmpty()) {
       return CompletableFuture.failedFuture(
           new IllegalStateException("no replica of ledger=" + wallet.ledger() + " serves pages"));
     }
-    String url = urls.get(replicas.readCount().getAndIncrement() % urls.size());
+    Integer node = nodes.get(replicas.readCount().getAndIncrement() % nodes.size());
     Call.Read read = new Call.Read(wallet.key(), null, after, HistoryJob.PAGE_ENTRIES);
     return caller
-        .apply(url, new LedgerCall(wallet.ledger(), true, read))
+        .apply(node, new LedgerCall(wallet.ledger(), true, read, credentialsByNode.apply(node)))
         .thenApply(answer -> verifyPage(wallet.ledger(), read, answer))
         .exceptionallyCompose(
             _ -> {
-              replicas.failedUrls().add(url);
-              return readPage(wallet, after);
+              replicas.failedNodes().add(node);
+              return readPage(wallet, credentialsByNode, after);
             });
   }
 
   /** Returns how many replicas have failed, counting a node once per ledger. */
   int countFailedReplicas() {
     return replicasByLedger.values().stream()
-        .mapToInt(replicas -> replicas.failedUrls().size())
+        .mapToInt(replicas -> replicas.failedNodes().size())
         .sum();
   }
 

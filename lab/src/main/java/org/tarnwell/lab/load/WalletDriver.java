@@ -36,11 +36,9 @@ import org.tarnwell.protocol.wallet.Action;
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Every outcome, failures included, goes to the record.
 final class WalletDriver {
-  private static final int SIGNER_CACHE_SIZE = 1 << 17;
+
   private static final int HISTORY_PAGE_ENTRIES = 20;
   private static final int MAX_ERROR_KINDS = 20;
-
-  private record CachedWallet(int index, Wallet wallet) {}
 
   private record ServiceKey(int ledger, int epoch, Side side) {}
 
@@ -60,9 +58,7 @@ final class WalletDriver {
 
   private final AtomicIntegerArray verifiedEntryCounts;
 
-  /** Slots are never replaced: busy wallets come first, and eviction would only create garbage. */
-  private final AtomicReferenceArray<@Nullable CachedWallet> walletCache =
-      new AtomicReferenceArray<>(SIGNER_CACHE_SIZE);
+  private final AtomicReferenceArray<@Nullable Wallet> wallets;
 
   private final Map<ServiceKey, Long> firstServiceTimesMs = new ConcurrentHashMap<>();
   private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
@@ -86,6 +82,7 @@ final class WalletDriver {
     this.clock = clock;
     this.drainEndUs = Math.round(LoadShard.getDrainEndS(workload) * 1e6);
     this.maxInFlight = maxInFlight;
+    wallets = new AtomicReferenceArray<>(workload.network().wallets());
     readSequences = new AtomicIntegerArray(workload.network().wallets());
     verifiedEntryCounts = new AtomicIntegerArray(workload.network().wallets());
   }
@@ -148,11 +145,8 @@ final class WalletDriver {
       return;
     }
     inFlightCount.incrementAndGet();
-    client
-        .getHistory(
-            record.wallets().getAddress(wallet),
-            Call.Read.LATEST,
-            withHistory ? HISTORY_PAGE_ENTRIES : 0)
+    loadWallet(wallet)
+        .getHistory(Call.Read.LATEST, withHistory ? HISTORY_PAGE_ENTRIES : 0)
         .thenAccept(
             view -> {
               record.reads().recordAnswer(row, view.state(), clock.getTimeUs());
@@ -187,15 +181,12 @@ final class WalletDriver {
   }
 
   private Wallet loadWallet(int index) {
-    CachedWallet cached = walletCache.get(index % SIGNER_CACHE_SIZE);
-    if (cached != null && cached.index() == index) {
-      return cached.wallet();
-    }
-    Wallet wallet =
-        client.getWallet(
-            record.wallets().getLayout().getLedger(index), seeds.deriveWalletSeed(index));
-    if (cached == null) {
-      walletCache.set(index % SIGNER_CACHE_SIZE, new CachedWallet(index, wallet));
+    Wallet wallet = wallets.get(index);
+    if (wallet == null) {
+      wallet =
+          client.getWallet(
+              record.wallets().getLayout().getLedger(index), seeds.deriveWalletSeed(index));
+      wallets.set(index, wallet);
     }
     return wallet;
   }

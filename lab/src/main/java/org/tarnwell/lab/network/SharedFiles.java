@@ -75,7 +75,8 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             network.blockCapacity(),
             ClusterSpec.DEFAULT_STAKE_AMOUNT,
             spamAccounts,
-            workload.seed());
+            workload.seed(),
+            network.silenceBlocks());
     ClusterBuilder builder =
         new ClusterBuilder(spec)
             .setLaunchOptions(new LaunchOptions(LabNodeMain.class.getName(), null, jvmFlags));

@@ -29,7 +29,8 @@ public record Workload(
       long fee,
       double roundTripMs,
       int blockIntervalMs,
-      int blockCapacity) {}
+      int blockCapacity,
+      int silenceBlocks) {}
 
   /** An interval with a constant arrival rate. startS counts from the start of the first phase. */
   public record Phase(double startS, double durationS, double rate, boolean warmup, Mix mix) {

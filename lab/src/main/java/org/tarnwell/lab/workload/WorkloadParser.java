@@ -91,7 +91,8 @@ public final class WorkloadParser {
             section.getLong("fee", 0, 1L << 40, 1),
             section.getNumber("round_trip_ms", 0, 10_000, 0),
             (int) section.getLong("block_interval_ms", 100, 600_000, 10_000),
-            (int) section.getLong("block_capacity", 1, 10_000, 50));
+            (int) section.getLong("block_capacity", 1, 10_000, 50),
+            (int) section.getLong("silence_blocks", 1, 100_000, 30));
     section.rejectUnknownKeys();
     return network;
   }

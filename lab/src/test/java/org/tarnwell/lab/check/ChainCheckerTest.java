@@ -41,7 +41,7 @@ class ChainCheckerTest {
   }
 
   private ChainChecker createChecker(List<ResolvedFault> faults, Block... blocks) {
-    return new ChainChecker(List.of(blocks), new FaultImpact(faults, 1000), 0, violations);
+    return new ChainChecker(List.of(blocks), new FaultImpact(faults, 30), 0, violations);
   }
 
   private static ResolvedFault createFault(FaultAction action, double durationS, int operator) {

@@ -104,8 +104,8 @@ class FinalCheckTest {
       return new ReplicaPageReader(
               (_, _) -> CompletableFuture.completedFuture(answer),
               new ProofVerifier(world.getChain()::findEpoch, world.getVerifier()),
-              _ -> List.of("replica"))
-          .readPage(wallet, 0);
+              _ -> List.of(1))
+          .readPage(wallet, _ -> null, 0);
     }
 
     private void completePayment() {

@@ -14,21 +14,21 @@ import org.tarnwell.protocol.wallet.Address;
 class ReplicaPageReaderTest {
   @Test
   void asksEachFailingReplicaOnce() {
-    List<String> askedUrls = new ArrayList<>();
+    List<Integer> askedNodes = new ArrayList<>();
     ReplicaPageReader reader =
         new ReplicaPageReader(
-            (url, _) -> {
-              askedUrls.add(url);
+            (node, _) -> {
+              askedNodes.add(node);
               return CompletableFuture.completedFuture(
                   Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "syncing"));
             },
             null,
-            _ -> List.of("a", "b", "c"));
+            _ -> List.of(1, 2, 3));
     Address wallet = new Address(0, PublicKey.wrapArray(new byte[PublicKey.LENGTH]));
     for (int attempt = 0; attempt < 5; attempt++) {
-      assertThat(reader.readPage(wallet, 0)).isCompletedExceptionally();
+      assertThat(reader.readPage(wallet, _ -> null, 0)).isCompletedExceptionally();
     }
-    assertThat(askedUrls).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(askedNodes).containsExactlyInAnyOrder(1, 2, 3);
     assertThat(reader.countFailedReplicas()).isEqualTo(3);
   }
 }

@@ -45,6 +45,30 @@ class WorkloadParserTest {
     assertThat(workload.overrideRate(11).phases()).allMatch(phase -> phase.rate() == 11);
   }
 
+  @Test
+  void expandsRollingRestartIntoOneStopPerOperator() {
+    List<Fault> faults =
+        WorkloadParser.parseText(
+                VALID
+                    .replace("\"kill\"", "\"rolling_restart\", \"interval_s\": 2")
+                    .replace("\"chain\", \"members_of:1:minority\"", "\"all\""))
+            .faults();
+    assertThat(faults)
+        .hasSize(1 + 8)
+        .last()
+        .isEqualTo(
+            new Fault(
+                4 + 7 * 2,
+                0,
+                FaultAction.STOP,
+                List.of(new Selector.Operator(7)),
+                0,
+                0,
+                0,
+                0,
+                false));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -67,6 +91,8 @@ class WorkloadParserTest {
       "kill"             | "wipe_disk"                             | faults[0].target
       operator:7         | operator:8                              | faults[1].target
       "delay"            | "pause"                                 | faults[1].delay_ms
+      "delay"            | "throttle_cpu"                          | faults[1].cpu_percent
+      "delay"            | "rolling_restart"                       | faults[1].interval_s
       """)
   void namesTheInvalidKey(String original, String replacement, String key) {
     assertThatThrownBy(() -> WorkloadParser.parseText(VALID.replace(original, replacement)))

@@ -122,7 +122,8 @@ public final class ScaleCommand implements Callable<Integer> {
             network.fee(),
             roundTripMs,
             network.blockIntervalMs(),
-            network.blockCapacity());
+            network.blockCapacity(),
+            network.silenceBlocks());
     return new Workload(workload.name(), workload.seed(), resized, 0, List.of(phase), List.of())
         .overrideRate(phase.rate() * operatorCount / network.operators());
   }
