@@ -79,12 +79,19 @@ tests:
       - {series: 'tarnwell_disk_size_bytes{instance="filling"}', values: 10000x10}
       - {series: 'tarnwell_disk_free_bytes{instance="ample"}', values: 5000-1x10}
       - {series: 'tarnwell_disk_size_bytes{instance="ample"}', values: 10000x10}
+      - {series: 'tarnwell_disk_free_bytes{instance="compacting"}', values: 4000x10}
+      - {series: 'tarnwell_disk_size_bytes{instance="compacting"}', values: 10000x10}
+      - {series: 'tarnwell_store_table_bytes{instance="full"}', values: 0x10}
+      - {series: 'tarnwell_store_table_bytes{instance="filling"}', values: 1000x10}
+      - {series: 'tarnwell_store_table_bytes{instance="ample"}', values: 1000x10}
+      - {series: 'tarnwell_store_table_bytes{instance="compacting"}', values: 4500x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TarnwellDiskNearlyFull",instance="full"}', value: 1}
           - {labels: '{alertname="TarnwellDiskNearlyFull",instance="filling"}', value: 1}
+          - {labels: '{alertname="TarnwellDiskNearlyFull",instance="compacting"}', value: 1}
 
   - name: the chain is unreachable, or only restarts
     interval: 5s
@@ -96,3 +103,69 @@ tests:
         eval_time: 70s
         exp_samples:
           - {labels: '{alertname="TarnwellChainUnreachable",instance="partitioned"}', value: 1}
+
+  - name: a ledger is stalled, degraded, serving or failing over
+    interval: 5s
+    input_series:
+      - {series: 'tarnwell_ledger_health{instance="stalled",ledger="0",health="stalled"}', values: 1x30}
+      - {series: 'tarnwell_ledger_health{instance="degraded",ledger="0",health="degraded"}', values: 1x30}
+      - {series: 'tarnwell_ledger_health{instance="serving",ledger="0",health="serving"}', values: 1x30}
+      - {series: 'tarnwell_ledger_health{instance="failover",ledger="0",health="stalled"}', values: _x30 1}
+      - {series: 'tarnwell_ledger_health{instance="restart",ledger="0",health="degraded"}', values: _x20 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 150s
+        exp_samples:
+          - {labels: '{alertname="TarnwellLedgerStalled",instance="stalled"}', value: 1}
+          - {labels: '{alertname="TarnwellLedgerDegraded",instance="degraded"}', value: 1}
+
+  - name: a leader flaps, or a quorum restarts once
+    interval: 1m
+    input_series:
+      - {series: 'tarnwell_leader_changes_total{instance="flapping",ledger="0"}', values: 0+2x10}
+      - {series: 'tarnwell_leader_changes_total{instance="rolling",ledger="0"}', values: 0+1x7 7x2}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TarnwellLeaderFlapping",instance="flapping"}', value: 1}
+
+  - name: each problem of a node has its alert
+    interval: 5s
+    input_series:
+      - {series: 'tarnwell_node_problem{instance="forked",kind="chain_fork"}', values: 0x7 1}
+      - {series: 'tarnwell_node_problem{instance="api",kind="api_unreachable"}', values: 1x8}
+      - {series: 'tarnwell_node_problem{instance="peer",kind="peer_unreachable"}', values: 1x8}
+      - {series: 'tarnwell_node_problem{instance="brief",kind="api_unreachable"}', values: 0x6 1x1}
+      - {series: 'tarnwell_node_problem{instance="expiring",kind="certificate_expiry"}', values: 1x8}
+      - {series: 'tarnwell_node_problem{instance="sound",kind="chain_fork"}', values: 0x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40s
+        exp_samples:
+          - {labels: '{alertname="TarnwellChainFork",instance="forked"}', value: 1}
+          - {labels: '{alertname="TarnwellNodeUnreachable",instance="api"}', value: 1}
+          - {labels: '{alertname="TarnwellNodeUnreachable",instance="peer"}', value: 1}
+          - {labels: '{alertname="TarnwellCertificateExpiry",instance="expiring"}', value: 1}
+
+  - name: the chain waits for nodes, or only starts
+    interval: 5s
+    input_series:
+      - {series: 'tarnwell_chain_recovering{instance="waiting"}', values: 1x8}
+      - {series: 'tarnwell_chain_recovering{instance="starting"}', values: _x8 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40s
+        exp_samples:
+          - {labels: '{alertname="TarnwellChainRecovering",instance="waiting"}', value: 1}
+
+  - name: a core thread is saturated, or has a burst
+    interval: 5s
+    input_series:
+      - {series: 'tarnwell_core_load_percent{instance="saturated"}', values: 97x40}
+      - {series: 'tarnwell_core_load_percent{instance="burst"}', values: 30x25 100x14}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 200s
+        exp_samples:
+          - {labels: '{alertname="TarnwellOverloaded",instance="saturated"}', value: 1}

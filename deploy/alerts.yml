@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes scraped under job="tarnwell". The durations assume 10 s blocks and
+# Prometheus alert rules for nodes and the chain, scraped under job="tarnwell". The durations assume 10 s blocks and
 # a scrape interval of 5 s. Each alert has a section of the same name in docs/operating.md.
 groups:
   - name: tarnwell
@@ -9,7 +9,61 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer; its ledgers are seized after 2 blocks of silence"
+          summary: "{{ $labels.instance }} does not answer; after silence_blocks its ledgers are reassigned"
+
+      - alert: TarnwellLedgerStalled
+        expr: tarnwell_ledger_health{health="stalled"} == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} commits no updates, as seen by {{ $labels.instance }}"
+
+      - alert: TarnwellLedgerDegraded
+        expr: tarnwell_ledger_health{health="degraded"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of ledger {{ $labels.ledger }} does not vote, as seen by {{ $labels.instance }}"
+
+      # A restart of the operator takes two changes, and a rolling restart of a quorum a few more.
+      - alert: TarnwellLeaderFlapping
+        expr: increase(tarnwell_leader_changes_total[10m]) > 12
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader of ledger {{ $labels.ledger }} keeps changing"
+
+      - alert: TarnwellChainFork
+        expr: tarnwell_node_problem{kind="chain_fork"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The chain contradicts the blocks that {{ $labels.instance }} holds"
+
+      - alert: TarnwellChainRecovering
+        expr: tarnwell_chain_recovering == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The chain signs no blocks until the nodes that its /ready names have answered"
+
+      - alert: TarnwellNodeUnreachable
+        expr: tarnwell_node_problem{kind=~"api_unreachable|peer_unreachable"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be reached at a published address: {{ $labels.kind }}"
+
+      - alert: TarnwellCertificateExpiry
+        expr: tarnwell_node_problem{kind="certificate_expiry"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within 14 days"
+
+      - alert: TarnwellOverloaded
+        expr: avg_over_time(tarnwell_core_load_percent[1m]) > 90
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The core thread of {{ $labels.instance }} has no spare time"
 
       # The second term projects the last minute's trend two minutes ahead.
       - alert: TarnwellLowHeadroom
@@ -45,10 +99,11 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.ledger }} has {{ $value }} unacknowledged messages on one channel"
 
+      # A compaction can write a second copy of all table files before it deletes the first.
       - alert: TarnwellDiskNearlyFull
         expr: >
-          tarnwell_disk_free_bytes < 0.15 * tarnwell_disk_size_bytes
-          or predict_linear(tarnwell_disk_free_bytes[1h], 6 * 3600) < 0
+          tarnwell_disk_free_bytes - tarnwell_store_table_bytes < 0.15 * tarnwell_disk_size_bytes
+          or predict_linear(tarnwell_disk_free_bytes[1h], 6 * 3600) < tarnwell_store_table_bytes
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -51,6 +51,7 @@ exec_java() {
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     "-Djava.library.path=$build_directory/lib/native" \
     -Dcom.amazon.corretto.crypto.provider.useExternalLib=true \
+    -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true \
     "-Dtarnwell.root=$root" -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError \
     "${java_options[@]}" "${user_options[@]}" -cp "$@"
 }

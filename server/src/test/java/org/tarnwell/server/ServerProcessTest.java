@@ -66,7 +66,12 @@ class ServerProcessTest {
   }
 
   private Process startChain(Class<?> mainClass, List<String> jvmFlags) throws IOException {
-    List<String> command = new ArrayList<>();
+    return startChain(List.of(), mainClass, jvmFlags);
+  }
+
+  private Process startChain(List<String> prefix, Class<?> mainClass, List<String> jvmFlags)
+      throws IOException {
+    List<String> command = new ArrayList<>(prefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmFlags);
     command.addAll(
@@ -143,6 +148,18 @@ class ServerProcessTest {
       assertThat(second.errorReader().lines())
           .noneMatch(line -> line.contains("shutdown_timeout") || line.contains("process_halted"));
       assertThat(waitForExit(second)).isEqualTo(143);
+    }
+  }
+
+  @Test
+  void fullDiskAtStartGivesAMessageWithoutAStackTrace() throws Exception {
+    try (ServerFixture _ = new ServerFixture(directory, 20)) {
+      // Unpacking a native library fails at this file size limit, as on a full disk.
+      Process chain = startChain(List.of("prlimit", "--fsize=100000"), Main.class, List.of());
+      assertThat(chain.errorReader().lines().filter(line -> !line.startsWith("WARNING")))
+          .anyMatch(line -> line.contains("needs free space"))
+          .noneMatch(line -> line.startsWith("\tat "));
+      assertThat(waitForExit(chain)).isEqualTo(1);
     }
   }
 }

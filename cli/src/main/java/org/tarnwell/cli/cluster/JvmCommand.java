@@ -37,7 +37,10 @@ final class JvmCommand {
 
   /** The launcher sets these so that all processes map one copy of the native libraries. */
   private static final List<String> INHERITED_PROPERTIES =
-      List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
+      List.of(
+          "java.library.path",
+          "com.amazon.corretto.crypto.provider.useExternalLib",
+          "com.amazon.corretto.crypto.provider.registerEdKeyFactory");
 
   /** A node that has its own machine gets the options that bin/tarnwell gives it. */
   private static final int MAX_SMALL_MACHINE_CORES = 2;

@@ -9,6 +9,7 @@ import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.storage.RocksStore;
 
 /** Long-polls the chain and passes its blocks to the node. */
 final class ChainFollower {
@@ -20,14 +21,17 @@ final class ChainFollower {
   private final CoreLoop loop;
   private final HttpClientConnection connection;
   private final NodeEvents node;
+  private final RocksStore store;
   private boolean connected;
   private @Nullable String fork;
   private int retryMs = MIN_RETRY_MS;
 
-  ChainFollower(CoreLoop loop, HttpConnector connector, String chainUrl, NodeEvents node) {
+  ChainFollower(
+      CoreLoop loop, HttpConnector connector, String chainUrl, NodeEvents node, RocksStore store) {
     this.loop = loop;
     this.connection = connector.createConnection(chainUrl, HttpClientConnection.MAX_PAGE_BYTES);
     this.node = node;
+    this.store = store;
   }
 
   boolean isConnected() {
@@ -70,6 +74,10 @@ final class ChainFollower {
     long previousHeight = node.getChainHeight();
     if (page.tipHeight() >= heldHeight) {
       node.onBlocks(page);
+    }
+    if (node.getChainHeight() > previousHeight) {
+      // The nodes hold the only other copies of the chain's newest blocks.
+      store.syncWrites(() -> {});
     }
     updateFork(page, heldHeight);
     if (fork != null) {

@@ -93,7 +93,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     HttpConnector connector = new HttpConnector(loop, settings.network().certificateAuthority());
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
     this.node = factory.createNode(settings, store, this);
-    this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node);
+    this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     this.api =

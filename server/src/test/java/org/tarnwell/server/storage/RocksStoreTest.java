@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.testing.LoopThread;
@@ -198,5 +199,56 @@ class RocksStoreTest {
       assertThat((Throwable) failure.get()).isNull();
     }
     assertThat(countRows(other.resolve("copy"))).isEqualTo(1);
+  }
+
+  @Test
+  void checkpointDuringWritesHoldsAPrefixOfBothFamilies(@TempDir Path other) throws Exception {
+    byte archiveTable = 1;
+    while (!Table.isArchiveKey(new byte[] {archiveTable})) {
+      archiveTable++;
+    }
+    int archiveBase = archiveTable << 24;
+    int[] pairCounts = new int[12];
+    int overlappedSyncCount = 0;
+    try (LoopThread thread = openStore(directory)) {
+      int pairCount = 0;
+      for (int round = 0; round < pairCounts.length; round++) {
+        Path target = other.resolve("copy" + round);
+        CompletableFuture<IOException> failure = new CompletableFuture<>();
+        pairCounts[round] = pairCount;
+        thread.runOnLoop(() -> store.createCheckpoint(target, failure::complete));
+        for (int count = 0; count < 10 || !failure.isDone(); count++) {
+          int index = pairCount++;
+          thread.runOnLoop(
+              () -> {
+                store.putValue(createKey(index), new byte[30_000]);
+                store.putValue(createKey(archiveBase + index), new byte[30_000]);
+                store.syncBlocking();
+              });
+          overlappedSyncCount += count > 1 && !failure.isDone() ? 1 : 0;
+        }
+        assertThat((Throwable) failure.get()).isNull();
+      }
+    }
+    assertThat(overlappedSyncCount).isPositive();
+    for (int round = 0; round < pairCounts.length; round++) {
+      try (LoopThread thread = openStore(other.resolve("copy" + round))) {
+        List<Integer> keys =
+            thread.callOnLoop(
+                () ->
+                    store.scanRange(createKey(0), createKey(-1), Integer.MAX_VALUE).stream()
+                        .map(row -> ByteBuffer.wrap(row.key().getArray()).getInt())
+                        .toList());
+        int pairCount = keys.size() / 2;
+        assertThat(pairCount).isGreaterThanOrEqualTo(pairCounts[round]);
+        assertThat(keys)
+            .isEqualTo(
+                IntStream.concat(
+                        IntStream.range(0, pairCount),
+                        IntStream.range(archiveBase, archiveBase + pairCount))
+                    .boxed()
+                    .toList());
+      }
+    }
   }
 }
