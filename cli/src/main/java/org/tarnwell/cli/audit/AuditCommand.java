@@ -1,16 +1,22 @@
 package org.tarnwell.cli.audit;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Totals;
 import picocli.CommandLine.Command;
@@ -20,8 +26,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "audit",
     description = {
-      "Replay all ledgers against the chain from public data.",
-      "Exits with 0 only if histories, reserves, channels and conservation hold."
+      "Check all ledgers' solvency and conservation against the chain; with an auditor's key, replay them too.",
+      "Exits with 0 only if every check passes."
     })
 public final class AuditCommand extends BaseCommand {
   private static final int MAX_EXPOSURE_ROWS = 10;
@@ -33,16 +39,31 @@ public final class AuditCommand extends BaseCommand {
       description = "The network's network.json.")
   private Path networkFile;
 
+  @Option(
+      names = "--key",
+      paramLabel = "FILE",
+      description = "An auditor's key. Default: auditor.key beside the network file, if it exists.")
+  private @Nullable Path keyFile;
+
   @Override
   public Integer call() throws IOException {
     NetworkDescriptor network = JsonFiles.readNetwork(networkFile);
+    Path file =
+        keyFile == null ? networkFile.resolveSibling(LocalCluster.AUDITOR_KEY_FILE) : keyFile;
+    Signer auditor =
+        keyFile == null && !Files.exists(file)
+            ? null
+            : KeyFiles.readKeyFile(file).createSigner(network.networkId());
     AuditReport report;
     try (NetworkClient client = new NetworkClient(network, ClientOptions.DEFAULTS)) {
       Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());
       report =
           new Auditor(
-                  new HttpAuditSource(client), verifier, network.chainKey(), this::printDiagnostic)
-              .runAudit();
+                  new HttpAuditSource(client, auditor),
+                  verifier,
+                  network.chainKey(),
+                  this::printDiagnostic)
+              .runAudit(auditor != null);
     }
     printResult(report, formatReport(report));
     report.findings().forEach(finding -> printDiagnostic(formatFinding(finding)));
@@ -68,7 +89,7 @@ public final class AuditCommand extends BaseCommand {
           ledger.id(),
           ledger.epoch(),
           ledger.height(),
-          ledger.walletCount(),
+          Objects.toString(ledger.walletCount(), "-"),
           totals.balances(),
           totals.pendingOutbound(),
           totals.reserves(),
@@ -83,15 +104,18 @@ public final class AuditCommand extends BaseCommand {
                 exposures.addRow(
                     row.ledger(), row.members(), row.controlledReserves(), row.stake()));
     String verdict =
-        report.passed()
-            ? "Audit passed at block %d: %d ledgers, %d channels, total supply %d."
-                .formatted(
-                    report.chainHeight(),
-                    report.ledgers().size(),
-                    report.channelCount() + report.movingChannelCount(),
-                    report.totalSupply())
-            : "Audit FAILED at block %d with %d findings."
-                .formatted(report.chainHeight(), report.findings().size());
+        report.passed() && !report.replayed()
+            ? "Audit passed at block %d: the certified totals of %d ledgers, total supply %d.\nHistories were not replayed: that needs an auditor's key (--key)."
+                .formatted(report.chainHeight(), report.ledgers().size(), report.totalSupply())
+            : report.passed()
+                ? "Audit passed at block %d: %d ledgers, %d channels, total supply %d."
+                    .formatted(
+                        report.chainHeight(),
+                        report.ledgers().size(),
+                        report.channelCount() + report.movingChannelCount(),
+                        report.totalSupply())
+                : "Audit FAILED at block %d with %d findings."
+                    .formatted(report.chainHeight(), report.findings().size());
     return ledgers + "\n\nQuorums with the largest exposure:\n" + exposures + "\n\n" + verdict;
   }
 }

@@ -7,14 +7,16 @@ import org.tarnwell.protocol.update.Totals;
 /**
  * The outcome of an audit.
  *
+ * @param replayed whether the histories were replayed; otherwise only certified totals were checked
  * @param chainHeight the block whose vaults were audited
- * @param ledgers the ledgers that were replayed to their heads
+ * @param ledgers the ledgers that were audited up to their heads
  * @param channelCount the channels whose amounts were compared between both ledgers
  * @param movingChannelCount the channels that advanced between the two ledgers' heads; only their
  *     proofs were compared with the source's history
  */
 public record AuditReport(
     boolean passed,
+    boolean replayed,
     long chainHeight,
     long totalSupply,
     int channelCount,
@@ -41,9 +43,14 @@ public record AuditReport(
    */
   public record Finding(Check check, @Nullable Integer ledger, long height, String detail) {}
 
-  /** A ledger at its audited head. */
+  /** A ledger at its audited head. walletCount is null unless it was replayed. */
   public record LedgerSummary(
-      int id, int epoch, long height, int walletCount, long signatureCount, Totals totals) {}
+      int id,
+      int epoch,
+      long height,
+      @Nullable Integer walletCount,
+      long signatureCount,
+      Totals totals) {}
 
   /**
    * The majority of a ledger's quorum that gains most by colluding.

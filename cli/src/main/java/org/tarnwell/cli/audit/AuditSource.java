@@ -8,7 +8,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 
-/** The public data of a network. Implementations are thread-safe. */
+/** The data of a network. Implementations are thread-safe. */
 public interface AuditSource {
   /** Returns the chain's summary, with its signature verified. */
   ChainFact.Summary fetchSummary() throws IOException;

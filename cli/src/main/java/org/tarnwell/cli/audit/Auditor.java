@@ -29,12 +29,13 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 
 /**
- * Replays a whole network from public data (docs/audit.md). One instance runs one audit.
+ * Audits a whole network (docs/audit.md). One instance runs one audit.
  *
  * <p>The order of reads makes it exact under load: the audited block first, so that every head has
  * booked what that block moved; then the heads; then the blocks that those heads may depend on.
@@ -42,6 +43,9 @@ import org.tarnwell.protocol.verification.QuorumChecks;
 public final class Auditor {
   private static final int THREAD_COUNT = 16;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+  /** How many comparisons of successive readings must all show value created or destroyed. */
+  private static final int CONSERVATION_ROUNDS = 3;
 
   private record NodeHead(OperatorRecord node, QuorumProof.@Nullable Certificate certificate) {}
 
@@ -51,6 +55,7 @@ public final class Auditor {
   private final ChainHistory chain;
   private final List<Finding> findings = Collections.synchronizedList(new ArrayList<>());
   private final Map<Integer, LedgerReplay.Outcome> outcomes = new ConcurrentSkipListMap<>();
+  private final Map<Integer, AuditReport.LedgerSummary> summaries = new ConcurrentSkipListMap<>();
   private final AtomicLong updateCount = new AtomicLong();
   private long lastProgressNanos = System.nanoTime();
 
@@ -63,8 +68,12 @@ public final class Auditor {
     chain = new ChainHistory(source, verifier, chainKey);
   }
 
-  /** Throws IOException only if the chain is unreachable; every other failure is a finding. */
-  public AuditReport runAudit() throws IOException {
+  /**
+   * Throws IOException only if the chain is unreachable; every other failure is a finding.
+   *
+   * @param replays whether to replay the histories, which needs an auditor's source
+   */
+  public AuditReport runAudit(boolean replays) throws IOException {
     ChainFact.Summary summary = source.fetchSummary();
     BalanceChecks checks = new BalanceChecks(findings);
     List<AuditReport.Exposure> exposures = List.of();
@@ -72,7 +81,11 @@ public final class Auditor {
       chain.advanceTo(summary.chainHeight());
       exposures = Exposures.listExposures(chain);
       checks.checkSupply(summary, chain.listLedgers(), chain.getPoolBalance());
-      auditLedgers(checks);
+      if (replays) {
+        replayLedgers(checks);
+      } else {
+        auditTotals(checks);
+      }
     } catch (FindingException exception) {
       findings.add(exception.getFinding());
     }
@@ -80,20 +93,91 @@ public final class Auditor {
         Comparator.comparing(Finding::ledger, Comparator.nullsFirst(Comparator.naturalOrder())));
     return new AuditReport(
         findings.isEmpty(),
+        replays,
         summary.chainHeight(),
         summary.totalSupply(),
         checks.getChannelCount(),
         checks.getMovingChannelCount(),
         List.copyOf(findings),
-        outcomes.values().stream().map(LedgerReplay.Outcome::summary).toList(),
+        List.copyOf(summaries.values()),
         exposures);
   }
 
-  private void auditLedgers(BalanceChecks checks) throws IOException {
+  private void auditTotals(BalanceChecks checks) throws IOException {
     long auditedHeight = chain.getHeight();
     List<LedgerRecord> ledgers = chain.listLedgers();
     progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
+    Map<Integer, Header> heads = readCertifiedHeads(ledgers);
+    for (LedgerRecord ledger : ledgers) {
+      Header head = heads.get(ledger.id());
+      if (head != null) {
+        checkReserves(
+            checks,
+            new AuditReport.LedgerSummary(
+                ledger.id(), head.epoch(), head.height(), null, 0, head.totals()),
+            ledger,
+            head.chainHeight(),
+            auditedHeight);
+      }
+    }
+    long excess = 0;
+    for (int round = 0; round < CONSERVATION_ROUNDS; round++) {
+      if (findings.stream().anyMatch(finding -> finding.check() == Check.UNAVAILABLE)) {
+        return;
+      }
+      Map<Integer, Header> laterHeads = readCertifiedHeads(chain.listLedgers());
+      excess =
+          laterHeads.keySet().equals(heads.keySet())
+              ? TransferBounds.computeExcess(heads, laterHeads)
+              : 0;
+      if (excess == 0) {
+        return;
+      }
+      heads = laterHeads;
+    }
+    findings.add(
+        new Finding(
+            Check.CONSERVATION,
+            null,
+            auditedHeight,
+            "the ledgers' credits differ from their debits by at least " + excess));
+  }
+
+  /** Returns each ledger's highest certified header. A ledger that is still forming has none. */
+  private Map<Integer, Header> readCertifiedHeads(List<LedgerRecord> ledgers) throws IOException {
     Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
+    Map<Integer, List<NodeHead>> nodeHeads = fetchHeads(ledgers, minimumHeights);
+    Map<Integer, Header> heads = new ConcurrentSkipListMap<>();
+    forEachLedger(
+        ledgers,
+        id -> {
+          List<Header> headers =
+              Objects.requireNonNull(nodeHeads.get(id)).stream()
+                  .filter(head -> verifyHead(id, head).height() > 0)
+                  .map(head -> Objects.requireNonNull(head.certificate()).header())
+                  .toList();
+          Header highest =
+              headers.stream().max(Comparator.comparingLong(Header::height)).orElse(null);
+          long minimumHeight = Objects.requireNonNull(minimumHeights.get(id));
+          if (highest != null && highest.height() >= minimumHeight) {
+            heads.put(id, highest);
+          } else if (chain.getCurrentEpoch(id).state() != EpochRecord.State.FORMING) {
+            throw new FindingException(
+                Check.UNAVAILABLE,
+                id,
+                minimumHeight,
+                "no node served a valid head certificate of at least this height");
+          }
+        });
+    return heads;
+  }
+
+  /**
+   * Also notes the heights that the chain has relied on, and then reads the blocks that the heads
+   * may depend on.
+   */
+  private Map<Integer, List<NodeHead>> fetchHeads(
+      List<LedgerRecord> ledgers, Map<Integer, Long> minimumHeights) throws IOException {
     Map<Integer, List<NodeHead>> heads = new ConcurrentSkipListMap<>();
     forEachLedger(
         ledgers,
@@ -103,6 +187,28 @@ public final class Auditor {
           heads.put(id, chain.listNodes(id).stream().map(node -> fetchHead(node, id)).toList());
         });
     chain.advanceTo(source.fetchSummary().chainHeight());
+    return heads;
+  }
+
+  private void checkReserves(
+      BalanceChecks checks,
+      AuditReport.LedgerSummary summary,
+      LedgerRecord ledger,
+      long bookedHeight,
+      long auditedHeight) {
+    summaries.put(ledger.id(), summary);
+    checks.checkReserves(
+        summary,
+        ledger.vault(),
+        chain.sumInflows(ledger.id(), auditedHeight) - chain.sumInflows(ledger.id(), bookedHeight));
+  }
+
+  private void replayLedgers(BalanceChecks checks) throws IOException {
+    long auditedHeight = chain.getHeight();
+    List<LedgerRecord> ledgers = chain.listLedgers();
+    progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
+    Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
+    Map<Integer, List<NodeHead>> heads = fetchHeads(ledgers, minimumHeights);
     forEachLedger(
         ledgers,
         id ->
@@ -117,10 +223,8 @@ public final class Auditor {
       if (outcome == null) {
         continue;
       }
-      long unbookedInflows =
-          chain.sumInflows(ledger.id(), auditedHeight)
-              - chain.sumInflows(ledger.id(), outcome.chainHeight());
-      checks.checkReserves(outcome, ledger.vault(), unbookedInflows);
+      checkReserves(checks, outcome.summary(), ledger, outcome.chainHeight(), auditedHeight);
+      checks.checkNetPosition(outcome);
       for (LedgerReplay.Outcome peer : outcomes.values()) {
         if (outcome.channels().containsKey(peer.summary().id())
             || peer.channels().containsKey(ledger.id())) {

@@ -10,8 +10,8 @@ import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.update.Totals;
 
 /**
- * Reconciles the replayed ledgers with the vaults and with each other. Their heads were read at
- * different moments, all after the audited block, and each check allows for that exactly.
+ * Reconciles the ledgers with the vaults and with each other. Their heads were read at different
+ * moments, all after the audited block, and each check allows for that exactly.
  */
 final class BalanceChecks {
   private final List<Finding> findings;
@@ -43,18 +43,30 @@ final class BalanceChecks {
         Check.CONSERVATION,
         null,
         height,
-        "sum of vaults, pool, accounts and stakes",
+        "sum of vaults, pool, accounts, stakes and burned amounts",
         summary.totalSupply(),
-        vaultBalances + poolBalance + summary.accountBalances() + summary.stakeBalances());
+        vaultBalances
+            + poolBalance
+            + summary.accountBalances()
+            + summary.stakeBalances()
+            + summary.burned());
   }
 
   /**
    * @param unbookedInflows the vault's inflows up to the audited block, less those that the head
    *     has booked; negative if the head is newer than the block
    */
-  void checkReserves(LedgerReplay.Outcome outcome, Vault vault, long unbookedInflows) {
-    AuditReport.LedgerSummary ledger = outcome.summary();
+  void checkReserves(AuditReport.LedgerSummary ledger, Vault vault, long unbookedInflows) {
     Totals totals = ledger.totals();
+    if (totals.balances() < 0
+        || totals.pendingOutbound() < 0
+        || totals.netPosition() < 0
+        || totals.reserves() < totals.balances()
+        || totals.getHeadroom() < 0) {
+      findings.add(
+          new Finding(
+              Check.RESERVES, ledger.id(), ledger.height(), "the reserves do not cover " + totals));
+    }
     long unpaidToPool = totals.paidToPool() - vault.paidToPool();
     long unpaidWithdrawals = totals.withdrawn() - vault.withdrawn();
     if (unpaidToPool < 0 || unpaidWithdrawals < 0) {
@@ -68,6 +80,11 @@ final class BalanceChecks {
         "vault balance",
         totals.reserves() + unpaidToPool + unpaidWithdrawals + unbookedInflows,
         vault.balance());
+  }
+
+  void checkNetPosition(LedgerReplay.Outcome outcome) {
+    AuditReport.LedgerSummary ledger = outcome.summary();
+    Totals totals = ledger.totals();
     compareAmounts(
         Check.CONSERVATION,
         ledger.id(),

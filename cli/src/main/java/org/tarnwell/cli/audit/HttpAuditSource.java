@@ -7,30 +7,40 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Signer;
 
-/** Reads a running network through its public HTTP API. */
+/** Reads a running network through its HTTP API. */
 public final class HttpAuditSource implements AuditSource {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int MAX_OVERLOAD_ATTEMPTS = 40;
   private static final int MAX_FAILURE_ATTEMPTS = 2;
 
+  private volatile long chainHeight;
   private final NetworkClient client;
 
-  public HttpAuditSource(NetworkClient client) {
+  private final @Nullable Signer auditor;
+
+  /** Without the key of an auditor, nodes refuse to serve updates. */
+  public HttpAuditSource(NetworkClient client, @Nullable Signer auditor) {
+    this.auditor = auditor;
     this.client = client;
   }
 
   @Override
   public ChainFact.Summary fetchSummary() throws IOException {
-    return awaitResult(client.getChain().getSummary());
+    ChainFact.Summary summary = awaitResult(client.getChain().getSummary());
+    chainHeight = summary.chainHeight();
+    return summary;
   }
 
   @Override
@@ -41,8 +51,19 @@ public final class HttpAuditSource implements AuditSource {
   @Override
   public Answer callNode(OperatorRecord node, int ledger, Call call) throws IOException {
     for (int attempt = 1; ; attempt++) {
+      Credential credential =
+          auditor != null && call instanceof Call.GetUpdates
+              ? Credential.Reader.createCredential(auditor, ledger, node.id(), chainHeight)
+              : null;
       Answer answer =
-          awaitResult(client.callNode(node.apiUrl(), new LedgerCall(ledger, false, call)));
+          awaitResult(
+              client.callNode(node.apiUrl(), new LedgerCall(ledger, false, call, credential)));
+      if (answer instanceof Answer.Problem problem
+          && problem.code() == ProblemCode.EXPIRED
+          && attempt == 1) {
+        fetchSummary();
+        continue;
+      }
       if (!(answer instanceof Answer.Problem problem)
           || attempt >= getMaxAttempts(problem.code())) {
         return answer;

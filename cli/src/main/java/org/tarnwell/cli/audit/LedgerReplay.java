@@ -1,17 +1,21 @@
 package org.tarnwell.cli.audit;
 
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -108,13 +112,10 @@ final class LedgerReplay {
   /** Returns the number of signatures, or -1 if one of them or the body hash is invalid. */
   private int verifySignatures(Update update) {
     Header header = update.header();
-    List<SignatureCheck> checks = new ArrayList<>();
+    Set<SignatureCheck> checks = new HashSet<>();
     EpochRecord epoch = chain.findEpoch(ledgerId, header.epoch());
-    if (epoch != null) {
-      Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
-      checks.add(
-          new SignatureCheck(
-              epoch.operatorKey(), Hashing.hashRecord(proposal), update.signature()));
+    if (epoch != null && !isProposedByParticipant(update, epoch)) {
+      return -1;
     }
     int deliverySignatureCount = 0;
     for (Entry entry : update.body().entries()) {
@@ -131,8 +132,16 @@ final class LedgerReplay {
       }
     }
     return update.hasMatchingBody() && checks.stream().allMatch(verifier::verifySignature)
-        ? checks.size() + deliverySignatureCount
+        ? checks.size() + deliverySignatureCount + (epoch == null ? 0 : 1)
         : -1;
+  }
+
+  private boolean isProposedByParticipant(Update update, EpochRecord epoch) {
+    Hash digest =
+        Hashing.hashRecord(new Attestation(Attestation.Kind.PROPOSE, update.header().computeId()));
+    return Stream.concat(Stream.of(epoch.operatorKey()), epoch.members().stream().map(Seat::key))
+        .anyMatch(
+            key -> verifier.verifySignature(new SignatureCheck(key, digest, update.signature())));
   }
 
   private long countInvalid(List<SignatureCheck> checks) {

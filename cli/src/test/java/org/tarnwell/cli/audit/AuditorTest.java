@@ -35,6 +35,7 @@ final class AuditorTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private MemoryNetwork network = new MemoryNetwork(0);
   private long supplyError;
+  private boolean replays = true;
 
   private AuditReport runAudit() throws IOException {
     return runAudit(network::callNode);
@@ -70,7 +71,7 @@ final class AuditorTest {
           }
         };
     return new Auditor(source, network.verifier, network.chainSigner.getPublicKey(), _ -> {})
-        .runAudit();
+        .runAudit(replays);
   }
 
   /** Some amounts exceed the headroom, so some transfers are refunded. */
@@ -112,7 +113,8 @@ final class AuditorTest {
             head.stateRoot(),
             head.readsRoot(),
             totals,
-            0);
+            0,
+            head.timeMillis());
     network.histories.get(ledger).add(network.signUpdate(forged, old.body()));
   }
 
@@ -270,6 +272,50 @@ final class AuditorTest {
   @Test
   void findsValueCreatedOnTheChain() throws IOException {
     supplyError = 1;
+    assertOnlyFinding(runAudit(), Check.CONSERVATION, null, 1);
+  }
+
+  @Test
+  void acceptsProposalsOfParticipantsOnly() throws IOException {
+    network.proposerOffset = 1;
+    network.saveUpdate(0);
+    assertThat(runAudit().findings()).isEmpty();
+    network.proposerOffset = MemoryNetwork.LEDGER_COUNT;
+    network.saveUpdate(0);
+    assertOnlyFinding(runAudit(), Check.HISTORY, 0, 4);
+  }
+
+  @Test
+  void auditsCertifiedTotalsWithoutReadingUpdates() throws IOException {
+    replays = false;
+    runTraffic(60);
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> {
+              assertThat(call).isInstanceOf(Call.GetHead.class);
+              runTraffic(1);
+              return network.callNode(node, ledger, call);
+            });
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.ledgers()).hasSize(4);
+    assertThat(AuditCommand.formatReport(report)).contains("not replayed");
+  }
+
+  @Test
+  void findsInsolvencyInCertifiedTotals() throws IOException {
+    replays = false;
+    replaceHead(2, 1, MemoryNetwork.LIQUIDITY + 1);
+    assertOnlyFinding(runAudit(), Check.RESERVES, 2, 2);
+    network = new MemoryNetwork(1);
+    assertOnlyFinding(runAudit(), Check.RESERVES, 0, 2);
+  }
+
+  @Test
+  void findsACreditWithoutADebitInCertifiedTotals() throws IOException {
+    replays = false;
+    network.transferAmount(0, 1, 500);
+    assertThat(runAudit().findings()).isEmpty();
+    network.truncateHistory(0, 2);
     assertOnlyFinding(runAudit(), Check.CONSERVATION, null, 1);
   }
 

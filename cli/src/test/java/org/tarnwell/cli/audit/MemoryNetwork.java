@@ -78,6 +78,9 @@ final class MemoryNetwork implements AuditSource {
   /** How many signatures of each delivery's certificate are invalid. */
   int invalidSignatureCount;
 
+  /** Added to a ledger's id, it gives the operator that signs its proposals. */
+  int proposerOffset;
+
   /** Ledger 0's genesis vault lacks vaultShortfall. */
   MemoryNetwork(long vaultShortfall) {
     List<GenesisOperator> operators = new ArrayList<>();
@@ -150,11 +153,13 @@ final class MemoryNetwork implements AuditSource {
 
   Update signUpdate(Header header, UpdateBody body) {
     Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
-    return new Update(header, getSigner(header.ledger()).signRecord(proposal), body);
+    return new Update(
+        header, getSigner(header.ledger() + proposerOffset).signRecord(proposal), body);
   }
 
   Execution saveUpdate(int ledger, Entry... entries) {
-    UpdateBuilder builder = ledgers.get(ledger).beginUpdate(1, blocks.size(), new StoredChain());
+    UpdateBuilder builder =
+        ledgers.get(ledger).beginUpdate(1, blocks.size(), 1000, NETWORK_ID, new StoredChain());
     for (Entry entry : entries) {
       assertThat(builder.addEntry(entry)).isEqualTo(Admission.APPLIED);
     }
