@@ -14,18 +14,20 @@ import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
-/** A key on a ledger. Holds no other state, and is thread-safe. See {@link NetworkClient}. */
+/** A key on a ledger. Thread-safe. See {@link NetworkClient}. */
 public final class Wallet {
   private final NetworkClient client;
   private final Address address;
   private final WalletReader reader;
   private final Signer signer;
+  private final RequestSigner requestSigner;
 
   Wallet(NetworkClient client, WalletReader reader, Signer signer) {
     this.reader = reader;
     this.client = client;
     this.address = reader.address();
     this.signer = signer;
+    requestSigner = new RequestSigner(signer, client.getScheduler());
   }
 
   public Address getAddress() {
@@ -47,7 +49,7 @@ public final class Wallet {
   public CompletableFuture<SignedRequest> prepareRequest(UUID id, Action action) {
     return client
         .chooseExpiry(address.ledger())
-        .thenApply(expiry -> signRequest(id, expiry, action));
+        .thenCompose(expiry -> requestSigner.signRequest(new Request(address, id, expiry, action)));
   }
 
   /** Signs a transfer whose maxFee is the ledger's fee. */

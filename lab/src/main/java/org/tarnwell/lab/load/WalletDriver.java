@@ -222,7 +222,7 @@ final class WalletDriver {
   }
 
   private void recordProof(int row, Side side, int wallet, @Nullable ResultProof proof) {
-    if (proof == null || !(proof.result() instanceof Result.WalletEntry entry)) {
+    if (proof == null || !(proof.result() instanceof Result.Posting entry)) {
       return;
     }
     record.transfers().recordEntry(row, side, TransferLog.computeDigest(entry.computeHash()));

@@ -31,7 +31,7 @@ public final class ClientTracer implements CallListener {
   @Override
   public void onAnswer(String nodeUrl, LedgerCall call, Answer answer) {
     if (answer instanceof Answer.Outcome outcome
-        && outcome.proof().result() instanceof Result.WalletEntry entry) {
+        && outcome.proof().result() instanceof Result.Posting entry) {
       file.writeEvent("got_" + entry.type() + " " + TraceFile.formatId(entry.id()));
     }
   }

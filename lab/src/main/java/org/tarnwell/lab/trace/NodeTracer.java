@@ -47,7 +47,7 @@ public final class NodeTracer {
     }
     return answer -> {
       if (answer instanceof Answer.Outcome outcome
-          && outcome.proof().result() instanceof Result.WalletEntry entry) {
+          && outcome.proof().result() instanceof Result.Posting entry) {
         file.writeEvent("answer_" + entry.type() + " " + TraceFile.formatId(entry.id()));
       }
       reply.accept(answer);
