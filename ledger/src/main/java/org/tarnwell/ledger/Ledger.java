@@ -210,6 +210,11 @@ public final class Ledger {
     return state.wallets.getKeys(wallet).canRead(key);
   }
 
+  /** Returns the liquidity that provider has posted and not released. */
+  public long getLiquidity(PublicKey provider) {
+    return state.books.getDebt(provider);
+  }
+
   /** Returns the headroom that the ledger's traffic needs, below which no liquidity is released. */
   public long getRequiredHeadroom(ChainReader chain) {
     return Math.max(

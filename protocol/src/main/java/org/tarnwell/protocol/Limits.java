@@ -35,5 +35,8 @@ public final class Limits {
   /** Blocks without a fresh proposal after which members accuse the operator. */
   public static final int SILENCE_BLOCKS = 2;
 
+  /** How long the chain accepts the certificates and verdicts of an epoch after its end. */
+  public static final int ENDED_EPOCH_BLOCKS = 30;
+
   private Limits() {}
 }

@@ -3,6 +3,7 @@ package org.tarnwell.protocol.chain;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
@@ -41,7 +42,7 @@ public record EpochRecord(
   public enum State {
     /** A new ledger's first quorum, drawn by the chain, of which not every member has accepted. */
     FORMING,
-    /** The successor of a rotation, whose handover is not yet on the chain. */
+    /** A possible successor of the current epoch, to which no handover is on the chain yet. */
     REGISTERED,
     ACTIVE,
     FROZEN,
@@ -123,5 +124,11 @@ public record EpochRecord(
     return state != State.FORMING
         && registeredAt <= chainHeight
         && (stoppedAt == 0 || chainHeight < stoppedAt);
+  }
+
+  /** Returns whether it ended so long before chainHeight that the chain ignores its signatures. */
+  public boolean isRetiredAt(long chainHeight) {
+    return state == State.ENDED
+        && chainHeight > Math.max(stoppedAt, endedAt) + Limits.ENDED_EPOCH_BLOCKS;
   }
 }

@@ -6,7 +6,7 @@ public record StakeEvent(int ledger, int epoch, int operator, Kind kind, long am
   public enum Kind {
     POSTED,
     SEIZED,
-    /** Finally lost by operator. */
+    /** Finally lost by operator. What is not AWARDED is burned. */
     FORFEITED,
     /** A share of forfeited stake, paid to operator. */
     AWARDED,

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reporters the members whose reports are on the chain
  * @param highestHeight the height of the highest lock or certificate that the chain holds
- * @param outcome non-null once the report window has closed
+ * @param outcome non-null only if the report window closed in format 1
  */
 public record Takeover(
     long frozenAt,

@@ -7,8 +7,9 @@ import org.tarnwell.protocol.update.UpdateId;
 /**
  * The decisions of a closed report window.
  *
- * @param ranking operator ids; rank r may claim in block closedAt + r and later
- * @param retainedMembers the members in good standing, which keep their seats
+ * @param seed zero since format 2
+ * @param ranking the candidates to succeed the operator; empty unless the ledger is vacated
+ * @param retainedMembers the members that keep their seats
  */
 public record TakeoverOutcome(
     long closedAt,

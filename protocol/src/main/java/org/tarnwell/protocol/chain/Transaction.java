@@ -29,7 +29,8 @@ public sealed interface Transaction {
   /**
    * Convicts the signers of attestations on an update that a majority found invalid.
    *
-   * @param verdicts members' signatures; empty if the chain already holds the verdict
+   * @param verdicts the signatures of a majority of members
+   * @param attestations must include the update's proposal
    */
   @Tag(5)
   record InvalidUpdate(
@@ -44,16 +45,16 @@ public sealed interface Transaction {
   @Tag(7)
   record AddCertificate(QuorumProof.Certificate certificate) implements Transaction {}
 
-  /** Takes over a frozen ledger. The reports, if any, apply first, even if the claim then fails. */
+  /** Occurs only in blocks of format 1. */
   @Tag(8)
   record Claim(List<SignedReport> reports, EndorsedConfiguration configuration)
       implements Transaction {}
 
-  /** Registers the successor of an active epoch. */
+  /** Occurs only in blocks of format 1. */
   @Tag(9)
   record Rotation(EndorsedConfiguration configuration) implements Transaction {}
 
-  /** Accepts a seat of a FORMING epoch. */
+  /** Occurs only in blocks of format 1. */
   @Tag(10)
   record AcceptSeat(SignedAcceptance acceptance) implements Transaction {}
 
@@ -88,8 +89,7 @@ public sealed interface Transaction {
    * Each submits its own signature on {@link PayoutApproval}, and the mempool merges them.
    */
   @Tag(18)
-  record ApprovePayout(
-      int ledger, int epoch, Result.WalletEntry entry, List<NodeSignature> approvals)
+  record ApprovePayout(int ledger, int epoch, Result entry, List<NodeSignature> approvals)
       implements Transaction {}
 
   @Tag(19)

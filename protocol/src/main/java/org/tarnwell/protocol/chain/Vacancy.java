@@ -45,7 +45,9 @@ public record Vacancy(
 
   /** Returns whether every rank has had its turn before the block after chainHeightSeen. */
   public boolean isExhausted(long chainHeightSeen) {
-    return rankedAt != 0 && chainHeightSeen + 1 >= computeTurnHeight(ranking.size());
+    // A pass shortens no turn here, or the last rank's turn would be over as soon as it opens.
+    return rankedAt != 0
+        && (passed.containsAll(ranking) || chainHeightSeen + 1 >= rankedAt + ranking.size());
   }
 
   private long computeTurnHeight(int rank) {

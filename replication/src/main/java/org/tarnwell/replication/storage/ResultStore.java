@@ -65,7 +65,7 @@ public final class ResultStore {
   }
 
   /** Returns no results for an update that is not stored. */
-  List<Result> listResults(long height) {
+  public List<Result> listResults(long height) {
     List<Result> results = new ArrayList<>();
     do {
       Block block = rows.findRow(Block.class, createKey(height, results.size()));
