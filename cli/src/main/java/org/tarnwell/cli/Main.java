@@ -9,6 +9,7 @@ import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.demo.DemoCommand;
+import org.tarnwell.cli.genesis.GenesisCommand;
 import org.tarnwell.cli.operator.OperatorCommand;
 import org.tarnwell.cli.wallet.ReceiptCommand;
 import org.tarnwell.cli.wallet.WalletCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
 @Subcommands({
   DemoCommand.class,
   ClusterCommand.class,
+  GenesisCommand.class,
   WalletCommand.class,
   ReceiptCommand.class,
   OperatorCommand.class,

@@ -3,8 +3,10 @@ package org.tarnwell.cli;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.backup.ChainBackupCommands;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.replication.Node;
 import org.tarnwell.server.ChainServer;
 import org.tarnwell.server.NodeServer;
@@ -31,6 +33,7 @@ final class ServerCommands {
   @Command(
       name = "chain",
       description = "Run the settlement chain in the foreground, until SIGTERM.")
+  @Subcommands({ChainBackupCommands.BackupCommand.class, ChainBackupCommands.RestoreCommand.class})
   static final class ChainCommand extends BaseCommand {
     @Mixin private ConfigFile config;
 

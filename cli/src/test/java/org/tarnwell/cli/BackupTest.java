@@ -3,20 +3,32 @@ package org.tarnwell.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.cli.CommandRun.runMain;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterGenesis;
 import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.PortReservations;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.admin.AdminEndpoint;
+import org.tarnwell.server.storage.DirectoryLock;
 
 /** Backups of a stopped node. OperatorIT covers a running one. */
 class BackupTest {
@@ -24,6 +36,7 @@ class BackupTest {
   private Path operator;
   private Path archive;
   private Path storeFile;
+  private int adminPort;
 
   @BeforeEach
   void createBackup() throws IOException {
@@ -46,6 +59,7 @@ class BackupTest {
         PortReservations.reservePorts(directory, 3).stream()
             .map(port -> "127.0.0.1:" + port)
             .toList();
+    adminPort = Integer.parseInt(addresses.get(2).replace("127.0.0.1:", ""));
     Path created = directory.resolve(name);
     runMain(
             "operator",
@@ -93,6 +107,97 @@ class BackupTest {
     }
     assertThat(storeFile).hasContent("new content");
     assertThat(operator.resolve("data/restored")).doesNotExist();
+  }
+
+  @Test
+  void backupOfStoppedNodeIgnoresAnotherListenerOnItsAdminPort() throws IOException {
+    List<String> requests = new CopyOnWriteArrayList<>();
+    HttpServer mock = startAdminMock(requests);
+    try {
+      writeEndpointFile();
+      runMain("operator", "backup", "--dir", operator, "--output", operator.resolve("second.zip"))
+          .requireSuccess();
+    } finally {
+      mock.stop(0);
+    }
+    assertThat(requests).isEmpty();
+    assertThat(operator.resolve("key.json")).exists();
+    assertThat(operator.resolve("second.zip")).exists();
+  }
+
+  @Test
+  void backupDeletesNothingThatIsNotACheckpoint() throws IOException {
+    List<String> requests = new CopyOnWriteArrayList<>();
+    HttpServer mock = startAdminMock(requests);
+    try (DirectoryLock _ = new DirectoryLock(operator.resolve("data"))) {
+      writeEndpointFile();
+      runMain("operator", "backup", "--dir", operator, "--output", operator.resolve("second.zip"))
+          .requireFailure("named no checkpoint");
+    } finally {
+      mock.stop(0);
+    }
+    assertThat(requests).hasSize(1);
+    assertThat(operator.resolve("key.json")).exists();
+    assertThat(storeFile).hasContent("new content");
+  }
+
+  /** The mock names the operator's whole directory as the checkpoint. */
+  private HttpServer startAdminMock(List<String> requests) throws IOException {
+    HttpServer mock =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), adminPort), 1);
+    mock.createContext(
+        "/",
+        exchange -> {
+          requests.add(exchange.getRequestURI().toString());
+          byte[] body = Json.writeValue(Map.of("directory", operator.toString()));
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    mock.start();
+    return mock;
+  }
+
+  private void writeEndpointFile() throws IOException {
+    Files.write(
+        operator.resolve("data/admin.json"),
+        Json.writeValue(new AdminEndpoint("http://127.0.0.1:" + adminPort, "token")));
+  }
+
+  @Test
+  void passphraseEncryptsTheKeysOfABackup() throws Exception {
+    Path encrypted = directory.resolve("encrypted.zip");
+    Path restored = directory.resolve("restored");
+    KeyFile key = KeyFiles.readKeyFile(operator.resolve("key.json"));
+    runWithPassphrase("right", "operator", "backup", "--dir", operator, "--output", encrypted)
+        .requireSuccess();
+    try (FileSystem zip = FileSystems.newFileSystem(encrypted)) {
+      for (Path file : FileTrees.listTree(zip.getPath("/"))) {
+        if (Files.isRegularFile(file)) {
+          assertThat(Files.readString(file)).doesNotContain("\"seed\"");
+        }
+      }
+    }
+    runMain("operator", "restore", "--dir", restored, encrypted)
+        .requireFailure("TARNWELL_PASSPHRASE");
+    runWithPassphrase("wrong", "operator", "restore", "--dir", restored, encrypted)
+        .requireFailure("passphrase is wrong");
+    runWithPassphrase("right", "operator", "restore", "--dir", restored, encrypted)
+        .requireSuccess();
+    assertThat(KeyFiles.readKeyFile(restored.resolve("key.json"))).isEqualTo(key);
+    assertThat(restored.resolve("data/store/000001.sst")).hasContent("new content");
+  }
+
+  private static CommandRun runWithPassphrase(String passphrase, Object... arguments)
+      throws Exception {
+    return CommandRun.runProcess(
+        CommandRun.createBuilder(Map.of("TARNWELL_PASSPHRASE", passphrase), arguments));
+  }
+
+  @Test
+  void backupOfANodeIsNotRestoredAsTheChain() {
+    runMain("chain", "restore", "--config", directory.resolve("chain/config.json"), archive)
+        .requireFailure("not the backup of a chain");
   }
 
   @Test

@@ -11,8 +11,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.cli.cluster.ClusterGenesis;
+import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Address;
 
 /** Argument errors, which need no network. */
@@ -49,6 +53,9 @@ class MainTest {
         "audit",
         "node",
         "chain",
+        "chain backup",
+        "chain restore",
+        "genesis",
         "receipt verify",
         "cluster up",
         "cluster status",
@@ -89,6 +96,69 @@ class MainTest {
         .requireFailure("--operators 5");
     runMain("cluster", "status", "--dir", directory.toString()).requireFailure("holds no cluster");
     assertThat(FileTrees.listTree(directory)).containsExactly(directory, file);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.0.0.0:7400, http://node.invalid, wildcard",
+    "[::]:7400, http://node.invalid, wildcard",
+    "node.invalid:7400, http://0.0.0.0:7401, wildcard",
+    "node.invalid, http://node.invalid, HOST:PORT",
+    "node.invalid:7400, http://node.invalid/path, HOST[:PORT]"
+  })
+  void initRefusesAddressThatNobodyCanReach(
+      String peerAddress, String apiUrl, String expectedMessage) throws IOException {
+    runInit(peerAddress, apiUrl).requireFailure(expectedMessage);
+    assertThat(directory.resolve("operator")).doesNotExist();
+  }
+
+  @Test
+  void initAcceptsHostWithUnderscore() throws IOException {
+    runInit("node_1.invalid:7400", "http://node_1.invalid:7401").requireSuccess();
+    assertThat(directory.resolve("operator/config.json"))
+        .content()
+        .contains("127.0.0.1:7400", "127.0.0.1:7401");
+  }
+
+  private CommandRun runInit(String peerAddress, String apiUrl) throws IOException {
+    Path network =
+        Files.write(
+            directory.resolve("network.json"),
+            Json.writeValue(
+                ClusterGenesis.createGenesis(ClusterSpec.createSpec(4, 3), Ed25519.SCHEME)
+                    .network()));
+    return runMain(
+        "operator",
+        "init",
+        "--dir",
+        directory.resolve("operator"),
+        "--network",
+        network,
+        "--peer-address",
+        peerAddress,
+        "--api-url",
+        apiUrl);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--account=8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c, no checksum",
+    "--account=twa1qz9g3c7awsylr90a2tdj6096t4ev5ecfhuweggsm7d6gsqd5pah4cqqqqqq, --account",
+    "--raw-account=0000000000000000000000000000000000000000000000000000000000000000, --raw-account",
+    "--raw-account=0200000000000000000000000000000000000000000000000000000000000000, --raw-account"
+  })
+  void withdrawRefusesAccountThatMayBeMistyped(String option, String expectedMessage) {
+    CommandRun run = runMain("wallet", "withdraw", "--network=n", "--key=k", "--amount=1", option);
+    assertThat(run.requireFailure(expectedMessage).exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void errorsHaveNoControlCharacters() {
+    String text = "a\u001b\u009b\u202e";
+    assertThat(runMain("wallet", "pay", "--amount", text).errors())
+        .contains("a\\u001b\\u009b\\u202e");
+    assertThat(runMain("wallet", "balance", "--network=n", "--key", "a\u001b").errors())
+        .contains("a\\u001b");
   }
 
   @Test

@@ -23,11 +23,12 @@ import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.cluster.PortReservations;
 import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.StakeEvent;
-import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.wallet.AccountAddress;
 
 /** Runs the commands of docs/operating.md and of the systemd unit, with TLS, on a real network. */
 class OperatorIT {
@@ -83,7 +84,7 @@ class OperatorIT {
         .runCluster(
             "fund",
             "--account",
-            KeyFiles.readKeyFile(operatorKey).getPublicKey(),
+            new AccountAddress(KeyFiles.readKeyFile(operatorKey).getPublicKey()),
             "--amount",
             5_000_000_000L)
         .requireSuccess();
@@ -129,12 +130,11 @@ class OperatorIT {
     Path customer = directory.resolve("customer.key");
     StringBuilder rows =
         new StringBuilder(
-            "public_key,balance\n"
-                + KeyFiles.createKeyFile(customer, JOINED_LEDGER).getPublicKey()
+            "address,balance\n"
+                + KeyFiles.createKeyFile(customer, JOINED_LEDGER).getAddress()
                 + ",1000\n");
     for (int index = 1; index < CUSTOMER_COUNT; index++) {
-      rows.append(Hashing.hashBytes(Integer.toString(index).getBytes(StandardCharsets.UTF_8)))
-          .append(",1000\n");
+      rows.append(KeyFile.generateKey(JOINED_LEDGER).getAddress()).append(",1000\n");
     }
     Path file = Files.writeString(directory.resolve("customers.csv"), rows);
     List<Object> importCommand =
@@ -145,7 +145,10 @@ class OperatorIT {
     assertThat(cluster.runJoined(importCommand).requireSuccess().getValue("already_imported"))
         .isEqualTo(CUSTOMER_COUNT);
     Files.writeString(
-        file, rows.toString().replaceFirst(",1000\n", ",999\n") + "1a".repeat(32) + ",1\n");
+        file,
+        rows.toString().replaceFirst(",1000\n", ",999\n")
+            + KeyFile.generateKey(JOINED_LEDGER).getAddress()
+            + ",1\n");
     cluster
         .runJoined(importCommand)
         .requireFailure("customers.csv:2: the wallet was imported with balance=1000");

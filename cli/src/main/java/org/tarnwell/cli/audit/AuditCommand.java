@@ -14,6 +14,7 @@ import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Texts;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
@@ -76,7 +77,7 @@ public final class AuditCommand extends BaseCommand {
             finding.check().name().toLowerCase(Locale.ROOT),
             finding.ledger() == null ? "block" : "ledger " + finding.ledger() + " height",
             finding.height(),
-            TextTable.escapeControls(finding.detail()));
+            Texts.escapeControls(finding.detail()));
   }
 
   static String formatReport(AuditReport report) {

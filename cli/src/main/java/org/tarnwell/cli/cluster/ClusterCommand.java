@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.AccountOption;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
@@ -14,7 +15,6 @@ import org.tarnwell.cli.common.TimeoutOption;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -124,16 +124,9 @@ public final class ClusterCommand {
     @Mixin private AmountOption amount;
     @Mixin private TimeoutOption timeout;
 
-    static final class Recipient {
+    static final class Recipient extends AccountOption {
       @Option(names = "--to", required = true, paramLabel = "ADDRESS", description = "A wallet.")
       private @Nullable Address wallet;
-
-      @Option(
-          names = "--account",
-          required = true,
-          paramLabel = "PUBLIC_KEY",
-          description = "A chain account, in hexadecimal.")
-      private @Nullable PublicKey account;
     }
 
     @Override
@@ -154,9 +147,7 @@ public final class ClusterCommand {
             (wallet != null
                     ? payer.sendPayment(wallet, amount.getAmount(), "")
                     : payer.withdrawFunds(
-                        UUID.randomUUID(),
-                        Objects.requireNonNull(recipient.account),
-                        amount.getAmount()))
+                        UUID.randomUUID(), recipient.getKey(), amount.getAmount()))
                 .join();
         if (result.status() == RequestResult.Status.UNKNOWN) {
           throw new CommandException(

@@ -11,6 +11,7 @@ import org.tarnwell.client.KeyFiles;
 public record ProcessFiles(Path directory) {
   public static final String CONFIG_FILE = "config.json";
   public static final String KEY_FILE = "key.json";
+  public static final String ACCOUNT_KEY_FILE = "account.key";
   public static final String ADMIN_TOKEN_FILE = "admin.token";
   public static final String DATA_DIRECTORY = "data";
 

@@ -1,12 +1,19 @@
 package org.tarnwell.cli.common;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -15,7 +22,9 @@ import picocli.CommandLine.TypeConversionException;
 /** Strict parsers of argument values. */
 public final class Arguments {
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
-  private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})(ms|s|m|h)");
+  private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})(ms|s|m|h|d)");
+
+  private static final String RAW_KEY_PATTERN = "\\p{XDigit}{64}";
 
   private Arguments() {}
 
@@ -40,7 +49,10 @@ public final class Arguments {
     commandLine.registerConverter(Duration.class, reportErrors(Arguments::parseDuration));
     commandLine.registerConverter(UUID.class, reportErrors(Arguments::parseId));
     commandLine.registerConverter(Address.class, reportErrors(Address::parseAddress));
-    commandLine.registerConverter(PublicKey.class, reportErrors(PublicKey::parseHex));
+    commandLine.registerConverter(AccountAddress.class, reportErrors(Arguments::parseAccount));
+    commandLine.registerConverter(PublicKey.class, reportErrors(Arguments::parseRawKey));
+    commandLine.registerConverter(PaymentRequest.class, reportErrors(PaymentRequest::parseUri));
+    commandLine.registerConverter(Instant.class, reportErrors(Arguments::parseTime));
   }
 
   /** Parses ASCII digits as minor units, or throws {@link IllegalArgumentException}. */
@@ -67,7 +79,7 @@ public final class Arguments {
     Matcher matcher = DURATION.matcher(text);
     if (!matcher.matches() || Long.parseLong(matcher.group(1)) == 0) {
       throw new IllegalArgumentException(
-          "'%s' is not a duration. Write a positive whole number and a unit, such as 500ms, 10s, 5m or 1h."
+          "'%s' is not a duration. Write a positive whole number and a unit, such as 500ms, 10s, 5m, 1h or 7d."
               .formatted(text));
     }
     long count = Long.parseLong(matcher.group(1));
@@ -75,11 +87,43 @@ public final class Arguments {
       case "ms" -> Duration.ofMillis(count);
       case "s" -> Duration.ofSeconds(count);
       case "m" -> Duration.ofMinutes(count);
-      default -> Duration.ofHours(count);
+      case "h" -> Duration.ofHours(count);
+      default -> Duration.ofDays(count);
     };
   }
 
-  static UUID parseId(String text) {
+  /** Parses 64 hexadecimal digits that encode a valid curve point. */
+  public static PublicKey parseRawKey(String text) {
+    if (!text.matches(RAW_KEY_PATTERN)) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a public key of 64 hexadecimal digits");
+    }
+    return AccountAddress.parseRawKey(text).key();
+  }
+
+  private static AccountAddress parseAccount(String text) {
+    if (text.matches(RAW_KEY_PATTERN)) {
+      throw new IllegalArgumentException(
+          "a raw key has no checksum. Use the twa1... address that wallet account prints, or --raw-account.");
+    }
+    return AccountAddress.parseAddress(text);
+  }
+
+  /** Parses an ISO 8601 time with its offset, or a date, which stands for its start in UTC. */
+  static Instant parseTime(String text) {
+    try {
+      return text.contains("T")
+          ? OffsetDateTime.parse(text).toInstant()
+          : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+    } catch (DateTimeParseException invalid) {
+      throw new IllegalArgumentException(
+          "'%s' is not a time. Write a date, such as 2027-01-31, or a time with its offset, such as 2027-01-31T09:00:00+01:00."
+              .formatted(text),
+          invalid);
+    }
+  }
+
+  public static UUID parseId(String text) {
     // UUID.fromString pads short groups, which would map distinct ids to one.
     if (!text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
       throw new IllegalArgumentException(

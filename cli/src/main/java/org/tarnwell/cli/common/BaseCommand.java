@@ -2,9 +2,8 @@ package org.tarnwell.cli.common;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Texts;
 import org.tarnwell.protocol.encoding.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -14,8 +13,6 @@ import picocli.CommandLine.Spec;
 public abstract class BaseCommand implements Callable<Integer> {
   protected static final int EXIT_SUCCESS = 0;
   protected static final int EXIT_FAILURE = 1;
-
-  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
   @Spec private CommandSpec spec;
 
@@ -39,15 +36,7 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** Returns JSON in which every character that a terminal would interpret is an escape. */
   protected static String formatJson(Object document) {
-    return CONTROL
-        .matcher(Json.writeString(document))
-        .replaceAll(
-            match ->
-                match
-                    .group()
-                    .chars()
-                    .mapToObj(unit -> "\\\\u%04x".formatted(unit))
-                    .collect(Collectors.joining()));
+    return Texts.escapeControls(Json.writeString(document));
   }
 
   /** Prints a request's status, and returns the exit code that stands for it. */

@@ -18,6 +18,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.Texts;
 
 /**
  * A CSV file of destinations and amounts, as a spreadsheet or a person writes it. A row is never
@@ -315,7 +316,7 @@ public final class CsvTable {
         .formatted(
             fileName,
             line,
-            TextTable.escapeControls(
+            Texts.escapeControls(
                 reason.substring(0, Math.min(reason.length(), MAX_ERROR_CHARACTERS))));
   }
 

@@ -3,8 +3,10 @@ package org.tarnwell.cli.common;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.Texts;
 
 /** Left-aligned columns for a terminal. */
 public final class TextTable {
@@ -16,35 +18,22 @@ public final class TextTable {
 
   /** Adds a row. A null cell is shown as a dash. */
   public TextTable addRow(@Nullable Object... cells) {
-    rows.add(
-        Arrays.stream(cells)
-            .map(cell -> cell == null ? "-" : escapeControls(cell.toString()))
-            .toList());
+    rows.add(Arrays.stream(cells).map(TextTable::formatCell).toList());
     return this;
   }
 
-  /** Escapes what a terminal would interpret, so that another user's text stays text. */
-  public static String escapeControls(String text) {
-    StringBuilder escaped = new StringBuilder();
-    text.codePoints()
-        .forEach(
-            codePoint -> {
-              switch (Character.getType(codePoint)) {
-                case Character.CONTROL,
-                    Character.FORMAT,
-                    Character.LINE_SEPARATOR,
-                    Character.PARAGRAPH_SEPARATOR ->
-                    escaped.append("\\u{%x}".formatted(codePoint));
-                default -> escaped.appendCodePoint(codePoint);
-              }
-            });
-    return escaped.toString();
+  private static String formatCell(@Nullable Object cell) {
+    return switch (cell) {
+      case null -> "-";
+      case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+      default -> Texts.escapeControls(cell.toString());
+    };
   }
 
-  /** As {@link #escapeControls}, but keeps line feeds. */
+  /** Escapes what a terminal would interpret, except line feeds. */
   public static String escapeLines(String text) {
     return Arrays.stream(text.split("\n", -1))
-        .map(TextTable::escapeControls)
+        .map(Texts::escapeControls)
         .collect(Collectors.joining("\n"));
   }
 

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.CsvTable;
 import org.tarnwell.cli.operator.CustomerFile.Customer;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
@@ -21,8 +22,7 @@ import picocli.CommandLine.Parameters;
 final class ImportCommand extends NetworkSubcommand {
   @Parameters(
       paramLabel = "FILE.csv",
-      description =
-          "A header row with the columns public_key and balance, then one row per customer.")
+      description = "A header row with the columns address and balance, then one row per customer.")
   private Path file;
 
   @Option(names = "--dry-run", description = "Check the file and the funds, and change nothing.")
@@ -42,8 +42,16 @@ final class ImportCommand extends NetworkSubcommand {
   @Override
   int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
       throws IOException, InterruptedException {
-    List<Customer> customers = CustomerFile.readCustomers(file);
+    List<Customer> customers =
+        CustomerFile.parseCustomers(CsvTable.readTable(file, CustomerFile.LAYOUT));
     int ledger = ledgerOption.selectOperatedLedger(client, signer);
+    for (Customer customer : customers) {
+      if (customer.ledger() != null && customer.ledger() != ledger) {
+        throw new CommandException(
+            "nothing was imported:\n%s:%d: the address is on ledger=%d, expected %d"
+                .formatted(file, customer.line(), customer.ledger(), ledger));
+      }
+    }
     Wallet wallet = client.getWallet(ledger, signer);
     CustomerImport importer =
         new CustomerImport(client, wallet, file.toString(), this::printDiagnostic);

@@ -1,7 +1,6 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,8 +11,8 @@ import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.cli.operator.OperatorDirectory.Registration;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.server.NodeConfig;
 import org.tarnwell.server.TlsConfig;
 import org.tarnwell.server.storage.DurableFiles;
@@ -56,9 +55,8 @@ final class InitCommand extends OperatorSubcommand {
   @Option(
       names = "--admin-listen",
       paramLabel = "HOST:PORT",
-      defaultValue = "127.0.0.1:7402",
-      description = "The administration listener. Default: ${DEFAULT-VALUE}.")
-  private String adminListen;
+      description = "A listener for remote administration. The operator commands need none.")
+  private @Nullable String adminListen;
 
   @ArgGroup(exclusive = false)
   private @Nullable TlsOptions tls;
@@ -90,7 +88,7 @@ final class InitCommand extends OperatorSubcommand {
     }
   }
 
-  record Created(PublicKey account, String configFile) {}
+  record Created(String account, String configFile) {}
 
   @Override
   public Integer call() throws IOException {
@@ -107,22 +105,20 @@ final class InitCommand extends OperatorSubcommand {
     Files.createDirectories(directory);
     OperatorDirectory operator = new OperatorDirectory(files, config);
     KeyFiles.createKeyFile(files.getKeyFile(), null);
-    files.createAdminToken();
+    if (adminListen != null) {
+      files.createAdminToken();
+      DurableFiles.syncPath(files.getAdminTokenFile());
+    }
     Files.writeString(operator.getNetworkFile(), Json.writeIndented(network));
     operator.writeRegistration(registration);
     Files.writeString(files.getConfigFile(), Json.writeIndented(config));
     // The directory may hold unrelated files, so it is not synced as a tree.
-    for (Path path :
-        List.of(
-            files.getAdminTokenFile(),
-            operator.getNetworkFile(),
-            files.getConfigFile(),
-            directory)) {
+    for (Path path : List.of(operator.getNetworkFile(), files.getConfigFile(), directory)) {
       DurableFiles.syncPath(path);
     }
     DurableFiles.syncParent(directory);
 
-    PublicKey account = operator.createSigner().getPublicKey();
+    String account = new AccountAddress(operator.createSigner().getPublicKey()).toString();
     return printResult(
         new Created(account, files.getConfigFile().toString()),
         """
@@ -136,25 +132,27 @@ final class InitCommand extends OperatorSubcommand {
             .formatted(account, files.getKeyFile(), files.getConfigFile(), directory));
   }
 
+  private static String getPortSuffix(String address) {
+    return address.substring(address.lastIndexOf(':'));
+  }
+
   private NodeConfig createConfig() throws IOException {
-    URI api = URI.create(apiUrl);
-    boolean secure = api.getScheme().equals("https");
+    boolean secure = apiUrl.startsWith("https:");
     if (secure != (tls != null)) {
       throw new CommandException(
           "an https --api-url and --tls-certificate with --tls-key go together. Behind a TLS proxy, use the"
               + " node's own http URL here, and register the proxy's with: tarnwell operator join --api-url URL");
     }
-    int defaultPort = secure ? 443 : 80;
+    String apiPort = apiUrl.matches(".*:[0-9]+") ? getPortSuffix(apiUrl) : secure ? ":443" : ":80";
     return new NodeConfig(
         NodeConfig.VERSION,
         OperatorDirectory.NETWORK_FILE,
         ProcessFiles.KEY_FILE,
         ProcessFiles.DATA_DIRECTORY,
-        OperatorDirectory.requireHostAndPort(
-            "peer listener", listenHost + peerAddress.substring(peerAddress.lastIndexOf(':'))),
-        listenHost + ":" + (api.getPort() < 0 ? defaultPort : api.getPort()),
-        OperatorDirectory.requireHostAndPort("--admin-listen", adminListen),
-        ProcessFiles.ADMIN_TOKEN_FILE,
+        listenHost + getPortSuffix(peerAddress),
+        listenHost + apiPort,
+        adminListen,
+        adminListen == null ? null : ProcessFiles.ADMIN_TOKEN_FILE,
         tls == null ? null : tls.createConfig(),
         null,
         null);

@@ -1,15 +1,16 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
+import java.time.Duration;
 import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.OperatorAddresses;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.NodeConfig;
@@ -31,19 +32,12 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
         throw new IllegalArgumentException(
             "version=" + version + " is unsupported; expected " + VERSION);
       }
-      requireHostAndPort("peer address", peerAddress);
-      URI url = parseUri("API URL", apiUrl);
-      if (!Set.of("http", "https").contains(String.valueOf(url.getScheme()))
-          || url.getHost() == null
-          || url.getPort() > MAX_PORT
-          || !apiUrl.equals(url.getScheme() + "://" + url.getRawAuthority())) {
-        throw new IllegalArgumentException(
-            "API URL '" + apiUrl + "' must have the form http(s)://HOST[:PORT], without a path");
-      }
+      OperatorAddresses.checkAddresses(peerAddress, apiUrl);
     }
   }
 
-  private static final int MAX_PORT = 65_535;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   static OperatorDirectory openDirectory(Path directory) throws IOException {
     ProcessFiles files = new ProcessFiles(directory);
@@ -55,26 +49,23 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
         files, JsonFiles.readFile(NodeConfig.class, files.getConfigFile(), "a node configuration"));
   }
 
-  /** Returns address, or throws unless it has the form HOST:PORT. */
-  static String requireHostAndPort(String description, String address) {
-    URI parsed = parseUri(description, "tcp://" + address);
-    if (parsed.getHost() == null
-        || parsed.getPort() < 1
-        || parsed.getPort() > MAX_PORT
-        || !address.equals(parsed.getHost() + ":" + parsed.getPort())) {
-      throw new IllegalArgumentException(
-          description + " '" + address + "' must have the form HOST:PORT");
+  /** Allows for a node that has just been started, and throws if none runs. */
+  AdminClient waitForNode() throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (true) {
+      AdminClient admin = AdminClient.findClient(getDataDirectory());
+      if (admin != null) {
+        return admin;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new CommandException(describeDownNode());
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
-    return address;
   }
 
-  private static URI parseUri(String description, String text) {
-    try {
-      return new URI(text);
-    } catch (java.net.URISyntaxException invalid) {
-      throw new IllegalArgumentException(
-          description + " is invalid: " + invalid.getMessage(), invalid);
-    }
+  String describeDownNode() {
+    return "the node is down. Start it with: tarnwell node --config " + files.getConfigFile();
   }
 
   Path resolvePath(String configuredPath) {

@@ -128,7 +128,7 @@ final class RegistryCommands {
             "--quorum-size must be 3, 5 or 7, and --minimum-headroom at most --liquidity");
       }
       // A ledger whose node is down is frozen, and its stake seized, within a few blocks.
-      new AdminClient(operator).waitForNode();
+      operator.waitForNode();
       List<Integer> ledgers = listOperatedLedgers(client, signer);
       if (ledgers.isEmpty()) {
         requireFunds(client.getChain(), signer.getPublicKey());

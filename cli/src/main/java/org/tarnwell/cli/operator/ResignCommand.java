@@ -22,7 +22,7 @@ final class ResignCommand extends NetworkSubcommand {
   int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
       throws IOException, InterruptedException {
     int ledger = ledgerOption.selectOperatedLedger(client, signer);
-    new AdminClient(operator).requestResignation(ledger);
+    operator.waitForNode().requestResignation(ledger);
     printDiagnostic("Handing over ledger " + ledger + ". Keep the node running.");
     EpochRecord epoch =
         ChainQueries.waitForEpoch(

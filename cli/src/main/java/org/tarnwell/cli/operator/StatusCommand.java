@@ -1,59 +1,124 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.JsonNumber;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.admin.AdminStatus;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "status",
     description =
-        "Show the operator's account, registration and replicas. Exits with 1 if the node or the chain does not answer.")
+        "Show the operator's account, stakes and replicas. Exits with 1 if anything needs the operator.")
 final class StatusCommand extends NetworkSubcommand {
   /** accountBalance is absent if the chain does not answer, and node if the node does not. */
   record Status(
-      PublicKey account,
+      String account,
       @Nullable Long accountBalance,
       @Nullable OperatorRecord registration,
-      @Nullable NodeStatus node) {}
+      List<Stake> stakes,
+      @Nullable AdminStatus node) {}
+
+  /**
+   * One stake.
+   *
+   * @param deadline the chain height at which it is forfeited if seized, and otherwise returned
+   */
+  record Stake(
+      int ledger, long amount, StakeRecord.Status status, JsonNumber deadline, String detail) {}
 
   @Override
   int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
       throws IOException, InterruptedException {
-    NodeStatus node = new AdminClient(operator).findStatus();
-    if (node == null) {
-      printDiagnostic(
-          "tarnwell: the node is down. Start it with: tarnwell node --config "
-              + operator.files().getConfigFile());
-    }
-    ChainFact.Account account = null;
+    AdminClient admin = AdminClient.findClient(operator.getDataDirectory());
+    AdminStatus node = admin == null ? null : admin.getStatus();
+    List<String> problems =
+        new ArrayList<>(node == null ? List.of(operator.describeDownNode()) : listProblems(node));
+    Status status;
     try {
-      account = client.getChain().getAccount(signer.getPublicKey()).join();
+      status = readStatus(client, signer.getPublicKey(), node);
     } catch (CompletionException unreachable) {
-      printDiagnostic("tarnwell: " + Errors.describeError(unreachable));
+      problems.add(Errors.describeError(unreachable));
+      status =
+          new Status(
+              new AccountAddress(signer.getPublicKey()).toString(), null, null, List.of(), node);
     }
-    Status status =
-        new Status(
-            signer.getPublicKey(),
-            account == null ? null : account.balance(),
-            account == null ? null : account.operator(),
-            node);
+    for (Stake stake : status.stakes()) {
+      if (stake.status() == StakeRecord.Status.SEIZED) {
+        problems.add(
+            "the stake of ledger=%d is seized: %s".formatted(stake.ledger(), stake.detail()));
+      }
+    }
     printResult(status, formatText(status));
-    return node == null || account == null ? EXIT_FAILURE : EXIT_SUCCESS;
+    problems.forEach(problem -> printDiagnostic("tarnwell: " + problem));
+    return problems.isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+
+  private static List<String> listProblems(AdminStatus node) {
+    List<String> problems = new ArrayList<>(node.problems());
+    for (NodeStatus.ReplicaStatus replica : node.replicas()) {
+      if (replica.role() == NodeStatus.Role.OPERATOR && replica.health() == Health.STALLED) {
+        problems.add(
+            "ledger=%d is stalled with %d voting members"
+                .formatted(replica.ledger(), replica.votingMemberCount()));
+      }
+    }
+    return problems;
+  }
+
+  private static Status readStatus(
+      NetworkClient client, PublicKey key, @Nullable AdminStatus node) {
+    ChainFact.Account account = client.getChain().getAccount(key).join();
+    OperatorRecord row = account.operator();
+    if (row != null && !row.getAccountKey().equals(key)) {
+      account = client.getChain().getAccount(row.getAccountKey()).join();
+    }
+    List<Stake> stakes = new ArrayList<>();
+    for (StakeRecord stake : account.stakes()) {
+      long remainingMs =
+          Math.max(0, stake.deadline() - account.chainHeight())
+              * client.getNetwork().blockIntervalMs();
+      String deadline = "block %d, in about %d s".formatted(stake.deadline(), remainingMs / 1000);
+      String detail =
+          switch (stake.status()) {
+            case POSTED -> "";
+            case UNBONDING, REDEEMED -> "returns to the account at " + deadline;
+            case SEIZED ->
+                row != null && row.convicted()
+                    ? "forfeited for fraud at " + deadline
+                    : "run the node before " + deadline + ", or it is forfeited";
+          };
+      stakes.add(
+          new Stake(
+              stake.ledger(),
+              stake.amount(),
+              stake.status(),
+              new JsonNumber(stake.status() == StakeRecord.Status.POSTED ? null : stake.deadline()),
+              detail));
+    }
+    return new Status(
+        new AccountAddress(account.key()).toString(), account.balance(), row, stakes, node);
   }
 
   private static String formatText(Status status) {
     TextTable summary =
-        new TextTable("account", status.account().toString())
+        new TextTable("account", status.account())
             .addRow("account balance", status.accountBalance());
     OperatorRecord row = status.registration();
     summary.addRow("operator", row == null ? null : row.id());
@@ -61,10 +126,16 @@ final class StatusCommand extends NetworkSubcommand {
       summary
           .addRow("peer address", row.peerAddress())
           .addRow("API URL", row.apiUrl())
-          .addRow("staked ledgers", row.stakedLedgerCount())
           .addRow("convicted", row.convicted());
     }
-    NodeStatus node = status.node();
+    for (Stake stake : status.stakes()) {
+      summary.addRow(
+          "stake of ledger " + stake.ledger(),
+          "%d %s  %s"
+              .formatted(
+                  stake.amount(), stake.status().name().toLowerCase(Locale.ROOT), stake.detail()));
+    }
+    AdminStatus node = status.node();
     if (node == null) {
       return summary.toString();
     }
@@ -75,6 +146,10 @@ final class StatusCommand extends NetworkSubcommand {
             "EPOCH",
             "ROLE",
             "PHASE",
+            "HEALTH",
+            "LEADER",
+            "VOTING",
+            "HISTORY",
             "SAVED",
             "LAG",
             "WALLETS",
@@ -86,8 +161,12 @@ final class StatusCommand extends NetworkSubcommand {
       replicas.addRow(
           replica.ledger(),
           replica.epoch(),
-          replica.role().name().toLowerCase(Locale.ROOT),
-          replica.phase().name().toLowerCase(Locale.ROOT),
+          replica.role(),
+          replica.phase(),
+          replica.health(),
+          replica.leader() < 0 ? null : replica.leader(),
+          replica.votingMemberCount(),
+          replica.backfillHeight() == 0 ? "complete" : "missing up to " + replica.backfillHeight(),
           replica.certifiedHeight(),
           replica.lagUpdates(),
           replica.walletCount(),

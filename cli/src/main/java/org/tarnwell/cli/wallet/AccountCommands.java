@@ -2,12 +2,13 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.AccountOption;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.NetworkOptions;
+import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
@@ -17,7 +18,9 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,17 +42,18 @@ final class AccountCommands {
         description = "A wallet's or an operator's key file.")
     private Path keyFile;
 
-    record Account(PublicKey account, long balance, JsonNumber nonce) {}
+    record Account(String account, PublicKey publicKey, long balance, JsonNumber nonce) {}
 
     @Override
     public Integer call() throws IOException {
       try (NetworkClient client = network.openClient()) {
         ChainFact.Account account =
-            client.getChain().getAccount(KeyFiles.readKeyFile(keyFile).getPublicKey()).join();
+            client.getChain().getAccount(KeyFiles.readPublicPart(keyFile).publicKey()).join();
+        String address = new AccountAddress(account.key()).toString();
         return printResult(
-            new Account(account.key(), account.balance(), new JsonNumber(account.nonce())),
+            new Account(address, account.key(), account.balance(), new JsonNumber(account.nonce())),
             "account  %s\nbalance  %d\nnonce    %d"
-                .formatted(account.key(), account.balance(), account.nonce()));
+                .formatted(address, account.balance(), account.nonce()));
       }
     }
   }
@@ -73,7 +77,8 @@ final class AccountCommands {
       Signer account =
           accountKeyFile == null
               ? wallet.getSigner()
-              : KeyFiles.readKeyFile(accountKeyFile).createSigner(client.getNetwork().networkId());
+              : Passphrases.readKeyFile(accountKeyFile)
+                  .createSigner(client.getNetwork().networkId());
       Result.WalletEntry entry = wallet.depositFunds(account, amount.getAmount()).join();
       return printResult(
           new Deposit(RequestResult.Status.COMPLETED, entry.amount(), entry.balance()),
@@ -87,12 +92,8 @@ final class AccountCommands {
   static final class WithdrawCommand extends WalletSubcommand {
     @Mixin private AmountOption amount;
 
-    @Option(
-        names = "--account",
-        paramLabel = "PUBLIC_KEY",
-        description =
-            "The receiving account, in hexadecimal. It has no checksum. Default: the wallet's own key.")
-    private @Nullable PublicKey account;
+    @ArgGroup(heading = "The receiving account. Default: that of the wallet's own key.%n")
+    private @Nullable AccountOption account;
 
     @Option(
         names = "--id",
@@ -105,7 +106,8 @@ final class AccountCommands {
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       Action action =
           new Action.Withdraw(
-              Objects.requireNonNullElse(account, wallet.getAddress().key()), amount.getAmount());
+              account != null ? account.getKey() : wallet.getSigner().getPublicKey(),
+              amount.getAmount());
       RequestResult result = createSender(client, wallet).sendAction(id, action);
       if (result.status() == RequestResult.Status.COMPLETED) {
         printDiagnostic(

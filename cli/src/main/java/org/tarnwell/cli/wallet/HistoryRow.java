@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.client.Texts;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
@@ -33,7 +33,8 @@ record HistoryRow(
 
   private static final CSVFormat CSV =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get();
-  private static final Pattern STARTS_WITH_LETTER = Pattern.compile("\\p{L}|\\z");
+  private static final Pattern NEEDS_APOSTROPHE =
+      Pattern.compile("\\h*[-=+@'\uFF1D\uFF0B\uFF0D\uFF20]");
 
   static HistoryRow createRow(Result.WalletEntry entry) {
     return new HistoryRow(
@@ -57,16 +58,16 @@ record HistoryRow(
             fee,
             balance,
             id,
-            Objects.toString(counterparty, "-") + "  " + TextTable.escapeControls(memo))
+            Objects.toString(counterparty, "-") + "  " + Texts.escapeControls(memo))
         .stripTrailing();
   }
 
   /**
-   * Anyone who pays the wallet chooses the memo. A spreadsheet would evaluate one that looks like a
-   * formula or a number, so unless it starts with a letter it gets a leading apostrophe.
+   * Anyone who pays the wallet chooses the memo. One that a spreadsheet would evaluate, or that
+   * starts with an apostrophe, gets a leading apostrophe, so that a reader can always remove it.
    */
   String formatCsv() {
-    String text = TextTable.escapeControls(memo);
+    String text = Texts.escapeControls(memo);
     return CSV.format(
         sequence.value(),
         chainHeight.value(),
@@ -76,7 +77,7 @@ record HistoryRow(
         balance,
         id.toString(),
         Objects.toString(counterparty, ""),
-        STARTS_WITH_LETTER.matcher(text).lookingAt() ? text : "'" + text);
+        NEEDS_APOSTROPHE.matcher(text).lookingAt() ? "'" + text : text);
   }
 
   private String getTypeName() {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.NetworkOptions;
+import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFile;
-import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,7 @@ abstract class WalletSubcommand extends BaseCommand {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    KeyFile key = KeyFiles.readKeyFile(keyFile);
+    KeyFile key = Passphrases.readKeyFile(keyFile);
     Integer walletLedger = ledger != null ? ledger : key.ledger();
     if (walletLedger == null) {
       throw new CommandException(keyFile + " names no ledger. Add --ledger ID.");

@@ -13,26 +13,45 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.CsvTable;
 import org.tarnwell.cli.operator.CustomerFile.Customer;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Address;
 
 class CustomerFileTest {
-  private static final String FIRST = "1a".repeat(32);
-  private static final String SECOND = "2b".repeat(32);
+  private static final String FIRST = createKey(1);
+  private static final String SECOND = createKey(2);
+
+  private static String createKey(int number) {
+    byte[] seed = new byte[32];
+    seed[0] = (byte) number;
+    return Ed25519.SCHEME.deriveKeyPair(seed).getPublicKey().toString();
+  }
 
   private static List<Customer> parseTemplate(String template) throws IOException {
     return CustomerFile.parseCustomers(
-        "f.csv",
-        template
-            .replace("K1", FIRST)
-            .replace("K2", SECOND)
-            .replace("U1", FIRST.toUpperCase(Locale.ROOT)));
+        new CsvTable(
+            "f.csv",
+            template
+                .replace("A1", new Address(0, PublicKey.parseHex(FIRST)).toString())
+                .replace("A2", new Address(0, PublicKey.parseHex(SECOND)).toString())
+                .replace("K1", FIRST)
+                .replace("K2", SECOND)
+                .replace("U1", FIRST.toUpperCase(Locale.ROOT)),
+            CustomerFile.LAYOUT));
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "public_key,balance\nK1,100\nK2,0\n",
-        "public_key,balance\r\nK1,100\r\nK2,0",
+        "public_key,balance\r\nK1,100\r\nK2,0\r\n",
+        "address,balance\nA1,100\nA2,0\n",
+        "balance,address\n100,A1\n0,A2",
+        "address,balance,note\nA1,100,\"250\"\nA2,0\n",
+        "address,balance,number\nA1,100,250\nA2,0,1000\n",
+        "address;balance;note\nA1;100;250\nA2;0;\n",
         "\uFEFFpublic_key,balance\nK1,100\nK2,0\n",
         "\"Public Key\";\"Balance\"\n\"U1\";\"100\"\n\"K2\";\"0\"\n",
         "balance\tname\tpublic-key\n100\tA, B\tK1\n0\t\tK2\n",
@@ -61,6 +80,8 @@ class CustomerFileTest {
         "Total,100",
         ",100",
         "K20,100",
+        "0000000000000000000000000000000000000000000000000000000000000000,100",
+        "0200000000000000000000000000000000000000000000000000000000000000,100",
         "K2,\"100"
       })
   void namesTheLineOfAnInvalidRow(String row) {
@@ -82,6 +103,32 @@ class CustomerFileTest {
     assertThatThrownBy(() -> parseTemplate(template))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "public_key,balance,note\nK1,100,text\nK2,1,250\n",
+        "public_key,balance,note\nK1,100\nK2,12,50\n",
+        "public_key,balance,note\nK1,100,\nK2,1,250.00,\n",
+        "public_key,balance,note\n\nK2,1,250\n",
+        "public_key,balance\nK1,100\nK2,2050"
+      })
+  void refusesBalanceThatMayBeSplitOrCutOff(String template) {
+    assertThatThrownBy(() -> parseTemplate(template))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("f.csv:3: ");
+  }
+
+  @Test
+  void refusesEveryChangedCharacterOfAnAddress() {
+    String address = new Address(0, PublicKey.parseHex(FIRST)).toString();
+    for (int index = 0; index < address.length(); index++) {
+      StringBuilder mistyped = new StringBuilder(address);
+      mistyped.setCharAt(index, address.charAt(index) == 'q' ? 'p' : 'q');
+      assertThatThrownBy(() -> parseTemplate("address,balance\n" + mistyped + ",100\n"))
+          .hasMessageContaining("f.csv:2: ");
+    }
   }
 
   @Test

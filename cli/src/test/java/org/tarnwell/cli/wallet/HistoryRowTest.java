@@ -44,19 +44,19 @@ class HistoryRowTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", " =1", "＝1", "007", "'x"})
+  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", " =1", "＝1", "'x"})
   void memoThatSpreadsheetsEvaluateIsMarkedAsText(String memo) throws IOException {
     assertThat(readMemo(memo)).isEqualTo("'" + memo);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "rent, \"May\"", "été"})
+  @ValueSource(strings = {"", "rent, \"May\"", "été", "007", "2027-0042", "#17"})
   void ordinaryMemoIsUnchanged(String memo) throws IOException {
     assertThat(readMemo(memo)).isEqualTo(memo);
   }
 
   @Test
   void controlCharactersNeverReachTheTerminal() {
-    assertThat(createRow("a\033[2J\n\u202e").formatText()).endsWith("a\\u{1b}[2J\\u{a}\\u{202e}");
+    assertThat(createRow("a\033[2J\n\u202e").formatText()).endsWith("a\\u001b[2J\\u000a\\u202e");
   }
 }

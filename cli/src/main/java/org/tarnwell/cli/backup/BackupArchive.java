@@ -1,10 +1,11 @@
-package org.tarnwell.cli.operator;
+package org.tarnwell.cli.backup;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32;
@@ -17,17 +18,17 @@ import java.util.zip.ZipOutputStream;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
-import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.client.Texts;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.storage.DurableFiles;
 
-/** A backup: a ZIP file with a manifest, the operator's key and configuration, and its data. */
+/** A backup: a ZIP file with a manifest, a process's key and configuration, and its data. */
 final class BackupArchive {
-  private static final String MANIFEST_FILE = "backup.json";
+  static final String MANIFEST_FILE = "backup.json";
 
-  /** Identifies the owner of a backup. */
+  /** Identifies the owner of a backup. operatorKey is the key of the node, or of the chain. */
   record Manifest(int version, Hash networkId, PublicKey operatorKey, String createdAt) {
     static final int VERSION = 1;
 
@@ -91,12 +92,13 @@ final class BackupArchive {
         Path file = root.resolve(entry.getName()).normalize();
         if (!file.startsWith(root) || file.equals(root)) {
           throw new ZipException(
-              "entry=" + TextTable.escapeControls(entry.getName()) + " is outside the archive");
+              "entry=" + Texts.escapeControls(entry.getName()) + " is outside the archive");
         }
         Files.createDirectories(Objects.requireNonNull(file.getParent()));
         try (CheckedInputStream input =
             new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
           Files.copy(input, file);
+          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
           if (input.getChecksum().getValue() != entry.getCrc()) {
             throw new ZipException("entry=" + entry.getName() + " fails its checksum");
           }

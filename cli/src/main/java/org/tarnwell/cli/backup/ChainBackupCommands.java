@@ -1,0 +1,94 @@
+package org.tarnwell.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.tarnwell.cli.cluster.ClusterBuilder;
+import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.server.ChainConfig;
+import org.tarnwell.settlement.Genesis;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that back up and restore the chain. */
+public final class ChainBackupCommands {
+  private ChainBackupCommands() {}
+
+  abstract static class ChainSubcommand extends BaseCommand {
+    @Option(
+        names = "--config",
+        required = true,
+        paramLabel = "FILE",
+        description = "The chain's configuration file.")
+    Path configFile;
+
+    final ChainConfig readConfig() throws IOException {
+      return JsonFiles.readFile(ChainConfig.class, configFile, "the chain's configuration");
+    }
+
+    final Restoration.Owner readOwner() throws IOException {
+      ChainConfig config = readConfig();
+      return new Restoration.Owner(
+          JsonFiles.readFile(
+                  Genesis.class, configFile.resolveSibling(config.genesisFile()), "a genesis")
+              .networkId(),
+          configFile.resolveSibling(config.keyFile()),
+          configFile.resolveSibling(config.dataDirectory()));
+    }
+  }
+
+  /** {@code chain backup}. */
+  @Command(
+      name = "backup",
+      description =
+          "Write the key, configuration, genesis and blocks to one file. The chain may be running.")
+  public static final class BackupCommand extends ChainSubcommand {
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "FILE",
+        description = "The new backup. It contains the secret key.")
+    private Path archive;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Restoration.Owner owner = readOwner();
+      ChainConfig config = readConfig();
+      Map<String, Path> files =
+          Backups.listTlsFiles(configFile, config.tls(), config.certificateAuthorityFile());
+      files.put(ProcessFiles.CONFIG_FILE, configFile);
+      files.put(ClusterBuilder.GENESIS_FILE, configFile.resolveSibling(config.genesisFile()));
+      Backups.Written written =
+          Backups.writeBackup(
+              archive,
+              new Backups.Content(
+                  owner.networkId(),
+                  Map.of(ProcessFiles.KEY_FILE, owner.keyFile()),
+                  files,
+                  owner.dataDirectory()));
+      return printResult(written, written.formatText());
+    }
+  }
+
+  /** {@code chain restore}. */
+  @Command(
+      name = "restore",
+      description =
+          "Restore a backup for a stopped chain, or beside a --config that does not exist yet. The chain then fetches newer blocks from the nodes before it signs.")
+  public static final class RestoreCommand extends ChainSubcommand {
+    @Parameters(paramLabel = "BACKUP", description = "The backup.")
+    private Path archive;
+
+    @Override
+    public Integer call() throws IOException {
+      Restoration.Restored restored =
+          new Restoration(archive, Restoration.Kind.CHAIN, configFile)
+              .restoreBackup(Files.exists(configFile) ? readOwner() : null);
+      return printResult(restored, restored.formatText("tarnwell chain --config " + configFile));
+    }
+  }
+}

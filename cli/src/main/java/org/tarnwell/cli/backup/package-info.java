@@ -1,0 +1,2 @@
+/** Backups of a node's or the chain's directory, and their restoration. */
+package org.tarnwell.cli.backup;

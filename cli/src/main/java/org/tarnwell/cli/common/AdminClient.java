@@ -1,0 +1,72 @@
+package org.tarnwell.cli.common;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.admin.AdminEndpoint;
+import org.tarnwell.server.admin.AdminListeners;
+import org.tarnwell.server.admin.AdminStatus;
+
+/** Calls the administration API of the node or chain that runs in a data directory. */
+public final class AdminClient {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final AdminEndpoint endpoint;
+
+  private AdminClient(AdminEndpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  /** Returns null if no process runs in dataDirectory; then no port is contacted. */
+  public static @Nullable AdminClient findClient(Path dataDirectory) throws IOException {
+    AdminEndpoint endpoint = AdminEndpoint.findEndpoint(dataDirectory);
+    return endpoint == null ? null : new AdminClient(endpoint);
+  }
+
+  public AdminStatus getStatus() throws IOException, InterruptedException {
+    return Json.readValue(AdminStatus.class, sendRequest("GET", "/admin/v1/status"));
+  }
+
+  public void requestResignation(int ledger) throws IOException, InterruptedException {
+    sendRequest("POST", "/admin/v1/ledgers/" + ledger + "/resign");
+  }
+
+  /** Returns a consistent copy of the store inside dataDirectory. The caller deletes it. */
+  public Path createCheckpoint(Path dataDirectory) throws IOException, InterruptedException {
+    String body = sendRequest("POST", "/admin/v1/checkpoints");
+    return AdminEndpoint.resolveCheckpoint(
+        dataDirectory, Json.readValue(AdminListeners.Checkpoint.class, body).directory());
+  }
+
+  private String sendRequest(String method, String path) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(endpoint.url() + path))
+            .header("Authorization", "Bearer " + endpoint.token())
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .timeout(TIMEOUT)
+            .build();
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build()) {
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() / 100 != 2) {
+        throw new CommandException(
+            "%s answered status=%d: %s"
+                .formatted(request.uri(), response.statusCode(), response.body().strip()));
+      }
+      return response.body();
+    } catch (ConnectException stopping) {
+      throw new CommandException(
+          "the process is starting or stopping. Repeat the command.", stopping);
+    }
+  }
+}

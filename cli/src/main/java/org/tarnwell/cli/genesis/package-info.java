@@ -1,0 +1,2 @@
+/** Writes the files of a new network on named hosts. */
+package org.tarnwell.cli.genesis;
