@@ -49,7 +49,10 @@ public record Overview(
   public record BlockUsage(
       long height, long timestampMs, int takeovers, int rotations, int anchors, int others) {}
 
-  /** The takeover of one epoch. It is in progress until it has a WINNER event. */
+  /**
+   * A freeze or change of operator that began in epoch. It is in progress until it has a WINNER
+   * event.
+   */
   public record Timeline(int ledger, int epoch, int operator, List<Event> events) {}
 
   /**

@@ -16,9 +16,10 @@ import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.server.chain.Overview.BlockUsage;
 import org.tarnwell.server.chain.Overview.Event;
 import org.tarnwell.server.chain.Overview.History;
@@ -54,29 +55,47 @@ final class OverviewIndex {
   void addBlock(Block block, ChainRecords chain) {
     addTransactions(block, chain);
     for (TakeoverOutcome outcome : block.outcomes()) {
-      appendEvent(
-          timeline -> timeline.ledger() == outcome.base().ledger(),
-          createEvent(block, Event.Kind.LOTTERY, outcome.ranking(), outcome.verdict(), 0));
-    }
-    for (LedgerRecord ledger : block.ledgers()) {
-      EpochRecord current =
-          Objects.requireNonNull(chain.findEpoch(ledger.id(), ledger.currentEpoch()));
-      appendEvent(
-          timeline ->
-              timeline.ledger() == ledger.id()
-                  && timeline.epoch() < current.epoch()
-                  && timeline.events().stream()
-                      .noneMatch(event -> event.kind() == Event.Kind.WINNER),
-          createEvent(block, Event.Kind.WINNER, List.of(current.operator()), null, 0));
-      // The successor of a handover can be frozen without any report.
-      if (current.state() == EpochRecord.State.FROZEN) {
-        openTimeline(current);
+      if (!outcome.ranking().isEmpty()) {
+        addLottery(block, outcome.base().ledger(), outcome.ranking(), outcome.verdict());
       }
     }
+    block.ledgers().forEach(ledger -> addLedger(block, chain, ledger));
     addStakeEvents(block);
     dropOldest(blocks, MAX_BLOCKS);
     dropOldest(takeovers, MAX_TAKEOVERS);
     dropOldest(evidence, MAX_TAKEOVERS);
+  }
+
+  /** A timeline begins with a freeze or a vacancy, and ends with an epoch that has neither. */
+  private void addLedger(Block block, ChainRecords chain, LedgerRecord ledger) {
+    EpochRecord current =
+        Objects.requireNonNull(chain.findEpoch(ledger.id(), ledger.currentEpoch()));
+    Vacancy vacancy = ledger.vacancy();
+    appendEvent(
+        matchOpen(ledger.id())
+            .and(
+                timeline ->
+                    timeline.epoch() < current.epoch()
+                        && (vacancy == null || timeline.operator() != current.operator())),
+        createEvent(block, Event.Kind.WINNER, List.of(current.operator()), null, 0));
+    if (vacancy != null || current.state() == EpochRecord.State.FROZEN) {
+      openTimeline(current);
+    }
+    if (vacancy != null && !vacancy.ranking().isEmpty()) {
+      Verdict verdict =
+          switch (vacancy.cause()) {
+            case RESIGNATION -> Verdict.BLAMELESS;
+            case SILENCE, CENSORSHIP -> Verdict.UNRESPONSIVE;
+            case FRAUD -> Verdict.FRAUD;
+          };
+      addLottery(block, ledger.id(), vacancy.ranking(), verdict);
+    }
+  }
+
+  private void addLottery(Block block, int ledger, List<Integer> ranking, Verdict verdict) {
+    appendEvent(
+        matchOpen(ledger).and(timeline -> !hasEvent(timeline, Event.Kind.LOTTERY)),
+        createEvent(block, Event.Kind.LOTTERY, ranking, verdict, 0));
   }
 
   private void addTransactions(Block block, ChainRecords chain) {
@@ -89,18 +108,20 @@ final class OverviewIndex {
             evidence.add(
                 createEvent(
                     block, Event.Kind.EQUIVOCATION, List.of(fraud.first().signer()), null, 0));
-        case Transaction.InvalidUpdate fraud -> {
-          UpdateId update = fraud.verdict().invalidUpdate();
-          EpochRecord epoch = chain.findEpoch(update.ledger(), update.epoch());
-          if (epoch != null) {
+        case Transaction.InvalidUpdate fraud ->
             evidence.add(
-                createEvent(block, Event.Kind.INVALID_UPDATE, List.of(epoch.operator()), null, 0));
-          }
-        }
+                createEvent(
+                    block,
+                    Event.Kind.INVALID_UPDATE,
+                    fraud.attestations().stream()
+                        .map(SignedAttestation::signer)
+                        .distinct()
+                        .toList(),
+                    null,
+                    0));
         case Transaction.Freeze freeze -> addReports(block, chain, freeze.reports());
-        case Transaction.Claim claim -> addReports(block, chain, claim.reports());
-
-        case Transaction.Succeed _,
+        case Transaction.Claim _,
+            Transaction.Succeed _,
             Transaction.Redeem _,
             Transaction.Accuse _,
             Transaction.Reveal _ -> {}
@@ -150,8 +171,7 @@ final class OverviewIndex {
               .toList();
       if (!members.isEmpty()) {
         appendEvent(
-            matchEpoch(epoch.ledger(), epoch.epoch()),
-            createEvent(block, Event.Kind.REPORTS, members, verdict, 0));
+            matchOpen(epoch.ledger()), createEvent(block, Event.Kind.REPORTS, members, verdict, 0));
       }
     }
   }
@@ -168,14 +188,14 @@ final class OverviewIndex {
           };
       if (kind != null) {
         appendEvent(
-            matchEpoch(stake.ledger(), stake.epoch()),
+            timeline -> timeline.ledger() == stake.ledger() && timeline.epoch() <= stake.epoch(),
             createEvent(block, kind, List.of(stake.operator()), null, stake.amount()));
       }
     }
   }
 
   private void openTimeline(EpochRecord epoch) {
-    if (takeovers.stream().noneMatch(matchEpoch(epoch.ledger(), epoch.epoch()))) {
+    if (takeovers.stream().noneMatch(matchOpen(epoch.ledger()))) {
       List<Event> events =
           evidence.stream()
               .filter(event -> event.operators().contains(epoch.operator()))
@@ -198,8 +218,12 @@ final class OverviewIndex {
     }
   }
 
-  private static Predicate<Timeline> matchEpoch(int ledger, int epoch) {
-    return timeline -> timeline.ledger() == ledger && timeline.epoch() == epoch;
+  private static Predicate<Timeline> matchOpen(int ledger) {
+    return timeline -> timeline.ledger() == ledger && !hasEvent(timeline, Event.Kind.WINNER);
+  }
+
+  private static boolean hasEvent(Timeline timeline, Event.Kind kind) {
+    return timeline.events().stream().anyMatch(event -> event.kind() == kind);
   }
 
   private static Event createEvent(

@@ -15,6 +15,7 @@ import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
@@ -77,6 +78,27 @@ class OverviewIndexTest implements ChainReader {
   }
 
   @Test
+  void followsAVacancyThroughAFreezeUntilTheOperatorChanges() {
+    Vacancy unranked =
+        new Vacancy(Vacancy.Cause.SILENCE, 1, 1, List.of(), 0, List.of(), List.of(), -1);
+    Vacancy ranked =
+        new Vacancy(Vacancy.Cause.SILENCE, 1, 1, List.of(), 3, List.of(2, 3), List.of(), -1);
+    addBlock(
+        List.of(),
+        List.of(createLedger(1, unranked)),
+        List.of(),
+        List.of(new StakeEvent(0, 1, 1, StakeEvent.Kind.SEIZED, 50)));
+    addBlock(List.of(), List.of(createLedger(1, ranked)), List.of(), List.of());
+    addBlock(List.of(createFreeze(0)), List.of(createLedger(101, ranked)), List.of(), List.of());
+    addBlock(List.of(), List.of(createLedger(102)), List.of(), List.of());
+
+    assertThat(index.getHistory().takeovers())
+        .flatMap(Overview.Timeline::events)
+        .map(event -> event.height() + " " + event.kind() + " " + event.operators())
+        .containsExactly("1 STAKE_SEIZED [1]", "2 LOTTERY [2, 3]", "3 REPORTS [3]", "4 WINNER [2]");
+  }
+
+  @Test
   void keepsOnlyTheNewestBlocksAndTakeovers() {
     for (int ledger = 0; ledger < 250; ledger++) {
       addBlock(List.of(createFreeze(ledger)), List.of(), List.of(), List.of());
@@ -126,17 +148,34 @@ class OverviewIndexTest implements ChainReader {
   }
 
   private static LedgerRecord createLedger(int currentEpoch) {
-    return new LedgerRecord(
-        0, 1, 0, 3, 1, currentEpoch, 0, currentEpoch + 1, 50, new Vault(0, 0, 0, 0, 0), null);
+    return createLedger(currentEpoch, null);
   }
 
-  /** The operator of each epoch has the epoch's number as its id. */
+  private static LedgerRecord createLedger(int currentEpoch, @Nullable Vacancy vacancy) {
+    return new LedgerRecord(
+        0,
+        1,
+        0,
+        3,
+        1,
+        currentEpoch,
+        0,
+        currentEpoch + 1,
+        50,
+        new Vault(0, 0, 0, 0, 0),
+        null,
+        vacancy,
+        List.of(),
+        List.of());
+  }
+
+  /** The operator of each epoch has the epoch's number modulo 100 as its id. */
   @Override
   public EpochRecord findEpoch(int ledger, int epoch) {
     return new EpochRecord(
         ledger,
         epoch,
-        epoch,
+        epoch % 100,
         KEY,
         List.of(),
         EpochRecord.State.ACTIVE,
