@@ -1,63 +1,117 @@
 // The binary form of docs/encoding.md. The SDK only hashes it, so there is no decoder.
-import { hex, utf8 } from "@scure/base";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { FormatError } from "./errors.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
 
-function formatInteger(value: number | bigint, byteCount: number): string {
-  return BigInt.asUintN(byteCount * 8, BigInt(value))
-    .toString(16)
-    .padStart(byteCount * 2, "0");
-}
+const HEX_BYTE_COUNTS: Record<string, number> = { hash: 32, public_key: 32, signature: 64 };
+const textEncoder = new TextEncoder();
 
-function encodeToHex(type: string, value: unknown): string {
-  if (type.endsWith("?")) {
-    return value === undefined ? "00" : `01${encodeToHex(type.slice(0, -1), value)}`;
+/** Refuses a value outside its type: truncating it would give two values the same hash. */
+class BinaryWriter {
+  #bytes = new Uint8Array(512);
+  #view = new DataView(this.#bytes.buffer);
+  #length = 0;
+
+  getBytes(): Uint8Array {
+    return this.#bytes.subarray(0, this.#length);
   }
-  if (type.endsWith("[]")) {
-    const items = (value as unknown[]).map((item) => encodeToHex(type.slice(0, -2), item));
-    return formatInteger(items.length, 4) + items.join("");
-  }
-  const text = value as string;
-  switch (type) {
-    case "boolean":
-      return value ? "01" : "00";
-    case "int":
-      return formatInteger(value as number, 4);
-    case "long":
-      return formatInteger(value as bigint, 8);
-    case "uuid":
-      return text.replaceAll("-", "");
-    case "string":
-      return encodeToHex("bytes", hex.encode(utf8.decode(text)));
-    case "bytes":
-      return formatInteger(text.length / 2, 4) + text;
-    case "hash":
-    case "public_key":
-    case "signature":
-      return text;
-    case "Address": {
-      const { ledger, key } = parseAddress(text);
-      return formatInteger(ledger, 4) + key;
+
+  writeValue(type: string, value: unknown): void {
+    if (type.endsWith("?")) {
+      this.#writeByte(value === undefined ? 0 : 1);
+      if (value !== undefined) this.writeValue(type.slice(0, -1), value);
+    } else if (type.endsWith("[]")) {
+      requireType(Array.isArray(value), type);
+      this.writeValue("int", value.length);
+      for (const item of value) this.writeValue(type.slice(0, -2), item);
+    } else if (type === "boolean") {
+      requireType(typeof value === "boolean", type);
+      this.#writeByte(Number(value));
+    } else if (type === "int") {
+      requireType(typeof value === "number" && value === (value | 0), type);
+      const offset = this.#reserveBytes(4);
+      this.#view.setInt32(offset, value);
+    } else if (type === "long") {
+      requireType(typeof value === "bigint" && value === BigInt.asIntN(64, value), type);
+      const offset = this.#reserveBytes(8);
+      this.#view.setBigInt64(offset, value);
+    } else if (typeof value === "string") {
+      this.#writeText(type, value);
+    } else {
+      requireType(typeof value === "object" && value !== null, type);
+      this.#writeRecord(type, value as Record<string, unknown>);
     }
   }
-  const definition = DEFINITIONS[type as keyof Schema];
-  if ("constants" in definition) return formatInteger(definition.constants.indexOf(text), 1);
-  const record = value as Record<string, unknown>;
-  if ("fields" in definition) {
-    return definition.fields
-      .map(([property, , fieldType]) => encodeToHex(fieldType, record[property]))
-      .join("");
+
+  #writeText(type: string, text: string): void {
+    if (type === "Address") {
+      const { ledger, key } = parseAddress(text);
+      this.writeValue("int", ledger);
+      this.#writeText("public_key", key);
+    } else if (type === "string" || type === "bytes") {
+      requireType(text.isWellFormed(), type);
+      const bytes = type === "string" ? textEncoder.encode(text) : hexToBytes(text);
+      this.writeValue("int", bytes.length);
+      this.#writeBytes(bytes);
+    } else if (type === "uuid" || type in HEX_BYTE_COUNTS) {
+      const bytes = hexToBytes(type === "uuid" ? text.replaceAll("-", "") : text);
+      requireType(bytes.length === (HEX_BYTE_COUNTS[type] ?? 16), type);
+      this.#writeBytes(bytes);
+    } else {
+      const definition = DEFINITIONS[type as keyof Schema];
+      requireType("constants" in definition && definition.constants.includes(text), type);
+      this.#writeByte(definition.constants.indexOf(text));
+    }
   }
-  const variant = definition.variants.find(([, kind]) => kind === record.kind);
-  if (!variant) throw new FormatError(`kind=${record.kind} is not a variant of ${type}`);
-  return formatInteger(variant[0], 1) + encodeToHex(variant[2], record);
+
+  #writeRecord(type: string, record: Record<string, unknown>): void {
+    const definition = DEFINITIONS[type as keyof Schema];
+    requireType(definition && !("constants" in definition), type);
+    if ("variants" in definition) {
+      const variant = definition.variants.find(([, kind]) => kind === record.kind);
+      requireType(variant !== undefined, type);
+      this.#writeByte(variant[0]);
+      this.#writeRecord(variant[2], record);
+      return;
+    }
+    for (const [property, , fieldType] of definition.fields)
+      this.writeValue(fieldType, record[property]);
+  }
+
+  #writeByte(value: number): void {
+    const offset = this.#reserveBytes(1);
+    this.#bytes[offset] = value;
+  }
+
+  #writeBytes(bytes: Uint8Array): void {
+    const offset = this.#reserveBytes(bytes.length);
+    this.#bytes.set(bytes, offset);
+  }
+
+  /** Returns the offset of the reserved bytes. It may replace #bytes and #view. */
+  #reserveBytes(byteCount: number): number {
+    const offset = this.#length;
+    this.#length += byteCount;
+    if (this.#length > this.#bytes.length) {
+      const grownBytes = new Uint8Array(this.#length * 2);
+      grownBytes.set(this.#bytes);
+      this.#bytes = grownBytes;
+      this.#view = new DataView(grownBytes.buffer);
+    }
+    return offset;
+  }
 }
 
-/** `value` must be canonical: a result of parseJson, decodeJson or normalizeRecord. */
+function requireType(condition: boolean, type: string): asserts condition {
+  if (!condition) throw new FormatError(`value is outside the range of type=${type}`);
+}
+
 export function encodeBinary<Name extends keyof Schema>(
   name: Name,
   value: Schema[Name],
 ): Uint8Array {
-  return hex.decode(encodeToHex(name, value));
+  const writer = new BinaryWriter();
+  writer.writeValue(name, value);
+  return writer.getBytes();
 }

@@ -1,5 +1,17 @@
 import type { ProblemCode } from "./schema.generated.js";
 
+const MAX_QUOTED_CHARACTERS = 512;
+
+/** Makes untrusted text safe for a terminal or a log. */
+export function escapeText(text: string): string {
+  return text
+    .slice(0, MAX_QUOTED_CHARACTERS)
+    .replace(
+      /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
+      (match) => `\\u{${match.codePointAt(0)?.toString(16)}}`,
+    );
+}
+
 /** Input that does not match its documented format. */
 export class FormatError extends Error {
   override name = "FormatError";
@@ -19,12 +31,18 @@ export class ConflictError extends Error {
 export class ProblemError extends Error {
   override name = "ProblemError";
 
+  readonly retryAfterMs: number;
+  /** With not_operator, the unsigned URL of the node that leads. */
+  readonly operatorUrl?: string;
+
   constructor(
     readonly code: ProblemCode,
     detail: string,
-    readonly retryAfterMs = 0,
+    { retryAfterMs = 0, operatorUrl }: { retryAfterMs?: number; operatorUrl?: string } = {},
   ) {
-    super(`${code}: ${detail}`);
+    super(`${code}: ${escapeText(detail)}`);
+    this.retryAfterMs = retryAfterMs;
+    this.operatorUrl = operatorUrl;
   }
 }
 

@@ -1,7 +1,8 @@
 // The JSON form of docs/encoding.md. Decoded values are canonical (lowercase hex, UUIDs and
 // addresses), so === compares them.
 import { parseAddress } from "./address.js";
-import { FormatError } from "./errors.js";
+import { escapeText, FormatError } from "./errors.js";
+import { parseJsonText } from "./json-text.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
 
 type JsonObject = Record<string, unknown>;
@@ -71,7 +72,7 @@ function decodeValue(type: string, json: unknown, pointer: string): unknown {
   }
   for (const property of Object.keys(json)) {
     if (!definition.fields.some((field) => field[1] === property)) {
-      refuseValue(`${pointer}/${property.slice(0, 64)}`, `a property of ${type}`);
+      refuseValue(`${pointer}/${escapeText(property)}`, `a property of ${type}`);
     }
   }
   const record: JsonObject = {};
@@ -118,15 +119,6 @@ export function decodeJson<Name extends keyof Schema>(name: Name, json: unknown)
 /** Returns the canonical form of a public key in hexadecimal. */
 export function parsePublicKey(text: string): string {
   return decodeValue("public_key", text, "") as string;
-}
-
-export function parseJsonText(text: string): unknown {
-  try {
-    return JSON.parse(text);
-  } catch {
-    // The parser's message quotes its input, which may be a private key.
-    throw new FormatError("text is not valid JSON");
-  }
 }
 
 export function parseJson<Name extends keyof Schema>(name: Name, text: string): Schema[Name] {

@@ -2,7 +2,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { formatAddress } from "./address.js";
 import { FormatError } from "./errors.js";
-import { parseJsonText } from "./json.js";
+import { parseJsonText } from "./json-text.js";
 import { derivePublicKey } from "./signatures.js";
 
 const KEY_FILE_VERSION = 1;

@@ -2,7 +2,7 @@ import { CallDispatcher } from "./call-dispatcher.js";
 import { ChainClient } from "./chain-client.js";
 import { FormatError } from "./errors.js";
 import { HttpTransport } from "./http.js";
-import { parseJson } from "./json.js";
+import { normalizeRecord, parseJson } from "./json.js";
 import type { Header, NetworkDescriptor, Receipt } from "./schema.generated.js";
 import { runWithTimeout } from "./timeouts.js";
 import { getProvenHeader, ProofVerifier, type VerifiedPayment } from "./verification.js";
@@ -50,7 +50,7 @@ export class NetworkClient {
     this.verifier = new ProofVerifier(networkId, (ledger, epoch) =>
       this.chain.findEpoch(ledger, epoch),
     );
-    this.dispatcher = new CallDispatcher(this.chain, transport, blockIntervalMs);
+    this.dispatcher = new CallDispatcher(this.chain, transport, network);
   }
 
   /** `text` is the content of network.json. */
@@ -59,7 +59,9 @@ export class NetworkClient {
   }
 
   /** Verifies a receipt from someone else. Throws VerificationError unless it proves debit and credit. */
-  async verifyReceipt(receipt: Receipt): Promise<VerifiedPayment> {
+  async verifyReceipt(untrustedReceipt: Receipt): Promise<VerifiedPayment> {
+    // The copy is canonical, and the caller cannot change it between the checks.
+    const receipt = normalizeRecord("Receipt", untrustedReceipt);
     // A cached epoch may have ended since, which voids certificates past its end.
     await Promise.all(
       [receipt.debit, receipt.credit].map(({ header }) =>

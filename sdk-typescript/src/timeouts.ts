@@ -6,7 +6,10 @@ const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
  * Returns a function that removes the callback. All callbacks share one listener, because Node.js
  * prints a leak warning at 11 listeners, and an escalated call has up to 16 attempts in flight.
  */
-function addAbortCallback(signal: AbortSignal | undefined, callback: () => void): () => void {
+export function addAbortCallback(
+  signal: AbortSignal | undefined,
+  callback: () => void,
+): () => void {
   if (!signal) return () => {};
   const callbacks = abortCallbacks.get(signal) ?? new Set();
   if (!abortCallbacks.has(signal)) {

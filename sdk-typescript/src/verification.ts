@@ -37,6 +37,7 @@ export interface VerifiedPayment {
 export const RECEIPT_VERSION = 1;
 /** As `after` of a read, selects the newest entries. */
 export const NEWEST_ENTRIES = -1n;
+const MAX_CACHED_SIGNATURES = 8192;
 const OUTCOME_TYPES: EntryType[] = ["open", "debit", "withdrawal", "liquidity_release"];
 
 /** A credit carries an id that its sender chose, so it is never the outcome of a request. */
@@ -112,6 +113,9 @@ export function getDebit({ result }: ResultProof): WalletEntry & { counterparty:
 }
 
 export class ProofVerifier {
+  /** Only signatures are cached, because an epoch's record can change. */
+  readonly #validSignatures = new Set<string>();
+
   constructor(
     private readonly networkId: string,
     private readonly findEpoch: EpochSource,
@@ -149,11 +153,20 @@ export class ProofVerifier {
       requireProof(
         seat &&
           signer > previousSigner &&
-          isValidSignature(seat.key, this.networkId, attestationHash, signature),
+          this.#isValidAttestation(seat.key, attestationHash, signature),
         `certificate at ${position} has an invalid co-signature from signer=${signer}`,
       );
       previousSigner = signer;
     }
+  }
+
+  #isValidAttestation(key: string, attestationHash: string, signature: string): boolean {
+    const cacheKey = key + attestationHash + signature;
+    if (this.#validSignatures.has(cacheKey)) return true;
+    if (!isValidSignature(key, this.networkId, attestationHash, signature)) return false;
+    if (this.#validSignatures.size >= MAX_CACHED_SIGNATURES) this.#validSignatures.clear();
+    this.#validSignatures.add(cacheKey);
+    return true;
   }
 
   /** Returns the proven header. */

@@ -1,0 +1,57 @@
+import type { BatchSender } from "./batch-sender.js";
+import type { ChainClient } from "./chain-client.js";
+import { LeaderTracker } from "./leader-tracker.js";
+import type { Call, ChainFact_Route } from "./schema.generated.js";
+
+/** Per call kind. Escalation multiplies the load by the quorum size. */
+const MAX_ESCALATED_CALLS = 64;
+
+/** The participants of one ledger that may be contacted, and the state that its calls share. */
+export class LedgerRouter {
+  readonly tracker = new LeaderTracker();
+  /** By operator id, for the current and the pending epoch. */
+  nodes = new Map<number, BatchSender>();
+  #route?: ChainFact_Route;
+  readonly #escalatedCallCounts = new Map<Call["kind"], number>();
+
+  constructor(
+    readonly ledger: number,
+    readonly chain: ChainClient,
+    /** Returns undefined for a URL that must not be contacted. */
+    private readonly findSender: (apiUrl: string) => BatchSender | undefined,
+  ) {}
+
+  /** Returns the cached route, and refreshes it in the background if it is older than maxAgeMs. */
+  findRoute(maxAgeMs?: number): ChainFact_Route | undefined {
+    const route = this.chain.getCachedRoute(this.ledger, maxAgeMs);
+    if (!route || route === this.#route) return route;
+    this.#route = route;
+    this.nodes = new Map();
+    for (const { operator, members } of route.epochs) {
+      for (const id of [operator, ...members.map((seat) => seat.operator)]) {
+        const record = route.operators.find((candidate) => candidate.id === id);
+        const sender = record && this.findSender(record.apiUrl);
+        if (sender) this.nodes.set(id, sender);
+      }
+    }
+    const current = route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch);
+    this.tracker.setParticipants([...this.nodes.keys()], current?.operator ?? -1);
+    return route;
+  }
+
+  /** A problem's operatorUrl is unsigned, so it only selects among the route's participants. */
+  findParticipant(apiUrl: string | undefined): number | undefined {
+    return this.#route?.operators.find((node) => node.apiUrl === apiUrl && this.nodes.has(node.id))
+      ?.id;
+  }
+
+  acquireEscalationSlot(kind: Call["kind"]): boolean {
+    const callCount = this.#escalatedCallCounts.get(kind) ?? 0;
+    if (callCount < MAX_ESCALATED_CALLS) this.#escalatedCallCounts.set(kind, callCount + 1);
+    return callCount < MAX_ESCALATED_CALLS;
+  }
+
+  releaseEscalationSlot(kind: Call["kind"]): void {
+    this.#escalatedCallCounts.set(kind, (this.#escalatedCallCounts.get(kind) ?? 1) - 1);
+  }
+}

@@ -1,0 +1,257 @@
+// Retries, follows the leader and escalates (docs/client.md, "Sending a call").
+import {
+  FormatError,
+  hasProblemCode,
+  ProblemError,
+  TimeoutError,
+  VerificationError,
+} from "./errors.js";
+import type { LedgerRouter } from "./ledger-router.js";
+import type { Answer, Call, ChainFact_Route } from "./schema.generated.js";
+import { addAbortCallback } from "./timeouts.js";
+
+const INITIAL_BACKOFF_MS = 10;
+/** While the leader is in doubt. It bounds the delay that polling adds to a failover. */
+const ROUTING_RETRY_MS = 150;
+/** Enough to leave a dead leader, and to follow another participant's redirect. */
+const IMMEDIATE_RETRY_COUNT = 2;
+
+export type AnswerOf<Kind extends Answer["kind"]> = Extract<Answer, { kind: Kind }>;
+
+export interface CallSpecification<Kind extends Answer["kind"]> {
+  ledger: number;
+  call: Call;
+  answerKind: Kind;
+  verifyAnswer(answer: AnswerOf<Kind>): Promise<void>;
+  /** Ends the call with not_found once a majority of the current members answers so. */
+  acceptsNotFound?: boolean;
+  onFailure?(error: unknown): void;
+}
+
+export async function verifyAnswer<Kind extends Answer["kind"]>(
+  specification: CallSpecification<Kind>,
+  result: Answer | Error,
+): Promise<AnswerOf<Kind>> {
+  if (result instanceof Error) throw result;
+  if (result.kind !== specification.answerKind) {
+    throw new VerificationError(
+      `answer has kind=${result.kind}, expected ${specification.answerKind}`,
+    );
+  }
+  await specification.verifyAnswer(result as AnswerOf<Kind>);
+  return result as AnswerOf<Kind>;
+}
+
+/** Tells the tracker what a failed attempt reveals. Returns whether it concerned the routing. */
+export function recordRoutingFailure(
+  router: LedgerRouter,
+  participant: number,
+  error: unknown,
+): boolean {
+  if (error instanceof ProblemError && !hasProblemCode(error, "not_operator", "unavailable"))
+    return false;
+  const leader = router.findParticipant(
+    hasProblemCode(error, "not_operator") ? error.operatorUrl : undefined,
+  );
+  if (leader === undefined || leader === participant) router.tracker.recordFailure(participant);
+  else router.tracker.recordRedirect(participant, leader);
+  return true;
+}
+
+/** One call, resent until an answer verifies. Each node has at most one direct attempt of it open. */
+export class PendingCall<Kind extends Answer["kind"]> {
+  readonly result: Promise<AnswerOf<Kind>>;
+  #resolve!: (answer: AnswerOf<Kind>) => void;
+  #reject!: (error: unknown) => void;
+  readonly #startedAtMs = performance.now();
+  /** The cancel functions of the open attempts, by participant. */
+  readonly #directAttempts = new Map<number, () => void>();
+  readonly #escalatedAttempts = new Map<number, () => void>();
+  readonly #escalationRetryAtMs = new Map<number, number>();
+  readonly #escalationFailures = new Map<number, unknown>();
+  readonly #removeAbortCallback: () => void;
+  #timer?: ReturnType<typeof setTimeout>;
+  #isFinished = false;
+  #isEscalated = false;
+  #lastFailure: unknown;
+  #failureCount = 0;
+  #retryAtMs = 0;
+  #probeAtMs = Number.POSITIVE_INFINITY;
+  #escalationDelayMs: number;
+
+  constructor(
+    private readonly specification: CallSpecification<Kind>,
+    private readonly router: LedgerRouter,
+    private readonly blockIntervalMs: number,
+    signal: AbortSignal,
+  ) {
+    this.result = new Promise((resolve, reject) => {
+      this.#resolve = resolve;
+      this.#reject = reject;
+    });
+    this.#escalationDelayMs = Math.max(
+      blockIntervalMs / 5,
+      Math.min(blockIntervalMs, 4 * router.tracker.latencyMs),
+    );
+    this.#removeAbortCallback = addAbortCallback(signal, () => {
+      if (signal.reason instanceof TimeoutError) signal.reason.cause ??= this.#lastFailure;
+      this.#failCall(signal.reason);
+    });
+    router.tracker.listeners.add(this.#handleLeaderChange);
+    this.#advanceCall();
+  }
+
+  readonly #handleLeaderChange = (isConfirmed: boolean) => {
+    if (isConfirmed && !hasProblemCode(this.#lastFailure, "overloaded")) this.#retryAtMs = 0;
+    // The attempt that caused the change must first be recorded as finished.
+    queueMicrotask(() => this.#advanceCall());
+  };
+
+  #advanceCall(): void {
+    if (this.#isFinished) return;
+    const { router } = this;
+    const { tracker, chain } = router;
+    const nowMs = performance.now();
+    const escalateAtMs = this.#startedAtMs + this.#escalationDelayMs;
+    const isTroubled = this.#lastFailure !== undefined || nowMs >= escalateAtMs;
+    const route = router.findRoute(isTroubled ? chain.pollIntervalMs : undefined);
+    const wakeUpTimesMs = [escalateAtMs, nowMs + chain.pollIntervalMs];
+    if (!route) {
+      this.#fetchRoute();
+    } else if (tracker.leader === undefined) {
+      this.#lastFailure = new Error(
+        `ledger=${router.ledger} has no participant with an allowed api_url`,
+      );
+    } else {
+      if (nowMs >= this.#retryAtMs && !this.#directAttempts.has(tracker.leader)) {
+        this.#startAttempt(tracker.leader, false);
+        this.#probeAtMs = nowMs + tracker.probeDelayMs;
+      } else if (nowMs >= this.#probeAtMs && this.#directAttempts.has(tracker.leader)) {
+        const participant = tracker.takeProbeTarget((id) => !this.#directAttempts.has(id));
+        if (participant !== undefined) this.#startAttempt(participant, false);
+        this.#probeAtMs = nowMs + ROUTING_RETRY_MS;
+      }
+      wakeUpTimesMs.push(this.#retryAtMs, this.#probeAtMs);
+      if (nowMs >= escalateAtMs) this.#escalateCall(route, nowMs);
+    }
+    clearTimeout(this.#timer);
+    const wakeUpAtMs = Math.min(...wakeUpTimesMs.filter((timeMs) => timeMs > nowMs));
+    this.#timer = setTimeout(() => this.#advanceCall(), Math.ceil(wakeUpAtMs - nowMs));
+  }
+
+  #fetchRoute(): void {
+    this.router.chain.fetchRoute(this.router.ledger).then(
+      () => this.#advanceCall(),
+      (error) => {
+        this.#lastFailure = error;
+        // The chain has no such ledger, or the descriptor belongs to another network.
+        if (hasProblemCode(error, "not_found") || error instanceof VerificationError)
+          this.#failCall(error);
+      },
+    );
+  }
+
+  #escalateCall(route: ChainFact_Route, nowMs: number): void {
+    const { kind } = this.specification.call;
+    this.#isEscalated ||= this.router.acquireEscalationSlot(kind);
+    if (!this.#isEscalated) return;
+    for (const { members, state } of route.epochs) {
+      if (kind === "read" && state === "frozen") continue;
+      for (const { operator } of members) {
+        const isDue = nowMs >= (this.#escalationRetryAtMs.get(operator) ?? 0);
+        if (isDue && !this.#escalatedAttempts.has(operator)) this.#startAttempt(operator, true);
+      }
+    }
+  }
+
+  #startAttempt(participant: number, escalate: boolean): void {
+    const { specification, router } = this;
+    const { ledger, call } = specification;
+    const attempts = escalate ? this.#escalatedAttempts : this.#directAttempts;
+    const sentAtMs = performance.now();
+    const handleResult = async (result: Answer | Error) => {
+      const latencyMs = performance.now() - sentAtMs;
+      try {
+        const answer = await verifyAnswer(specification, result);
+        this.#finishCall();
+        if (!escalate) router.tracker.recordAnswer(participant, latencyMs);
+        this.#resolve(answer);
+      } catch (error) {
+        if (this.#isFinished) return;
+        attempts.delete(participant);
+        if (escalate) this.#recordEscalationFailure(participant, error);
+        else this.#recordDirectFailure(participant, error);
+        specification.onFailure?.(error);
+        this.#advanceCall();
+      }
+    };
+    const sender = router.nodes.get(participant);
+    if (sender)
+      attempts.set(participant, sender.sendCall({ ledger, escalate, call }, handleResult));
+  }
+
+  #recordDirectFailure(participant: number, error: unknown): void {
+    const { router, blockIntervalMs } = this;
+    const { tracker, chain } = router;
+    const isInvalid = error instanceof VerificationError || error instanceof FormatError;
+    const isRefusal = hasProblemCode(error, "overloaded", "destination_unavailable");
+    if (isInvalid || (hasProblemCode(error, "not_found") && this.specification.acceptsNotFound))
+      this.#escalationDelayMs = 0;
+    else if (isRefusal && this.#escalationDelayMs > 0) this.#escalationDelayMs = blockIntervalMs;
+    // A redirect is the least informative cause of a timeout.
+    if (!hasProblemCode(error, "not_operator")) this.#lastFailure = error;
+    this.#lastFailure ??= error;
+    const isRouting = recordRoutingFailure(router, participant, error);
+    // A failed probe delays nothing while the leader's attempt is open.
+    if (this.#directAttempts.has(tracker.leader ?? -1)) return;
+    this.#failureCount++;
+    if (isRouting && this.#failureCount <= IMMEDIATE_RETRY_COUNT) return;
+    // The backoff grows with the number of calls, so that an outage does not multiply the load.
+    const callCount = tracker.listeners.size;
+    const backoffMs = Math.min(
+      Math.max(INITIAL_BACKOFF_MS, callCount / 50) * 2 ** (this.#failureCount - 1),
+      Math.max(
+        isRouting ? ROUTING_RETRY_MS : chain.pollIntervalMs,
+        Math.min(callCount, blockIntervalMs) / 2,
+      ),
+    );
+    // Retry-After is capped because a censoring leader controls it.
+    const retryAfterMs = isRefusal ? Math.min(error.retryAfterMs, blockIntervalMs / 2) : 0;
+    this.#retryAtMs =
+      performance.now() + Math.max(retryAfterMs, (backoffMs * (1 + Math.random())) / 2);
+  }
+
+  #recordEscalationFailure(member: number, error: unknown): void {
+    this.#lastFailure ??= error;
+    this.#escalationFailures.set(member, error);
+    const delayMs = (this.blockIntervalMs * (1 + Math.random())) / 2;
+    this.#escalationRetryAtMs.set(member, performance.now() + delayMs);
+    const route = this.router.findRoute();
+    if (!this.specification.acceptsNotFound || !route) return;
+    const { members = [] } =
+      route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch) ?? {};
+    const notFoundCount = members.filter(({ operator }) =>
+      hasProblemCode(this.#escalationFailures.get(operator), "not_found"),
+    ).length;
+    if (notFoundCount > members.length / 2)
+      this.#failCall(
+        new ProblemError("not_found", `wallet is not open on ledger=${route.ledger.id}`),
+      );
+  }
+
+  #failCall(error: unknown): void {
+    this.#finishCall();
+    this.#reject(error);
+  }
+
+  #finishCall(): void {
+    if (this.#isFinished) return;
+    this.#isFinished = true;
+    clearTimeout(this.#timer);
+    this.#removeAbortCallback();
+    this.router.tracker.listeners.delete(this.#handleLeaderChange);
+    if (this.#isEscalated) this.router.releaseEscalationSlot(this.specification.call.kind);
+    for (const attempts of [this.#directAttempts, this.#escalatedAttempts])
+      for (const cancelAttempt of attempts.values()) cancelAttempt();
+  }
+}
