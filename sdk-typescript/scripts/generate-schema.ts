@@ -50,10 +50,10 @@ for (const section of readFileSync(inputFile, "utf8").split(/^### /m).slice(1)) 
     declarations.push(`export type ${formatType(name)} = "${constants.join('" | "')}";`);
     definition = { constants };
   } else {
-    const properties = rows.map(([field, type]) =>
-      type.endsWith("?")
-        ? `  ${convertToCamelCase(field)}?: ${formatType(type.slice(0, -1))};\n`
-        : `  ${convertToCamelCase(field)}: ${formatType(type)};\n`,
+    // A field of format 2 is absent when it has its default.
+    const properties = rows.map(
+      ([field, type, since]) =>
+        `  ${convertToCamelCase(field)}${type.endsWith("?") || since === "2" ? "?" : ""}: ${formatType(type.replace(/\?$/, ""))};\n`,
     );
     declarations.push(`export interface ${formatType(name)} {\n${properties.join("")}}`);
     const domain = /^Domain (\d+)\./m.exec(section)?.[1];
@@ -61,6 +61,8 @@ for (const section of readFileSync(inputFile, "utf8").split(/^### /m).slice(1)) 
     definition = {
       domain: domain && Number(domain),
       fields: rows.map(([field, type]) => [convertToCamelCase(field), field, type]),
+      plainFieldCount:
+        columns?.[2] === "since" ? rows.filter(([, , since]) => since === "1").length : undefined,
     };
   }
   names.push(name);
@@ -79,7 +81,12 @@ ${names.map((name) => `  "${name}": ${formatType(name)};\n`).join("")}}
 export type HashedName = "${hashedNames.join('" | "')}";
 
 export type Definition =
-  | { domain?: number; fields: [property: string, jsonProperty: string, type: string][] }
+  | {
+      domain?: number;
+      fields: [property: string, jsonProperty: string, type: string][];
+      /** The number of leading fields of format 1, if the record has fields of format 2. */
+      plainFieldCount?: number;
+    }
   | { variants: [tag: number, kind: string, type: string][] }
   | { constants: string[] };
 

@@ -1,10 +1,12 @@
 // The binary form of docs/encoding.md. The SDK only hashes it, so there is no decoder.
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
+import { getDefaultValue, isDefaultValue } from "./defaults.js";
 import { FormatError } from "./errors.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
 
 const HEX_BYTE_COUNTS: Record<string, number> = { hash: 32, public_key: 32, signature: 64 };
+const FORMAT_2_PREFIX = 0x82;
 const textEncoder = new TextEncoder();
 
 /** Refuses a value outside its type: truncating it would give two values the same hash. */
@@ -75,8 +77,25 @@ class BinaryWriter {
       this.#writeRecord(variant[2], record);
       return;
     }
-    for (const [property, , fieldType] of definition.fields)
-      this.writeValue(fieldType, record[property]);
+    const { fields, plainFieldCount = fields.length } = definition;
+    const startOffset = this.#length;
+    const writeFields = (fieldCount: number) =>
+      fields.slice(0, fieldCount).forEach(([property, , fieldType], index) => {
+        const isDefault = index >= plainFieldCount && record[property] === undefined;
+        this.writeValue(fieldType, isDefault ? getDefaultValue(fieldType) : record[property]);
+      });
+    const hasPlainForm = fields.every(
+      ([property, , fieldType], index) =>
+        index < plainFieldCount || isDefaultValue(fieldType, record[property]),
+    );
+    if (hasPlainForm) {
+      writeFields(plainFieldCount);
+      if (plainFieldCount === fields.length || this.#length === startOffset) return;
+      if (this.#bytes[startOffset] !== FORMAT_2_PREFIX) return;
+      this.#length = startOffset;
+    }
+    this.#writeByte(FORMAT_2_PREFIX);
+    writeFields(fields.length);
   }
 
   #writeByte(value: number): void {

@@ -1,6 +1,7 @@
 // The JSON form of docs/encoding.md. Decoded values are canonical (lowercase hex, UUIDs and
 // addresses), so === compares them.
 import { parseAddress } from "./address.js";
+import { isDefaultValue } from "./defaults.js";
 import { escapeText, FormatError } from "./errors.js";
 import { parseJsonText } from "./json-text.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
@@ -76,26 +77,28 @@ function decodeValue(type: string, json: unknown, pointer: string): unknown {
     }
   }
   const record: JsonObject = {};
-  for (const [property, jsonProperty, fieldType] of definition.fields) {
-    const value = decodeValue(
-      fieldType,
-      (json as JsonObject)[jsonProperty],
-      `${pointer}/${jsonProperty}`,
-    );
-    if (value !== undefined) record[property] = value;
-  }
+  const { fields, plainFieldCount = fields.length } = definition;
+  fields.forEach(([property, jsonProperty, fieldType], index) => {
+    const fieldJson = (json as JsonObject)[jsonProperty];
+    const hasDefault = index >= plainFieldCount;
+    if (hasDefault && fieldJson == null) return;
+    const value = decodeValue(fieldType, fieldJson, `${pointer}/${jsonProperty}`);
+    if (hasDefault ? !isDefaultValue(fieldType, value) : value !== undefined)
+      record[property] = value;
+  });
   return record;
 }
 
 function encodeValue(type: string, value: unknown): unknown {
   if (value === undefined) return undefined;
   if (type.endsWith("?")) return encodeValue(type.slice(0, -1), value);
-  if (type.endsWith("[]")) {
-    return (value as unknown[]).map((item) => encodeValue(type.slice(0, -2), item));
+  if (type.endsWith("[]") && Array.isArray(value)) {
+    return value.map((item) => encodeValue(type.slice(0, -2), item));
   }
   if (typeof value === "bigint") return value.toString();
-  if (typeof value !== "object") return value;
   const definition = DEFINITIONS[type as keyof Schema];
+  // decodeValue refuses a value of the wrong type, and names its position.
+  if (typeof value !== "object" || value === null || !definition) return value;
   const record = value as JsonObject;
   if ("fields" in definition) {
     return Object.fromEntries(

@@ -93,7 +93,7 @@ test("the examples run on the packed SDK, and the command line accepts their rec
     "-C",
     packageDirectory,
   ]);
-  for (const scope of ["@noble", "@scure"]) {
+  for (const scope of ["@noble", "@scure", "ipaddr.js", "uuid", "qr"]) {
     symlinkSync(
       join(sdkDirectory, "../node_modules", scope),
       join(projectDirectory, "node_modules", scope),
