@@ -1,6 +1,6 @@
 // The binary form of docs/encoding.md. The SDK only hashes it, so there is no decoder.
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { parseAddress } from "./address.js";
+import { decodeAddress } from "./address.js";
 import { getDefaultValue, isDefaultValue } from "./defaults.js";
 import { FormatError } from "./errors.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
@@ -48,7 +48,7 @@ class BinaryWriter {
 
   #writeText(type: string, text: string): void {
     if (type === "Address") {
-      const { ledger, key } = parseAddress(text);
+      const { ledger, key } = decodeAddress(text);
       this.writeValue("int", ledger);
       this.#writeText("public_key", key);
     } else if (type === "string" || type === "bytes") {

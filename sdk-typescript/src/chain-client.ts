@@ -1,7 +1,8 @@
+import { parseAccountAddress, parsePublicKey } from "./address.js";
 import { requireProof } from "./errors.js";
 import { hashRecord, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
-import { formatJson, parseJson, parsePublicKey } from "./json.js";
+import { formatJson, parseJson } from "./json.js";
 import type {
   Block,
   ChainFact,
@@ -116,8 +117,9 @@ export class ChainClient {
     });
   }
 
-  async fetchAccount(publicKey: string): Promise<ChainFact_Account> {
-    const key = parsePublicKey(publicKey);
+  /** Takes an account address, or a public key in hexadecimal. */
+  async fetchAccount(addressOrKey: string): Promise<ChainFact_Account> {
+    const key = (/^twa/i.test(addressOrKey) ? parseAccountAddress : parsePublicKey)(addressOrKey);
     const account = await this.#fetchFact(`/v1/accounts/${key}`, "account");
     requireProof(account.key === key, `account is for key=${account.key}, expected ${key}`);
     return account;

@@ -17,6 +17,23 @@ export class FormatError extends Error {
   override name = "FormatError";
 }
 
+/** An encrypted key file with a missing, empty or wrong passphrase. */
+export class PassphraseError extends Error {
+  override name = "PassphraseError";
+}
+
+/** A ledger's fee that is unusual for the amount, in a payment without maxFee. Nothing was signed. */
+export class UnusualFeeError extends Error {
+  override name = "UnusualFeeError";
+
+  constructor(
+    readonly fee: bigint,
+    amount: bigint,
+  ) {
+    super(`fee=${fee} is unusually high for amount=${amount}: pass maxFee to accept it`);
+  }
+}
+
 /** A proof that does not prove its claim. */
 export class VerificationError extends Error {
   override name = "VerificationError";

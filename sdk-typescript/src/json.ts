@@ -1,6 +1,6 @@
 // The JSON form of docs/encoding.md. Decoded values are canonical (lowercase hex, UUIDs and
 // addresses), so === compares them.
-import { parseAddress } from "./address.js";
+import { decodeAddress } from "./address.js";
 import { isDefaultValue } from "./defaults.js";
 import { escapeText, FormatError } from "./errors.js";
 import { parseJsonText } from "./json-text.js";
@@ -55,7 +55,7 @@ function decodeValue(type: string, json: unknown, pointer: string): unknown {
         : refuseValue(pointer, "a string without unpaired surrogates");
     case "Address":
       if (typeof json !== "string") refuseValue(pointer, "an address");
-      parseAddress(json);
+      decodeAddress(json);
       return json.toLowerCase();
   }
   const definition = DEFINITIONS[type as keyof Schema];
@@ -117,11 +117,6 @@ function encodeValue(type: string, value: unknown): unknown {
 /** Validates a value that JSON.parse returned, and converts it to the named record. */
 export function decodeJson<Name extends keyof Schema>(name: Name, json: unknown): Schema[Name] {
   return decodeValue(name, json, "") as Schema[Name];
-}
-
-/** Returns the canonical form of a public key in hexadecimal. */
-export function parsePublicKey(text: string): string {
-  return decodeValue("public_key", text, "") as string;
 }
 
 export function parseJson<Name extends keyof Schema>(name: Name, text: string): Schema[Name] {

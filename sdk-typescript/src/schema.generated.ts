@@ -115,12 +115,37 @@ export interface ChainFact_Summary {
   accountBalances: bigint;
   stakeBalances: bigint;
 }
+export type Credential =
+  | ({ kind: "reader" } & Credential_Reader)
+  | ({ kind: "payment" } & Credential_Payment);
+export interface Credential_Payment {
+  token: string;
+}
+export interface Credential_Reader {
+  key: string;
+  node: number;
+  expiry: bigint;
+  signature: string;
+}
 export interface LedgerCall {
   ledger: number;
   escalate: boolean;
   call: Call;
+  credential?: Credential;
+}
+export interface PaymentToken {
+  id: string;
+  sender: string;
+  recipient: string;
+  amount: bigint;
+  memo: string;
 }
 export type ProblemCode = "malformed" | "too_large" | "bad_signature" | "expired" | "expiry_too_far" | "not_found" | "not_operator" | "unavailable" | "destination_unavailable" | "overloaded" | "timeout" | "conflict" | "unauthorized" | "invalid_transaction";
+export interface ReadGrant {
+  ledger: number;
+  node: number;
+  expiry: bigint;
+}
 export interface SignedFact {
   fact: ChainFact;
   signature: string;
@@ -598,8 +623,13 @@ export interface Schema {
   "ChainFact.Payout": ChainFact_Payout;
   "ChainFact.Route": ChainFact_Route;
   "ChainFact.Summary": ChainFact_Summary;
+  "Credential": Credential;
+  "Credential.Payment": Credential_Payment;
+  "Credential.Reader": Credential_Reader;
   "LedgerCall": LedgerCall;
+  "PaymentToken": PaymentToken;
   "ProblemCode": ProblemCode;
+  "ReadGrant": ReadGrant;
   "SignedFact": SignedFact;
   "AccountOrder": AccountOrder;
   "AccountOrder.AddLiquidity": AccountOrder_AddLiquidity;
@@ -693,10 +723,15 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "AccountOrder" | "Block" | "Configuration" | "FraudVerdict" | "Presence" | "Report" | "SeatAcceptance" | "Attestation" | "ChannelMessage" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "AccountOrder" | "Block" | "Configuration" | "FraudVerdict" | "Presence" | "Report" | "SeatAcceptance" | "Attestation" | "ChannelMessage" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "WalletState";
 
 export type Definition =
-  | { domain?: number; fields: [property: string, jsonProperty: string, type: string][] }
+  | {
+      domain?: number;
+      fields: [property: string, jsonProperty: string, type: string][];
+      /** The number of leading fields of format 1, if the record has fields of format 2. */
+      plainFieldCount?: number;
+    }
   | { variants: [tag: number, kind: string, type: string][] }
   | { constants: string[] };
 
@@ -724,8 +759,13 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChainFact.Payout": {"domain":23,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","int"],["entryHash","entry_hash","hash"],["paid","paid","boolean"]]},
   "ChainFact.Route": {"domain":20,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","LedgerRecord"],["epochs","epochs","EpochRecord[]"],["operators","operators","OperatorRecord[]"]]},
   "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"]]},
-  "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"]]},
+  "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},
+  "Credential.Payment": {"fields":[["token","token","hash"]]},
+  "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
+  "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3},
+  "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
   "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction"]},
+  "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},
   "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},

@@ -6,6 +6,16 @@ import { hex, utf8 } from "@scure/base";
 const { Point } = ed25519;
 const SIGNATURE_CONTEXT = utf8.decode("tarnwell/1");
 
+/** Returns undefined unless `key` is the canonical encoding of a point of large order. */
+export function findKeyPoint(key: Uint8Array): InstanceType<typeof Point> | undefined {
+  try {
+    const point = Point.fromBytes(key, false);
+    return point.isSmallOrder() ? undefined : point;
+  } catch {
+    return undefined;
+  }
+}
+
 /**
  * The validity rule of docs/encoding.md. ed25519.verify uses the cofactored equation, so it accepts
  * crafted signatures that replicas refuse; this evaluates the cofactorless one on noble's points.
@@ -15,16 +25,11 @@ export function isValidEd25519(
   message: Uint8Array,
   signature: Uint8Array,
 ): boolean {
-  if (signature.length !== 64) return false;
-  let keyPoint: InstanceType<typeof Point>;
-  try {
-    keyPoint = Point.fromBytes(key, false);
-  } catch {
-    return false;
-  }
+  const keyPoint = findKeyPoint(key);
+  if (!keyPoint || signature.length !== 64) return false;
   const commitment = signature.subarray(0, 32);
   const scalar = bytesToNumberLE(signature.subarray(32));
-  if (keyPoint.isSmallOrder() || scalar >= Point.Fn.ORDER) return false;
+  if (scalar >= Point.Fn.ORDER) return false;
   const challenge = Point.Fn.create(bytesToNumberLE(sha512(concatBytes(commitment, key, message))));
   const expected = Point.BASE.multiplyUnsafe(scalar).subtract(keyPoint.multiplyUnsafe(challenge));
   return equalBytes(expected.toBytes(), commitment);

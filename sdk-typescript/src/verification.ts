@@ -1,5 +1,5 @@
 // The rules of docs/client.md, "Verification". Each check throws VerificationError.
-import { formatAddress, parseAddress } from "./address.js";
+import { formatAddress, decodeAddress } from "./address.js";
 import { ConflictError, requireProof } from "./errors.js";
 import { hashRecord, hashVariant, isValidPath, ZERO_HASH } from "./hashing.js";
 import type {
@@ -81,14 +81,14 @@ function isEntryOfRequest(entry: WalletEntry, { wallet, action }: Request): bool
         entry.memo === action.memo
       );
     case "enroll": {
-      const customer = formatAddress({ ledger: parseAddress(wallet).ledger, key: action.customer });
+      const customer = formatAddress({ ledger: decodeAddress(wallet).ledger, key: action.customer });
       return entry.type === "debit" && entry.counterparty === customer && entry.memo === "";
     }
     case "withdraw":
       return (
         entry.type === "withdrawal" &&
         entry.counterparty !== undefined &&
-        parseAddress(entry.counterparty).key === action.account
+        decodeAddress(entry.counterparty).key === action.account
       );
     case "release_liquidity":
       return entry.type === "liquidity_release";
@@ -195,7 +195,7 @@ export class ProofVerifier {
     id: string,
     { proof, credit }: Answer_Outcome,
   ): Promise<void> {
-    const { ledger, key } = parseAddress(wallet);
+    const { ledger, key } = decodeAddress(wallet);
     const { result } = proof;
     requireProof(
       result.kind === "rejection"
@@ -210,7 +210,7 @@ export class ProofVerifier {
     const isLocalDebit =
       result.kind === "wallet_entry" &&
       result.type === "debit" &&
-      parseAddress(getDebit(proof).counterparty).ledger === ledger;
+      decodeAddress(getDebit(proof).counterparty).ledger === ledger;
     requireProof(
       isLocalDebit === (credit !== undefined),
       `outcome of id=${id} must have a credit exactly if it is a local debit`,
@@ -222,7 +222,7 @@ export class ProofVerifier {
   async verifyCredit(debitProof: ResultProof, creditProof: ResultProof): Promise<void> {
     const debit = getDebit(debitProof);
     const debitHeader = getProvenHeader(debitProof.header);
-    const recipient = parseAddress(debit.counterparty);
+    const recipient = decodeAddress(debit.counterparty);
     const credit = creditProof.result;
     requireProof(
       credit.kind === "wallet_entry" &&
@@ -254,7 +254,7 @@ export class ProofVerifier {
         refusal.channelSequence === debit.channelSequence,
       `result is not the refusal of debit id=${debit.id}`,
     );
-    await this.verifyResult(parseAddress(debit.counterparty).ledger, refusalProof);
+    await this.verifyResult(decodeAddress(debit.counterparty).ledger, refusalProof);
   }
 
   async verifyReceipt(receipt: Receipt): Promise<VerifiedPayment> {

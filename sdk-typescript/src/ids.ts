@@ -1,0 +1,33 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import { v4, v7 } from "uuid";
+import { FormatError } from "./errors.js";
+
+/** Returns a version 7 UUID, which nodes index most cheaply. */
+export function createRequestId(): string {
+  return v7();
+}
+
+/** A version 7 UUID would be predictable from the previous one of the same millisecond. */
+export function createReadNonce(): string {
+  return v4();
+}
+
+/** Returns the canonical form of a UUID of any version. */
+export function parseId(id: string): string {
+  if (typeof id !== "string" || !/^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(id))
+    throw new FormatError("id is not a UUID of the form 8-4-4-4-12");
+  return id.toLowerCase();
+}
+
+/** docs/client.md, "Derived ids". The same parentId and label always give the same id. */
+export function deriveId(parentId: string, label: string): string {
+  const parent = hex.decode(parseId(parentId).replaceAll("-", ""));
+  const bytes = sha256(concatBytes(parent, utf8ToBytes(label))).subarray(0, 16);
+  bytes.set(parent.subarray(0, 6));
+  const view = new DataView(bytes.buffer, bytes.byteOffset);
+  view.setUint8(6, (view.getUint8(6) & 0x0f) | (parentId[14] === "7" ? 0x70 : 0x80));
+  view.setUint8(8, (view.getUint8(8) & 0x3f) | 0x80);
+  return hex.encode(bytes).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}

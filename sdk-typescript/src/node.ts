@@ -1,0 +1,47 @@
+// The entry point @tarnwell/sdk/node: what needs a file system.
+import { open } from "node:fs/promises";
+import { dirname } from "node:path";
+import { FormatError } from "./errors.js";
+import {
+  decryptKeyFile,
+  encryptKeyFile,
+  formatKeyFile,
+  parseKeyFile,
+  type WalletKey,
+} from "./keys.js";
+
+const HAS_POSIX_MODES = process.platform !== "win32";
+
+/** Refuses a file that the group or others can access. An encrypted file needs `passphrase`. */
+export async function readKeyFile(path: string, passphrase?: string): Promise<WalletKey> {
+  const file = await open(path);
+  try {
+    const mode = (await file.stat()).mode & 0o777;
+    if (HAS_POSIX_MODES && mode & 0o077) {
+      throw new FormatError(
+        `key file path=${path} has mode=${mode.toString(8)}, so other users can access it: run chmod 600`,
+      );
+    }
+    const text = await file.readFile("utf8");
+    return passphrase === undefined ? parseKeyFile(text) : await decryptKeyFile(text, passphrase);
+  } finally {
+    await file.close();
+  }
+}
+
+/** Writes a new file durably with mode 0600. A `passphrase` of null leaves the seed unencrypted. */
+export async function writeKeyFile(
+  path: string,
+  key: WalletKey,
+  passphrase: string | null,
+): Promise<void> {
+  const text = passphrase === null ? formatKeyFile(key) : await encryptKeyFile(key, passphrase);
+  const file = await open(path, "wx", 0o600);
+  await file
+    .writeFile(text)
+    .then(() => file.sync())
+    .finally(() => file.close());
+  if (!HAS_POSIX_MODES) return;
+  const directory = await open(dirname(path));
+  await directory.sync().finally(() => directory.close());
+}
