@@ -3,8 +3,9 @@ const compactFormat = new Intl.NumberFormat("en", {
   notation: "compact",
   maximumSignificantDigits: 3,
 });
+const dateFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
 
-export function formatExact(value: bigint | string): string {
+export function formatExact(value: bigint | string | number): string {
   return exactFormat.format(BigInt(value));
 }
 
@@ -12,11 +13,21 @@ export function formatCompact(value: number | undefined | null): string {
   return value == null ? "–" : compactFormat.format(value);
 }
 
-export function formatError(error: unknown): string {
-  if (!(error instanceof Error)) return String(error);
-  return error.cause ? `${error.message} (${formatError(error.cause)})` : error.message;
-}
-
 export function formatTime(timestampMs: number): string {
   return new Date(timestampMs).toTimeString().slice(0, 8);
+}
+
+/** In the browser's time zone. An entry of format 1 has no time. */
+export function formatDate(timestampMs: number | bigint | undefined): string {
+  return timestampMs ? dateFormat.format(Number(timestampMs)) : "no date recorded";
+}
+
+export function formatDuration(durationMs: number): string {
+  const seconds = Math.floor(durationMs / 1000);
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+export function abbreviateAddress(address: string): string {
+  return `${address.slice(0, 16)}…${address.slice(-8)}`;
 }

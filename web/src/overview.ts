@@ -2,6 +2,10 @@
 import type { EpochRecord_State, Verdict } from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
 
+/** Most urgent first. Each is also a CSS class. */
+export const HEALTH_VALUES = ["stalled", "degraded", "unknown", "serving"] as const;
+export type Health = (typeof HEALTH_VALUES)[number];
+
 export interface OperatorSummary {
   id: number;
   api_url: string;
@@ -18,6 +22,12 @@ export interface LedgerSummary {
   fee: string;
   stake: string;
   vault_balance: string;
+  /** The page sets unknown while the chain does not answer. */
+  health: Health;
+  /** An operator id, or -1. */
+  leader: number;
+  voting_member_count: number;
+  headroom: string;
 }
 
 export interface BlockUsage {
@@ -63,33 +73,42 @@ export interface Overview {
   history: { blocks: BlockUsage[]; takeovers: Timeline[] };
 }
 
-/** Polls the chain's height, and fetches the overview once per block. */
-export function useOverview(): { overview?: Overview; isConnected: boolean } {
-  const [overview, setOverview] = useState<Overview>();
-  const [isConnected, setConnected] = useState(true);
+export interface OverviewState {
+  overview?: Overview;
+  isConnected: boolean;
+  /** The Date.now() of the chain's last answer. */
+  answeredAtMs?: number;
+}
+
+/** Health changes between blocks, and nodes report it this often. */
+const MAX_POLL_INTERVAL_MS = 2000;
+const FETCH_TIMEOUT_MS = 5000;
+
+export function useOverview(): OverviewState {
+  const [state, setState] = useState<OverviewState>({ isConnected: true });
   useEffect(() => {
-    let current: Overview | undefined;
-    async function fetchJson(path: string) {
-      const response = await fetch(path, { signal: AbortSignal.timeout(10_000) });
-      if (!response.ok) throw new Error(`path=${path} answered status=${response.status}`);
-      return response.json();
-    }
+    let pollIntervalMs = MAX_POLL_INTERVAL_MS;
     async function pollChain() {
       try {
-        if (
-          !current ||
-          (await fetchJson("/health")).chain_height !== current.summary.chain_height
-        ) {
-          current = await fetchJson("/v1/overview");
-          setOverview(current);
-        }
-        setConnected(true);
+        const signal = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+        const response = await fetch("/v1/overview", { signal });
+        if (!response.ok) throw new Error(`overview has status=${response.status}`);
+        const overview: Overview = await response.json();
+        pollIntervalMs = Math.min(MAX_POLL_INTERVAL_MS, overview.block_interval_ms / 2);
+        setState({ overview, isConnected: true, answeredAtMs: Date.now() });
       } catch {
-        setConnected(false);
+        setState(({ overview, answeredAtMs }) => ({
+          overview: overview && {
+            ...overview,
+            ledgers: overview.ledgers.map((ledger) => ({ ...ledger, health: "unknown" })),
+          },
+          isConnected: false,
+          answeredAtMs,
+        }));
       }
-      setTimeout(pollChain, Math.min(1000, (current?.block_interval_ms ?? 2000) / 2));
+      setTimeout(pollChain, pollIntervalMs);
     }
     pollChain();
   }, []);
-  return { overview, isConnected };
+  return state;
 }

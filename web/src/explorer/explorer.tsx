@@ -1,10 +1,12 @@
 import type { NetworkClient } from "@tarnwell/sdk";
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import { formatCompact, formatExact } from "../formatting.js";
+import { updateView } from "../location.js";
 import type { Overview } from "../overview.js";
+import { Term, type TermName } from "../terms.js";
 import { LedgerDetails } from "./ledger-details.js";
-import { getLedgerStatus, isServing } from "./ledger-status.js";
 import { LedgerTable } from "./ledger-table.js";
+import { Lookup } from "./lookup.js";
 import { NetworkMap } from "./network-map.js";
 import { useNodePoller } from "./node-poller.js";
 import { Plot } from "./plot.js";
@@ -18,51 +20,73 @@ const COLORS = {
   gray: "#98a2b3",
 };
 
-export function Explorer({ overview, client }: { overview: Overview; client: NetworkClient }) {
+interface Props {
+  overview: Overview;
+  client: NetworkClient;
+  parameters: URLSearchParams;
+}
+
+/** The panel may be off screen, so it takes the focus, which scrolls to it. */
+function selectLedger(ledger: number): void {
+  updateView({ ledger: `${ledger}` });
+  document.getElementById("ledger-details")?.focus();
+}
+
+export function Explorer({ overview, client, parameters }: Props) {
   const { summary, ledgers, operators, history } = overview;
   const poller = useNodePoller(overview);
-  const [selectedId, setSelectedId] = useState<number>();
+  const requestedId = parameters.get("ledger");
+  const requested = ledgers.find(({ id }) => `${id}` === requestedId);
   // Until the user selects a ledger, the selection follows the newest takeover.
-  const selected = ledgers[selectedId ?? history.takeovers.at(-1)?.ledger ?? 0];
+  const selected = requested ?? ledgers[history.takeovers.at(-1)?.ledger ?? 0];
   const takeovers = useMemo(() => <Takeovers takeovers={history.takeovers} />, [history]);
   if (!selected) return <p class="muted">This network has no ledger yet.</p>;
 
   const { traffic } = poller;
   const times = traffic.map((point) => point.timeSeconds);
-  const servingCount = ledgers.filter((ledger) =>
-    isServing(getLedgerStatus(ledger, poller)),
-  ).length;
-  const figures = {
-    "Block height": formatExact(summary.chain_height),
-    "Ledgers serving": `${servingCount} of ${ledgers.length}`,
-    Operators: operators.length,
-    "Requests per second": formatCompact(traffic.at(-1)?.requestsPerSecond),
-    "Queued for a block": summary.mempool_size,
-  };
-  const selection = { poller, selected, onSelect: setSelectedId };
+  const payingCount = ledgers.filter(({ health }) => health !== "stalled").length;
+  const figures: [label: string, value: string | number, term?: TermName][] = [
+    ["Newest block", formatExact(summary.chain_height), "block"],
+    [
+      "Ledgers paying",
+      selected.health === "unknown" ? "–" : `${payingCount} of ${ledgers.length}`,
+      "ledger",
+    ],
+    ["Operators", operators.length, "operator"],
+    ["Requests per second", formatCompact(traffic.at(-1)?.requestsPerSecond)],
+    ["Queued for a block", summary.mempool_size, "queue"],
+  ];
+  const selection = { poller, selected, onSelect: selectLedger };
   return (
     <div class="explorer">
       <dl class="figures">
-        {Object.entries(figures).map(([label, value]) => (
+        {figures.map(([label, value, term]) => (
           <div key={label}>
-            <dt>{label}</dt>
+            <dt>{term ? <Term name={term}>{label}</Term> : label}</dt>
             <dd>{value}</dd>
           </div>
         ))}
       </dl>
+      <Lookup client={client} ledgerCount={ledgers.length} onSelect={selectLedger} />
+      {requestedId !== null && !requested && (
+        <p class="notice wide" role="alert">
+          The link names a ledger that this network does not have.
+        </p>
+      )}
       <section id="map">
         <h2>
-          Ledgers and quorums{" "}
-          <small>one circle per operator; lines lead to the members of ledger {selected.id}</small>
+          Operators and <Term name="quorum">quorums</Term>
         </h2>
+        <p class="muted">
+          Each circle is an operator, colored by its ledger's health. The dark lines go from the
+          leader of ledger {selected.id} to its members. A dotted word explains itself when you
+          select it.
+        </p>
         <NetworkMap overview={overview} {...selection} />
       </section>
-      <LedgerDetails
-        key={selected.id}
-        ledger={selected}
-        status={getLedgerStatus(selected, poller)}
-        client={client}
-      />
+      <section id="ledger-details" tabIndex={-1}>
+        <LedgerDetails key={selected.id} ledger={selected} client={client} />
+      </section>
       {takeovers}
       <section class="chart">
         <h2>
@@ -81,7 +105,7 @@ export function Explorer({ overview, client }: { overview: Overview; client: Net
       </section>
       <section class="chart">
         <h2>
-          Latency <small>ms to save or refuse a request</small>
+          <Term name="latency">Latency</Term> <small>in milliseconds</small>
         </h2>
         <Plot
           xValues={times}
@@ -94,7 +118,7 @@ export function Explorer({ overview, client }: { overview: Overview; client: Net
       </section>
       <section class="chart">
         <h2>
-          Block space <small>transactions of {summary.block_capacity} per block</small>
+          <Term name="block space">Block space</Term> <small>transactions of {summary.block_capacity} per block</small>
         </h2>
         <Plot
           xValues={history.blocks.map((block) => Number(block.height))}
@@ -113,7 +137,7 @@ export function Explorer({ overview, client }: { overview: Overview; client: Net
           }))}
         />
       </section>
-      <LedgerTable ledgers={ledgers} {...selection} />
+      <LedgerTable ledgers={ledgers} filter={parameters.get("filter") ?? ""} {...selection} />
     </div>
   );
 }

@@ -1,70 +1,109 @@
 import type { Header, NetworkClient } from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
+import { Age } from "../age.js";
 import { formatExact } from "../formatting.js";
 import type { LedgerSummary } from "../overview.js";
-import type { Status } from "./ledger-status.js";
+import { Term, type TermName } from "../terms.js";
+import { describeChanges } from "./ledger-changes.js";
 
 const HEAD_POLL_INTERVAL_MS = 2000;
 
+type Row = [term: TermName, label: string, value: string | number | bigint | undefined];
+
+function Rows({ rows }: { rows: Row[] }) {
+  return (
+    <dl class="rows">
+      {rows.map(([term, label, value]) => (
+        <div key={label}>
+          <dt>
+            <Term name={term}>{label}</Term>
+          </dt>
+          <dd>{typeof value === "bigint" ? formatExact(value) : (value ?? "–")}</dd>
+        </div>
+      ))}
+    </dl>
+  );
+}
+
 /** Give it the ledger's id as its key, so that no header of another ledger is shown. */
-export function LedgerDetails({
-  ledger,
-  status,
-  client,
-}: {
-  ledger: LedgerSummary;
-  status: Status;
-  client: NetworkClient;
-}) {
-  const [header, setHeader] = useState<Header>();
+export function LedgerDetails({ ledger, client }: { ledger: LedgerSummary; client: NetworkClient }) {
+  const [head, setHead] = useState<{ header: Header; receivedAtMs: number }>();
   useEffect(() => {
     const controller = new AbortController();
     const { signal } = controller;
     async function pollHead() {
-      // The last verified header stays on display while the ledger does not answer.
-      if (!document.hidden) await client.getHead(ledger.id, { signal }).then(setHeader, () => {});
+      if (!document.hidden) {
+        // The last verified header stays on display, with its age, while the ledger does not answer.
+        await client.getHead(ledger.id, { signal }).then(
+          (header) => setHead({ header, receivedAtMs: Date.now() }),
+          () => {},
+        );
+      }
       if (!signal.aborted) setTimeout(pollHead, HEAD_POLL_INTERVAL_MS);
     }
     pollHead();
     return () => controller.abort();
   }, [client, ledger.id]);
-  const totals = header?.totals;
-  const formatRows = (rows: Record<string, string | bigint | undefined>) =>
-    Object.entries(rows).map(([label, value]) => (
-      <div key={label}>
-        <dt>{label}</dt>
-        <dd>{typeof value === "bigint" ? formatExact(value) : (value ?? "–")}</dd>
-      </div>
-    ));
+  const { id, health, leader, members } = ledger;
+  const totals = head?.header.totals;
+  const route = client.chain.getCachedRoute(id);
+  const isKnown = health !== "unknown";
   return (
-    <section id="ledger-details">
+    <>
       <h2>
-        Ledger {ledger.id} <span class={`status ${status}`}>{status}</span>
+        Ledger {id}{" "}
+        <span class={`status ${health}`}>
+          <Term name="health">{health}</Term>
+        </span>
       </h2>
-      <dl>
-        {formatRows({
-          Epoch: `${ledger.epoch}`,
-          Operator: `${ledger.operator}`,
-          Quorum: ledger.members.join(", "),
-          Fee: BigInt(ledger.fee),
-          Stake: BigInt(ledger.stake),
-          "Vault on the chain": BigInt(ledger.vault_balance),
-        })}
-      </dl>
+      {route &&
+        describeChanges(route).map((sentence) => (
+          <p key={sentence} class="notice">
+            {sentence}
+          </p>
+        ))}
+      <Rows
+        rows={[
+          ["operator", "Operator", ledger.operator],
+          ["leader", "Leader", isKnown && leader >= 0 ? leader : undefined],
+          ["quorum", "Members", members.join(", ")],
+          [
+            "quorum",
+            "Members voting",
+            isKnown ? `${ledger.voting_member_count} of ${members.length}` : undefined,
+          ],
+          ["epoch", "Epoch", ledger.epoch],
+          ["fee", "Fee", BigInt(ledger.fee)],
+          ["stake", "Stake", BigInt(ledger.stake)],
+          ["vault", "Vault", BigInt(ledger.vault_balance)],
+        ]}
+      />
       <h3>
-        {header
-          ? `Update ${formatExact(header.height)}, certificate verified`
-          : "Waiting for a certificate"}
+        {head ? (
+          <>
+            Update {formatExact(head.header.height)}{" "}
+            <small>
+              <Term name="certificate">certificate verified</Term>{" "}
+              <Age sinceMs={head.receivedAtMs} staleAfterMs={3 * HEAD_POLL_INTERVAL_MS} />
+            </small>
+          </>
+        ) : (
+          "Waiting for the ledger"
+        )}
       </h3>
-      <dl>
-        {formatRows({
-          Reserves: totals?.reserves,
-          Balances: totals?.balances,
-          "Pending outbound": totals?.pendingOutbound,
-          Headroom: totals && totals.reserves - totals.balances - totals.pendingOutbound,
-          "Receivable from the pool": totals?.netPosition,
-        })}
-      </dl>
-    </section>
+      <Rows
+        rows={[
+          ["reserves", "Reserves", totals?.reserves],
+          ["balances", "Balances", totals?.balances],
+          ["outbound", "On its way out", totals?.pendingOutbound],
+          [
+            "headroom",
+            "Headroom",
+            totals && totals.reserves - totals.balances - totals.pendingOutbound,
+          ],
+          ["pool", "Owed by other ledgers", totals?.netPosition],
+        ]}
+      />
+    </>
   );
 }

@@ -1,11 +1,19 @@
-import type { LedgerSummary, Overview } from "../overview.js";
-import { getLedgerStatus, STATUSES } from "./ledger-status.js";
+import { HEALTH_VALUES, type LedgerSummary, type Overview } from "../overview.js";
 import type { NodePoller } from "./node-poller.js";
 
 const WIDTH = 640;
 const HEIGHT = 400;
 /** Above this, a ring and the edges of all quorums become unreadable. */
 const MAX_RING_NODES = 20;
+
+const LEGEND = {
+  serving: "serving",
+  degraded: "degraded",
+  stalled: "stalled",
+  convicted: "caught cheating",
+  idle: "no ledger",
+  unreachable: "does not answer this browser",
+};
 
 function createLayout(nodeCount: number) {
   if (nodeCount <= MAX_RING_NODES) {
@@ -45,8 +53,8 @@ export function NetworkMap({
   const { radius, getPosition } = createLayout(operators.length);
   const isRing = operators.length <= MAX_RING_NODES;
   const ledgersByOperator = Map.groupBy(ledgers, (ledger) => ledger.operator);
-  const formatEdges = ({ operator, members }: LedgerSummary) => {
-    const start = getPosition(operator);
+  const formatEdges = ({ operator, leader, members }: LedgerSummary) => {
+    const start = getPosition(leader < 0 ? operator : leader);
     return members
       .map(getPosition)
       .map(({ x, y }) => `M${start.x} ${start.y}L${x} ${y}`)
@@ -64,13 +72,13 @@ export function NetworkMap({
         <path class="edge selected" d={formatEdges(selected)} />
         {operators.map(({ id, convicted }) => {
           const operated = ledgersByOperator.get(id) ?? [];
-          const statuses = operated.map((ledger) => getLedgerStatus(ledger, poller));
-          if (poller.isUnreachable(id)) statuses.push("unreachable");
-          const status = convicted
-            ? "convicted"
-            : (STATUSES.find((candidate) => statuses.includes(candidate)) ?? "idle");
-          const role =
-            id === selected.operator ? "operator" : selected.members.includes(id) ? "member" : "";
+          const health = HEALTH_VALUES.find((value) =>
+            operated.some((ledger) => ledger.health === value),
+          );
+          const status = health ?? (convicted ? "convicted" : "idle");
+          const isParticipant = id === selected.operator || selected.members.includes(id);
+          const role = id === selected.leader ? "leader" : isParticipant ? "member" : "";
+          const isUnreachable = poller.isUnreachable(id);
           const label = operated.length
             ? `ledger ${operated.map((ledger) => ledger.id).join(", ")}`
             : "no ledger";
@@ -81,11 +89,11 @@ export function NetworkMap({
             // biome-ignore lint/a11y/noStaticElementInteractions: the ledger table has the same action as buttons
             <g
               key={id}
-              class={`node ${status} ${role}`}
+              class={`node ${status} ${role} ${isUnreachable ? "unreachable" : ""}`}
               transform={`translate(${x} ${y})`}
               onClick={() => next && onSelect(next.id)}
             >
-              <title>{`Operator ${id}: ${label}, ${status}`}</title>
+              <title>{`Operator ${id}: ${label}, ${status}${isUnreachable ? ", does not answer this browser" : ""}`}</title>
               <circle r={radius} />
               <text font-size={radius * 0.8}>{id}</text>
               {isRing && (
@@ -98,9 +106,9 @@ export function NetworkMap({
         })}
       </svg>
       <p class="legend">
-        {["active", "rotating", "frozen", "unreachable", "convicted", "idle"].map((status) => (
+        {Object.entries(LEGEND).map(([status, label]) => (
           <span key={status} class={`status ${status}`}>
-            {status === "idle" ? "no ledger" : status}
+            {label}
           </span>
         ))}
       </p>

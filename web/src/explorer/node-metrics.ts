@@ -17,7 +17,6 @@ export interface NodeSample {
 
 const SAMPLE_LINE =
   /^tarnwell_(ledger_\w+|call_duration_seconds_bucket|call_problems_total)\{(.*)\} (\S+)$/gm;
-const MAX_METRICS_CHARACTERS = 1 << 20;
 
 export function parseMetrics(text: string, timeMs: number): NodeSample {
   const sample: NodeSample = {
@@ -26,9 +25,7 @@ export function parseMetrics(text: string, timeMs: number): NodeSample {
     latencyBuckets: new Map(),
     ledgers: new Map(),
   };
-  for (const [, name, labels = "", valueText] of text
-    .slice(0, MAX_METRICS_CHARACTERS)
-    .matchAll(SAMPLE_LINE)) {
+  for (const [, name, labels = "", valueText] of text.matchAll(SAMPLE_LINE)) {
     const value = Number(valueText);
     if (!Number.isFinite(value) || value < 0) continue;
     const ledger = /^ledger="(\d+)"$/.exec(labels)?.[1];
@@ -54,7 +51,7 @@ export function parseMetrics(text: string, timeMs: number): NodeSample {
 }
 
 export interface Traffic {
-  requestsPerSecond: number;
+  requestsPerSecond: number | null;
   p50Ms: number | null;
   p99Ms: number | null;
 }

@@ -1,3 +1,4 @@
+import { HttpTransport, isAllowedNodeUrl } from "@tarnwell/sdk";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { LedgerSummary, OperatorSummary, Overview } from "../overview.js";
 import {
@@ -12,7 +13,11 @@ const NODES_PER_SECOND = 40;
 /** Until every node has been polled twice, which the first traffic point needs. */
 const INITIAL_NODES_PER_SECOND = 100;
 const FETCH_TIMEOUT_MS = 3000;
+const MAX_METRICS_CHARACTERS = 1 << 20;
 const MAX_TRAFFIC_POINTS = 300;
+/** A longer pause between polls, such as in a hidden tab, is a gap in the plots. */
+const MAX_POLL_GAP_SECONDS = 5;
+const NO_TRAFFIC_DATA: Traffic = { requestsPerSecond: null, p50Ms: null, p99Ms: null };
 
 interface NodeState {
   previous?: NodeSample;
@@ -21,11 +26,18 @@ interface NodeState {
   isUnreachable?: boolean;
 }
 
-/** Polls the nodes in turn at a fixed total rate, whatever the size of the network. */
+/** Polls the ledgers' participants in turn at a fixed total rate, whatever their number. */
 export class NodePoller {
   traffic: (Traffic & { timeSeconds: number })[] = [];
   readonly #nodes = new Map<number, NodeState>();
+  readonly #transport = new HttpTransport(
+    fetch.bind(globalThis),
+    FETCH_TIMEOUT_MS,
+    MAX_METRICS_CHARACTERS,
+  );
   #nextIndex = 0;
+
+  constructor(private readonly chainUrl: string) {}
 
   isUnreachable(operator: number): boolean {
     return this.#nodes.get(operator)?.isUnreachable ?? false;
@@ -39,23 +51,16 @@ export class NodePoller {
   }
 
   /** Call it once per second. */
-  pollNodes(operators: OperatorSummary[]): void {
-    const states = [...this.#nodes.values()];
-    // Before every node has two samples, the sum would understate the rate.
-    if (
-      states.length >= operators.length &&
-      states.every((state) => state.previous || state.isUnreachable !== false)
-    ) {
-      const intervals = states.flatMap(({ previous, latest }): [NodeSample, NodeSample][] =>
-        previous && latest ? [[previous, latest]] : [],
-      );
-      if (intervals.length > 0) {
-        this.traffic = [
-          ...this.traffic.slice(1 - MAX_TRAFFIC_POINTS),
-          { ...computeTraffic(intervals), timeSeconds: Date.now() / 1000 },
-        ];
-      }
-    }
+  pollNodes({ operators: registered, ledgers }: Pick<Overview, "operators" | "ledgers">): void {
+    // Registering needs no stake, so anyone could otherwise choose a URL that every visitor requests.
+    const participants = new Set(ledgers.flatMap(({ operator, members }) => [operator, ...members]));
+    const operators = registered.filter(
+      ({ id, convicted, api_url }) =>
+        participants.has(id) && !convicted && isAllowedNodeUrl(api_url, this.chainUrl),
+    );
+    const polledIds = new Set(operators.map(({ id }) => id));
+    for (const id of this.#nodes.keys()) if (!polledIds.has(id)) this.#nodes.delete(id);
+    this.#appendTraffic(operators.length);
     const rate =
       this.#nextIndex < 2 * operators.length ? INITIAL_NODES_PER_SECOND : NODES_PER_SECOND;
     for (let count = 0; count < Math.min(rate, operators.length); count++) {
@@ -64,17 +69,35 @@ export class NodePoller {
     }
   }
 
+  #appendTraffic(nodeCount: number): void {
+    const timeSeconds = Date.now() / 1000;
+    const lastPoint = this.traffic.at(-1);
+    if (lastPoint && timeSeconds - lastPoint.timeSeconds > MAX_POLL_GAP_SECONDS) {
+      this.#nodes.clear();
+      this.#nextIndex = 0;
+    }
+    const states = [...this.#nodes.values()];
+    const intervals = states.flatMap(({ previous, latest }): [NodeSample, NodeSample][] =>
+      previous && latest ? [[previous, latest]] : [],
+    );
+    // Before every node has two samples, the sum would understate the rate.
+    const isComplete =
+      intervals.length > 0 &&
+      states.length >= nodeCount &&
+      states.every((state) => state.previous || state.isUnreachable);
+    this.traffic = [
+      ...this.traffic.slice(1 - MAX_TRAFFIC_POINTS),
+      { ...(isComplete ? computeTraffic(intervals) : NO_TRAFFIC_DATA), timeSeconds },
+    ];
+  }
+
   async #pollNode({ id, api_url }: OperatorSummary): Promise<void> {
     const state = this.#nodes.get(id) ?? {};
     if (state.isInFlight) return;
     this.#nodes.set(id, { ...state, isInFlight: true });
     try {
-      const response = await fetch(`${api_url}/metrics`, {
-        signal: AbortSignal.timeout(FETCH_TIMEOUT_MS),
-        redirect: "error",
-      });
-      if (!response.ok) throw new Error(`status=${response.status}`);
-      const latest = parseMetrics(await response.text(), performance.now());
+      const text = await this.#transport.fetchText(`${api_url}/metrics`);
+      const latest = parseMetrics(text, performance.now());
       this.#nodes.set(id, { previous: state.latest, latest, isUnreachable: false });
     } catch {
       this.#nodes.set(id, { isUnreachable: true });
@@ -83,14 +106,14 @@ export class NodePoller {
 }
 
 export function useNodePoller(overview: Overview): NodePoller {
-  const poller = useMemo(() => new NodePoller(), []);
-  const operators = useRef(overview.operators);
-  operators.current = overview.operators;
+  const poller = useMemo(() => new NodePoller(location.origin), []);
+  const newestOverview = useRef(overview);
+  newestOverview.current = overview;
   const [, setTickCount] = useState(0);
   useEffect(() => {
     const runTick = () => {
       if (document.hidden) return;
-      poller.pollNodes(operators.current);
+      poller.pollNodes(newestOverview.current);
       setTickCount((count) => count + 1);
     };
     runTick();

@@ -1,5 +1,6 @@
 import { formatExact, formatTime } from "../formatting.js";
 import type { TakeoverEvent, Timeline } from "../overview.js";
+import { Term } from "../terms.js";
 
 /** Joins the awards of one block, which the chain lists per member. */
 function mergeAwards(events: TakeoverEvent[]): TakeoverEvent[] {
@@ -57,7 +58,7 @@ export function Takeovers({ takeovers }: { takeovers: Timeline[] }) {
   return (
     <section id="takeovers">
       <h2>
-        Takeovers <small>newest first</small>
+        <Term name="takeover">Takeovers</Term> <small>newest first</small>
       </h2>
       {takeovers.length === 0 && (
         <p class="muted">None yet. A quorum replaces an operator that cheats or stops.</p>

@@ -1,0 +1,93 @@
+import {
+  FormatError,
+  type NetworkClient,
+  ProblemError,
+  parseJson,
+  VerificationError,
+  type VerifiedPayment,
+} from "@tarnwell/sdk";
+import { useState } from "preact/hooks";
+import { Form, readTextFile } from "../form.js";
+import { formatDate, formatExact } from "../formatting.js";
+import { InputError } from "../messages.js";
+import { parseRecipient } from "../wallet/inputs.js";
+
+interface Props {
+  client: NetworkClient;
+  ledgerCount: number;
+  onSelect(ledger: number): void;
+}
+
+async function verifyReceiptText(client: NetworkClient, text: string): Promise<VerifiedPayment> {
+  try {
+    return await client.verifyReceipt(parseJson("Receipt", text));
+  } catch (error) {
+    if (error instanceof FormatError) throw new InputError("This is not a complete receipt.");
+    if (
+      error instanceof VerificationError ||
+      (error instanceof ProblemError && error.code === "not_found")
+    ) {
+      throw new InputError("This receipt is not valid. It proves no payment on this network.");
+    }
+    throw error;
+  }
+}
+
+export function Lookup({ client, ledgerCount, onSelect }: Props) {
+  const [payment, setPayment] = useState<VerifiedPayment>();
+  async function lookUpText(text: string) {
+    setPayment(undefined);
+    if (text.startsWith("{")) return setPayment(await verifyReceiptText(client, text));
+    if (/^tarnwell:/i.test(text))
+      return location.assign(`#wallet?${new URLSearchParams({ pay: text })}`);
+    const ledger = /^tw/i.test(text)
+      ? parseRecipient(text, ledgerCount).ledger
+      : Number(/^(?:ledger\s*)?(\d+)$/i.exec(text)?.[1]);
+    if (Number.isNaN(ledger)) {
+      throw new InputError(
+        "Enter a ledger number, an address or a receipt. Payments are private, so an id finds one only in the sender's or recipient's wallet.",
+      );
+    }
+    if (ledger >= ledgerCount) throw new InputError(`This network has no ledger ${ledger}.`);
+    onSelect(ledger);
+  }
+  return (
+    <section id="lookup" class="wide">
+      <Form
+        isInline
+        fields={{
+          query: {
+            label: "Ledger number, address or pasted receipt",
+            parse: (text) => text.trim(),
+          },
+          receipt: { label: "Or a receipt file", type: "file", parse: readTextFile },
+        }}
+        submitLabel="Look up"
+        onEdit={() => setPayment(undefined)}
+        onSubmit={({ query, receipt }) => lookUpText(receipt?.trim() ?? query)}
+      />
+      <div role="status">
+        {payment && (
+          <>
+            <h3 class="status serving">This receipt is valid: the payment left and arrived.</h3>
+            <dl class="rows">
+              {Object.entries({
+                Amount: formatExact(payment.amount),
+                From: <code>{payment.sender}</code>,
+                To: <code>{payment.recipient}</code>,
+                Memo: <bdi>{payment.memo}</bdi>,
+                Date: formatDate(payment.time?.getTime()),
+                Id: <code>{payment.id}</code>,
+              }).map(([label, value]) => (
+                <div key={label}>
+                  <dt>{label}</dt>
+                  <dd>{value}</dd>
+                </div>
+              ))}
+            </dl>
+          </>
+        )}
+      </div>
+    </section>
+  );
+}

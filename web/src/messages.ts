@@ -1,0 +1,19 @@
+// Translates the SDK's errors for people who are not programmers.
+import { PassphraseError, ProblemError, TimeoutError } from "@tarnwell/sdk";
+
+/** An error whose message is already in plain words. */
+export class InputError extends Error {
+  override name = "InputError";
+}
+
+export function describeError(error: unknown): string {
+  if (error instanceof InputError) return error.message;
+  if (error instanceof PassphraseError) return "That passphrase is wrong.";
+  if (error instanceof TimeoutError || (error instanceof TypeError && /fetch|load/i.test(error.message)))
+    return "The network did not answer. Check your connection and try again.";
+  if (error instanceof ProblemError && error.code === "unauthorized")
+    return "This key no longer has access to the wallet. It was replaced or revoked.";
+  if (error instanceof DOMException && error.name === "QuotaExceededError")
+    return "This browser's storage is full, so nothing was sent.";
+  return `Something went wrong: ${error instanceof Error ? error.message : error}`;
+}
