@@ -78,24 +78,30 @@ class BinaryWriter {
       return;
     }
     const { fields, plainFieldCount = fields.length } = definition;
-    const startOffset = this.#length;
-    const writeFields = (fieldCount: number) =>
-      fields.slice(0, fieldCount).forEach(([property, , fieldType], index) => {
+    const writeFields = (startIndex: number, endIndex: number) => {
+      for (let index = startIndex; index < endIndex; index++) {
+        const [property, , fieldType] = fields[index] as (typeof fields)[number];
         const isDefault = index >= plainFieldCount && record[property] === undefined;
         this.writeValue(fieldType, isDefault ? getDefaultValue(fieldType) : record[property]);
-      });
-    const hasPlainForm = fields.every(
-      ([property, , fieldType], index) =>
-        index < plainFieldCount || isDefaultValue(fieldType, record[property]),
+      }
+    };
+    if (plainFieldCount === fields.length) return writeFields(0, fields.length);
+    // The prefix follows the leading fields whose first byte is arbitrary.
+    const prefixIndex = fields.findIndex(
+      ([, , fieldType]) => fieldType !== "uuid" && !(fieldType in HEX_BYTE_COUNTS),
     );
+    writeFields(0, prefixIndex);
+    const prefixOffset = this.#length;
+    const hasPlainForm = fields
+      .slice(plainFieldCount)
+      .every(([property, , fieldType]) => isDefaultValue(fieldType, record[property]));
     if (hasPlainForm) {
-      writeFields(plainFieldCount);
-      if (plainFieldCount === fields.length || this.#length === startOffset) return;
-      if (this.#bytes[startOffset] !== FORMAT_2_PREFIX) return;
-      this.#length = startOffset;
+      writeFields(prefixIndex, plainFieldCount);
+      if (this.#length === prefixOffset || this.#bytes[prefixOffset] !== FORMAT_2_PREFIX) return;
+      this.#length = prefixOffset;
     }
     this.#writeByte(FORMAT_2_PREFIX);
-    writeFields(fields.length);
+    writeFields(prefixIndex, fields.length);
   }
 
   #writeByte(value: number): void {

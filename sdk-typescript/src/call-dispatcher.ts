@@ -1,18 +1,11 @@
 import { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
-import { ProblemError } from "./errors.js";
 import type { HttpTransport } from "./http.js";
 import { LedgerRouter } from "./ledger-router.js";
+import { type PollSpecification, pollMembers } from "./member-poll.js";
 import { isAllowedNodeUrl } from "./node-urls.js";
-import {
-  type AnswerOf,
-  type CallSpecification,
-  PendingCall,
-  recordRoutingFailure,
-  verifyAnswer,
-} from "./pending-call.js";
-import type { Answer, NetworkDescriptor } from "./schema.generated.js";
-import { addAbortCallback } from "./timeouts.js";
+import { type AnswerOf, type CallSpecification, PendingCall } from "./pending-call.js";
+import type { Answer, ChainFact_Route } from "./schema.generated.js";
 
 /** Sends calls to ledgers. It has one router per ledger and one sender per node. */
 export class CallDispatcher {
@@ -22,7 +15,6 @@ export class CallDispatcher {
   constructor(
     private readonly chain: ChainClient,
     private readonly transport: HttpTransport,
-    private readonly network: NetworkDescriptor,
   ) {}
 
   /** Resends the same call until an answer verifies or `signal` aborts. */
@@ -30,42 +22,18 @@ export class CallDispatcher {
     specification: CallSpecification<Kind>,
     signal: AbortSignal,
   ): Promise<AnswerOf<Kind>> {
-    signal.throwIfAborted();
     const router = this.#getRouter(specification.ledger);
-    return new PendingCall(specification, router, this.network.blockIntervalMs, signal).result;
+    await router.waitForRoute(signal);
+    signal.throwIfAborted();
+    return new PendingCall(specification, router, signal).result;
   }
 
-  /** Makes one attempt at the leader, which fails if the leader changes. */
-  async sendOnce<Kind extends Answer["kind"]>(
-    specification: CallSpecification<Kind>,
-    signal: AbortSignal,
-  ): Promise<AnswerOf<Kind>> {
-    const { ledger, call } = specification;
-    const router = this.#getRouter(ledger);
-    router.findRoute();
-    const { leader = -1, listeners } = router.tracker;
-    const sender = router.nodes.get(leader);
-    signal.throwIfAborted();
-    if (!sender) throw new ProblemError("unavailable", `ledger=${ledger} has no known leader`);
-    const cleanups: (() => void)[] = [];
-    try {
-      const result = await new Promise<Answer | Error>((resolve, reject) => {
-        const handleLeaderChange = () => {
-          if (router.tracker.leader !== leader)
-            reject(new ProblemError("not_operator", `operator=${leader} no longer leads`));
-        };
-        listeners.add(handleLeaderChange);
-        cleanups.push(
-          () => listeners.delete(handleLeaderChange),
-          addAbortCallback(signal, () => reject(signal.reason)),
-          sender.sendCall({ ledger, escalate: false, call }, resolve),
-        );
-      });
-      if (result instanceof Error) recordRoutingFailure(router, leader, result);
-      return await verifyAnswer(specification, result);
-    } finally {
-      for (const runCleanup of cleanups) runCleanup();
-    }
+  pollMembers(specification: PollSpecification, signal: AbortSignal): Promise<never> {
+    return pollMembers(specification, this.#getRouter(specification.ledger), signal);
+  }
+
+  waitForRoute(ledger: number, signal: AbortSignal): Promise<ChainFact_Route> {
+    return this.#getRouter(ledger).waitForRoute(signal);
   }
 
   #getRouter(ledger: number): LedgerRouter {
@@ -77,7 +45,7 @@ export class CallDispatcher {
   }
 
   #findSender(apiUrl: string): BatchSender | undefined {
-    if (!this.#senders.has(apiUrl) && isAllowedNodeUrl(apiUrl, this.network.chainUrl))
+    if (!this.#senders.has(apiUrl) && isAllowedNodeUrl(apiUrl, this.chain.network.chainUrl))
       this.#senders.set(apiUrl, new BatchSender(this.transport, apiUrl));
     return this.#senders.get(apiUrl);
   }

@@ -1,6 +1,6 @@
 import { parseAccountAddress, parsePublicKey } from "./address.js";
 import { requireProof } from "./errors.js";
-import { hashRecord, hashVariant } from "./hashing.js";
+import { hashRecord, hashResult, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
 import { formatJson, parseJson } from "./json.js";
 import type {
@@ -10,6 +10,7 @@ import type {
   ChainFact_Route,
   EpochRecord,
   NetworkDescriptor,
+  QuorumProof_Certificate,
   ResultProof,
 } from "./schema.generated.js";
 import { isValidSignature } from "./signatures.js";
@@ -20,7 +21,12 @@ interface RouteCache {
   route?: ChainFact_Route;
   queriedAtMs: number;
   query?: Promise<ChainFact_Route> | undefined;
+  /** The highest verified certificate. */
+  certificate?: QuorumProof_Certificate | undefined;
 }
+
+/** An epoch that ended this long ago is no longer trusted, so an older route is first refreshed. */
+const MAX_ROUTE_AGE_BLOCKS = 30;
 
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
@@ -32,7 +38,7 @@ export class ChainClient {
   #heightSeenAtMs = Number.NEGATIVE_INFINITY;
 
   constructor(
-    private readonly network: NetworkDescriptor,
+    readonly network: NetworkDescriptor,
     private readonly transport: HttpTransport,
   ) {
     this.pollIntervalMs = Math.max(20, network.blockIntervalMs / 20);
@@ -78,10 +84,24 @@ export class ChainClient {
     return cache.query;
   }
 
+  /** Keeps a verified certificate, to submit it if its epoch freezes. */
+  recordCertificate(certificate: QuorumProof_Certificate): void {
+    const { ledger, epoch, height } = certificate.header;
+    const cache = this.#routes.get(ledger);
+    const kept = cache?.certificate?.header;
+    if (!cache || (kept && (epoch < kept.epoch || (epoch === kept.epoch && height <= kept.height))))
+      return;
+    cache.certificate = certificate;
+    this.#submitFrozenCertificate(cache);
+  }
+
   async findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined> {
     const cacheKey = `${ledger}/${epoch}`;
     const finalRecord = this.#finalEpochs.get(cacheKey);
     if (finalRecord) return finalRecord;
+    const routeAgeMs = performance.now() - (this.#routes.get(ledger)?.queriedAtMs ?? 0);
+    if (routeAgeMs > MAX_ROUTE_AGE_BLOCKS * this.network.blockIntervalMs)
+      await this.fetchRoute(ledger).catch(() => {});
     let route = this.getCachedRoute(ledger);
     const isForming = route?.epochs.some(
       (record) => record.epoch === epoch && record.state === "forming",
@@ -126,9 +146,9 @@ export class ChainClient {
   }
 
   /** Submits a verified withdrawal once per block, until the chain signs that it is paid. */
-  async collectPayout(proof: ResultProof, signal: AbortSignal): Promise<void> {
+  async waitForPayout(proof: ResultProof, signal: AbortSignal): Promise<void> {
     const { ledger } = getProvenHeader(proof.header);
-    const entryHash = hashVariant("Result", proof.result);
+    const entryHash = hashResult(proof.result);
     let submittedAtHeight = -1n;
     let lastFailure: unknown;
     while (!signal.aborted) {
@@ -163,7 +183,20 @@ export class ChainClient {
       `route is for ledger=${route.ledger.id}, expected ${ledger}`,
     );
     if (!cache.route || route.chainHeight >= cache.route.chainHeight) cache.route = route;
+    this.#submitFrozenCertificate(cache);
     return cache.route;
+  }
+
+  /** The members' reports could omit the update, which the next epoch would then not include. */
+  #submitFrozenCertificate(cache: RouteCache): void {
+    const { route, certificate } = cache;
+    const { takeover, currentEpoch } = route?.ledger ?? {};
+    if (!certificate || !takeover || takeover.outcome) return;
+    const { epoch, height } = certificate.header;
+    if (epoch !== currentEpoch || height <= takeover.highestHeight) return;
+    // Every refresh of the route repeats this, until the chain's record shows the height.
+    const body = formatJson("Transaction", { kind: "add_certificate", certificate });
+    this.transport.fetchText(`${this.network.chainUrl}/v1/transactions`, body).catch(() => {});
   }
 
   async #fetchFact<Kind extends ChainFact["kind"]>(

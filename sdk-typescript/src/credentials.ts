@@ -1,7 +1,8 @@
 // What authorizes a call's private answer (docs/api.md).
 import { formatAddress } from "./address.js";
 import { hashRecord } from "./hashing.js";
-import type { Credential, Result_WalletEntry } from "./schema.generated.js";
+import type { Credential } from "./schema.generated.js";
+import type { Posting } from "./verification.js";
 import { derivePublicKey, signHash } from "./signatures.js";
 
 const PERIOD_BLOCKS = 180n;
@@ -37,7 +38,7 @@ export class ReaderCredentials {
 /** Authorizes the other half of a debit or credit that is saved on `ledger`. */
 export function createPaymentCredential(
   ledger: number,
-  entry: Pick<Result_WalletEntry, "wallet" | "type" | "id" | "amount" | "memo" | "counterparty">,
+  entry: Posting,
 ): Credential {
   const { wallet, type, id, amount, memo, counterparty = "" } = entry;
   const address = formatAddress({ ledger, key: wallet });

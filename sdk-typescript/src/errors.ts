@@ -34,6 +34,30 @@ export class UnusualFeeError extends Error {
   }
 }
 
+/** A row of a batch that cannot be paid. No row was sent. */
+export class InvalidRowError extends Error {
+  override name = "InvalidRowError";
+
+  constructor(
+    readonly rowIndex: number,
+    override readonly cause: Error,
+  ) {
+    super(`rowIndex=${rowIndex}: ${cause.message}`);
+  }
+}
+
+/** A batch whose unpaid rows cost more than the balance. No row was sent. */
+export class InsufficientFundsError extends Error {
+  override name = "InsufficientFundsError";
+
+  constructor(
+    readonly requiredAmount: bigint,
+    readonly balance: bigint,
+  ) {
+    super(`requiredAmount=${requiredAmount}, with fees, exceeds balance=${balance}`);
+  }
+}
+
 /** A proof that does not prove its claim. */
 export class VerificationError extends Error {
   override name = "VerificationError";

@@ -1,20 +1,20 @@
 import { sha256 } from "@noble/hashes/sha2.js";
-import { hex } from "@scure/base";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encodeBinary } from "./binary.js";
-import { DEFINITIONS, type HashedName, type MerklePath, type Schema } from "./schema.generated.js";
+import { DEFINITIONS, type HashedName, type MerklePath, type Result, type Schema } from "./schema.generated.js";
 
 export const ZERO_HASH = "00".repeat(32);
 const MAX_PATH_LENGTH = 31;
 
 export function hashRecord<Name extends HashedName>(name: Name, value: Schema[Name]): string {
   const { domain } = DEFINITIONS[name] as { domain: number };
-  return hex.encode(
+  return bytesToHex(
     sha256.create().update(Uint8Array.of(domain)).update(encodeBinary(name, value)).digest(),
   );
 }
 
 /** Hashes a union's value as its variant's record, so without the tag. */
-export function hashVariant<Name extends "Result" | "ChainFact">(
+export function hashVariant<Name extends "Result" | "ChainFact" | "Statement">(
   name: Name,
   value: Schema[Name],
 ): string {
@@ -23,11 +23,46 @@ export function hashVariant<Name extends "Result" | "ChainFact">(
   return hashRecord(type, value as Schema[HashedName]);
 }
 
-export function isValidPath(leaf: string, { index, siblings }: MerklePath, root: string): boolean {
-  if (siblings.length > MAX_PATH_LENGTH || index < 0 || index >= 2 ** siblings.length) return false;
-  const computedRoot = siblings.reduce((node, sibling, level) => {
-    const children = (index >> level) & 1 ? sibling + node : node + sibling;
-    return hex.encode(sha256(hex.decode(`00${children}`)));
-  }, leaf);
-  return computedRoot === root;
+/** Returns a result's leaf in its update. A salted entry has the leaf of its redacted form. */
+export function hashResult(result: Result): string {
+  if (result.kind !== "wallet_entry" || result.salt === undefined)
+    return hashVariant("Result", result);
+  const linkHash = hashRecord("Result.WalletEntry", result);
+  return hashRecord("Result.RedactedEntry", {
+    ...result,
+    timeMillis: result.timeMillis ?? 0n,
+    commitment: hashRecord("EntryCommitment", { linkHash }),
+  });
+}
+
+function combineHashes(left: string, right: string): string {
+  return bytesToHex(sha256(hexToBytes(`00${left}${right}`)));
+}
+
+/** Returns undefined for a malformed path. */
+export function computeRoot(leaf: string, { index, siblings }: MerklePath): string | undefined {
+  if (siblings.length > MAX_PATH_LENGTH || index < 0 || index >= 2 ** siblings.length)
+    return undefined;
+  return siblings.reduce(
+    (node, sibling, level) =>
+      (index >> level) & 1 ? combineHashes(sibling, node) : combineHashes(node, sibling),
+    leaf,
+  );
+}
+
+export function isValidPath(leaf: string, path: MerklePath, root: string): boolean {
+  return computeRoot(leaf, path) === root;
+}
+
+export function buildMerkleTree(leaves: string[]): { root: string; paths: MerklePath[] } {
+  const paths = leaves.map((_, index): MerklePath => ({ index, siblings: [] }));
+  let nodes = leaves;
+  for (let level = 0; nodes.length > 1; level++) {
+    const getNode = (index: number) => nodes[index] ?? ZERO_HASH;
+    for (const { index, siblings } of paths) siblings.push(getNode((index >> level) ^ 1));
+    nodes = Array.from({ length: Math.ceil(nodes.length / 2) }, (_, index) =>
+      combineHashes(getNode(2 * index), getNode(2 * index + 1)),
+    );
+  }
+  return { root: nodes[0] ?? ZERO_HASH, paths };
 }

@@ -29,7 +29,7 @@ function checkLength(text: string, maxLength: number): void {
 export class HttpTransport {
   constructor(
     private readonly fetchFunction: typeof fetch,
-    private readonly timeoutMs: number,
+    readonly timeoutMs: number,
     private readonly maxLength = MAX_DOCUMENT_BYTES,
   ) {}
 

@@ -1,22 +1,58 @@
-export { type AddressParts, formatAddress, parseAddress } from "./address.js";
+export {
+  type AddressParts,
+  formatAccountAddress,
+  formatAddress,
+  parseAccountAddress,
+  parseAddress,
+} from "./address.js";
+export type { BatchOptions, PaymentBatch } from "./batch-payment.js";
 export {
   ConflictError,
   FormatError,
+  InsufficientFundsError,
+  InvalidRowError,
+  PassphraseError,
   ProblemError,
   TimeoutError,
+  UnusualFeeError,
   VerificationError,
 } from "./errors.js";
+export type { HistoryPage } from "./history-reader.js";
 export { HttpTransport } from "./http.js";
+export { computeRefundId, createRequestId, deriveId } from "./ids.js";
 export { decodeJson, formatJson, parseJson } from "./json.js";
-export { createKey, formatKeyFile, getKeyAddress, parseKeyFile, type WalletKey } from "./keys.js";
-export { type CallOptions, type ClientOptions, NetworkClient } from "./network-client.js";
+export {
+  createKey,
+  createKeyForWallet,
+  decryptKeyFile,
+  encryptKeyFile,
+  formatKeyFile,
+  getKeyAddress,
+  getKeyInfo,
+  inspectKeyFile,
+  type KeyInfo,
+  type KeyRole,
+  parseKeyFile,
+  type WalletKey,
+} from "./keys.js";
+export { type ClientOptions, type LedgerListing, NetworkClient } from "./network-client.js";
 export { isAllowedNodeUrl } from "./node-urls.js";
+export type { RequestResult } from "./outcome-reader.js";
+export { isUnusualFee, MAX_AMOUNT, MAX_MEMO_BYTES, type Payment } from "./payment-fields.js";
+export {
+  createPaymentRequest,
+  formatPaymentUri,
+  formatQrCodeSvg,
+  type PaymentRequest,
+  parsePaymentUri,
+} from "./payment-request.js";
 export type * from "./schema.generated.js";
+export type { CallOptions } from "./timeouts.js";
 export { getBalanceChange, type VerifiedPayment, type WalletEntry } from "./verification.js";
-export { type Payment, type RequestResult, Wallet, type Withdrawal } from "./wallet.js";
+export { type Refund, type SendOptions, Wallet, type Withdrawal } from "./wallet.js";
 export {
   type FollowOptions,
   type HistoryOptions,
-  type HistoryPage,
+  type StatementOptions,
   WalletReader,
 } from "./wallet-reader.js";

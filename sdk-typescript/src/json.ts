@@ -119,6 +119,12 @@ export function decodeJson<Name extends keyof Schema>(name: Name, json: unknown)
   return decodeValue(name, json, "") as Schema[Name];
 }
 
+export function decodeScalar(type: "int", json: unknown): number;
+export function decodeScalar(type: "long", json: unknown): bigint;
+export function decodeScalar(type: string, json: unknown): unknown {
+  return decodeValue(type, json, "");
+}
+
 export function parseJson<Name extends keyof Schema>(name: Name, text: string): Schema[Name] {
   return decodeJson(name, parseJsonText(text));
 }

@@ -34,12 +34,11 @@ export interface WalletKey {
   role?: KeyRole;
 }
 
-/** What a key file shows without its passphrase. */
-export interface KeyFileInfo {
+/** The public part of a key, which its file shows without the passphrase. */
+export interface KeyInfo {
   address: string;
   publicKey: string;
   role: KeyRole;
-  isEncrypted: boolean;
 }
 
 interface PublicPart {
@@ -72,6 +71,10 @@ export function getPublicKey({ seed }: WalletKey): string {
 
 export function getKeyAddress(key: WalletKey): string {
   return formatAddress({ ledger: key.ledger, key: key.walletKey ?? getPublicKey(key) });
+}
+
+export function getKeyInfo(key: WalletKey): KeyInfo {
+  return { address: getKeyAddress(key), publicKey: getPublicKey(key), role: key.role ?? "signing" };
 }
 
 function requireProperty(condition: boolean, expectation: string): void {
@@ -169,7 +172,7 @@ function formatFile(file: object): string {
   return `${JSON.stringify(file, null, 2)}\n`;
 }
 
-export function inspectKeyFile(text: string, ledger?: number): KeyFileInfo {
+export function inspectKeyFile(text: string, ledger?: number): KeyInfo & { isEncrypted: boolean } {
   const { part, seed } = decodeKeyFile(text);
   const key = part.wallet_key ?? part.public_key;
   return {

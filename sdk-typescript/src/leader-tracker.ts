@@ -42,7 +42,7 @@ export class LeaderTracker {
       this.#setLeader(participants.includes(operator) ? operator : participants[0]);
   }
 
-  recordAnswer(participant: number, latencyMs: number): void {
+  recordAnswer(participant: number, latencyMs = this.#latencyMs): void {
     if (participant === this.#leader) this.#latencyMs += (latencyMs - this.#latencyMs) / 8;
     else if (this.#isLeaderAnswering()) return;
     this.#leader = participant;

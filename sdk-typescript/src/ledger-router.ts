@@ -1,5 +1,7 @@
 import type { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
+import { hasProblemCode, TimeoutError, VerificationError } from "./errors.js";
+import { addAbortCallback } from "./timeouts.js";
 import { LeaderTracker } from "./leader-tracker.js";
 import type { Call, ChainFact_Route } from "./schema.generated.js";
 
@@ -37,6 +39,30 @@ export class LedgerRouter {
     const current = route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch);
     this.tracker.setParticipants([...this.nodes.keys()], current?.operator ?? -1);
     return route;
+  }
+
+  /** Like findRoute, but asks the chain until there is a route or `signal` aborts. */
+  async waitForRoute(signal: AbortSignal, maxAgeMs?: number): Promise<ChainFact_Route> {
+    let lastFailure: unknown;
+    while (!signal.aborted) {
+      const route = this.findRoute(maxAgeMs);
+      if (route) return route;
+      let removeAbortCallback = () => {};
+      try {
+        await new Promise((resolve, reject) => {
+          removeAbortCallback = addAbortCallback(signal, () => resolve(undefined));
+          this.chain.fetchRoute(this.ledger).then(resolve, reject);
+        });
+      } catch (error) {
+        // The chain has no such ledger, or the descriptor belongs to another network.
+        if (hasProblemCode(error, "not_found") || error instanceof VerificationError) throw error;
+        lastFailure = error;
+      } finally {
+        removeAbortCallback();
+      }
+    }
+    if (signal.reason instanceof TimeoutError) signal.reason.cause ??= lastFailure;
+    throw signal.reason;
   }
 
   /** A problem's operatorUrl is unsigned, so it only selects among the route's participants. */

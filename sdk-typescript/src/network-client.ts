@@ -1,31 +1,32 @@
 import { CallDispatcher } from "./call-dispatcher.js";
 import { ChainClient } from "./chain-client.js";
-import { FormatError } from "./errors.js";
+import { FormatError, hasProblemCode, requireProof, VerificationError } from "./errors.js";
 import { HttpTransport } from "./http.js";
-import { normalizeRecord, parseJson } from "./json.js";
-import type { Header, NetworkDescriptor, Receipt } from "./schema.generated.js";
-import { runWithTimeout } from "./timeouts.js";
+import { decodeJson, decodeScalar, normalizeRecord, parseJson } from "./json.js";
+import { parseJsonText } from "./json-text.js";
+import { MemberTally } from "./member-poll.js";
+import type { Header, Health, NetworkDescriptor, Receipt, UpdateId } from "./schema.generated.js";
+import { type CallOptions, runWithOptions, runWithTimeout } from "./timeouts.js";
 import { getProvenHeader, ProofVerifier, type VerifiedPayment } from "./verification.js";
 
 const DESCRIPTOR_VERSION = 1;
-const DEFAULT_TIMEOUT_MS = 60_000;
+const MAX_CACHED_CONFIRMATIONS = 4096;
 
 export interface ClientOptions {
   /** Replaces the global fetch, for example to use a proxy. */
   fetch?: typeof fetch;
 }
 
-export interface CallOptions {
-  /** Defaults to 60,000. */
-  timeoutMs?: number;
-  signal?: AbortSignal;
-}
-
-export function runWithOptions<T>(
-  options: CallOptions,
-  operation: (signal: AbortSignal) => Promise<T>,
-): Promise<T> {
-  return runWithTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS, options.signal, operation);
+/** What the chain and the nodes say about a ledger. None of it is signed. */
+export interface LedgerListing {
+  id: number;
+  fee: bigint;
+  health: Health;
+  /** How much the ledger can receive before it refunds payments. */
+  headroom: bigint;
+  operator: number;
+  /** Absent if no node reports one. */
+  leader?: number;
 }
 
 /** The caches of one network, shared by any number of wallets. It needs no closing. */
@@ -33,6 +34,9 @@ export class NetworkClient {
   readonly chain: ChainClient;
   readonly verifier: ProofVerifier;
   readonly dispatcher: CallDispatcher;
+  readonly #transport: HttpTransport;
+  /** By header hash. */
+  readonly #confirmations = new Map<string, Promise<void>>();
 
   constructor(
     readonly network: NetworkDescriptor,
@@ -45,17 +49,20 @@ export class NetworkClient {
       );
     }
     const fetchFunction = (options.fetch ?? fetch).bind(globalThis);
-    const transport = new HttpTransport(fetchFunction, Math.max(3000, blockIntervalMs * 1.5));
-    this.chain = new ChainClient(network, transport);
-    this.verifier = new ProofVerifier(networkId, (ledger, epoch) =>
-      this.chain.findEpoch(ledger, epoch),
-    );
-    this.dispatcher = new CallDispatcher(this.chain, transport, network);
+    this.#transport = new HttpTransport(fetchFunction, Math.max(3000, blockIntervalMs * 1.5));
+    this.chain = new ChainClient(network, this.#transport);
+    this.dispatcher = new CallDispatcher(this.chain, this.#transport);
+    this.verifier = new ProofVerifier(networkId, {
+      findEpoch: (ledger, epoch) => this.chain.findEpoch(ledger, epoch),
+      getChainHeight: () => this.chain.verifiedHeight,
+      confirmCommit: (update) => this.#confirmCommit(update),
+      onCertificate: (certificate) => this.chain.recordCertificate(certificate),
+    });
   }
 
   /** `text` is the content of network.json. */
   static parseNetworkFile(text: string, options?: ClientOptions): NetworkClient {
-    return new NetworkClient(parseJson("NetworkDescriptor", text), options);
+    return new NetworkClient(parseJson("NetworkDescriptor", text.replace(/^\ufeff/, "")), options);
   }
 
   /** Verifies a receipt from someone else. Throws VerificationError unless it proves debit and credit. */
@@ -79,12 +86,77 @@ export class NetworkClient {
           ledger,
           call: { kind: "get_head" },
           answerKind: "head",
-          verifyAnswer: (head) => this.verifier.verifyCertificate(ledger, head.certificate),
+          verifyAnswer: (head) =>
+            this.verifier.verifyHeader(ledger, { ancestors: [], certificate: head.certificate }),
         },
         signal,
       ),
     );
     this.chain.recordHeight(certificate.header.chainHeight);
     return certificate.header;
+  }
+
+  async hasLedger(ledger: number, options: CallOptions = {}): Promise<boolean> {
+    try {
+      await runWithOptions(options, (signal) => this.dispatcher.waitForRoute(ledger, signal));
+      return true;
+    } catch (error) {
+      if (hasProblemCode(error, "not_found")) return false;
+      throw error;
+    }
+  }
+
+  async listLedgers(options: CallOptions = {}): Promise<LedgerListing[]> {
+    const text = await runWithOptions(options, (signal) =>
+      this.#transport.fetchText(`${this.network.chainUrl}/v1/overview`, undefined, signal),
+    );
+    const { ledgers } = Object(parseJsonText(text));
+    if (!Array.isArray(ledgers)) throw new FormatError("overview has no array of ledgers");
+    return ledgers.map(Object).map(({ id, fee, health, headroom, operator, leader }) => ({
+      id: decodeScalar("int", id),
+      fee: decodeScalar("long", fee),
+      health: decodeJson("Health", health),
+      headroom: decodeScalar("long", headroom),
+      operator: decodeScalar("int", operator),
+      ...(decodeScalar("int", leader) >= 0 && { leader }),
+    }));
+  }
+
+  /** Resolves once a majority of the current members has signed that the update is committed. */
+  #confirmCommit(update: UpdateId): Promise<void> {
+    const { ledger, height, hash } = update;
+    const cached = this.#confirmations.get(hash);
+    if (cached) return cached;
+    const [confirming, denying] = [new MemberTally(), new MemberTally()];
+    const pollMembers = (signal: AbortSignal) =>
+      new Promise<void>((resolve, reject) => {
+        this.dispatcher
+          .pollMembers(
+            {
+              ledger,
+              createCall: () => ({ kind: "get_commit", height }),
+              onStatement(statement, member, epoch) {
+                requireProof(
+                  statement.kind === "commit" &&
+                    statement.update.ledger === ledger &&
+                    statement.update.height === height,
+                  `statement of member=${member} is not a commit at height=${height}`,
+                );
+                if (statement.update.hash === hash) {
+                  if (confirming.addMember(member, epoch)) resolve();
+                } else if (denying.addMember(member, epoch)) {
+                  reject(new VerificationError(`ledger=${ledger} has another update at height=${height}`));
+                }
+              },
+            },
+            signal,
+          )
+          .catch(reject);
+      });
+    const confirmation = runWithTimeout(this.#transport.timeoutMs, undefined, pollMembers);
+    if (this.#confirmations.size >= MAX_CACHED_CONFIRMATIONS) this.#confirmations.clear();
+    this.#confirmations.set(hash, confirmation);
+    confirmation.catch(() => this.#confirmations.delete(hash));
+    return confirmation;
   }
 }

@@ -1,8 +1,22 @@
 // Checks of what a caller passes, before anything is signed.
-import { escapeText, FormatError } from "./errors.js";
+import { parseAddress } from "./address.js";
+import { escapeText, FormatError, UnusualFeeError } from "./errors.js";
+import type { Action } from "./schema.generated.js";
 
 export const MAX_MEMO_BYTES = 128;
 export const MAX_AMOUNT = 2n ** 63n - 1n;
+
+const MAX_USUAL_FLAT_FEE = 100n;
+
+export interface Payment {
+  /** A UUID. Every call with one id makes one payment in total. Defaults to a new id. */
+  id?: string;
+  to: string;
+  amount: bigint;
+  memo?: string;
+  /** Needed if the ledger's fee is above both 100 and 1% of the amount. */
+  maxFee?: bigint;
+}
 
 export function checkAmount(amount: bigint, name = "amount", minAmount = 1n): void {
   if (typeof amount !== "bigint" || amount < minAmount || amount > MAX_AMOUNT)
@@ -25,4 +39,24 @@ export function refuseUnknownProperties(remainder: object): void {
   const [property] = Object.keys(remainder);
   if (property !== undefined)
     throw new FormatError(`property=${escapeText(property)} is not supported by this call`);
+}
+
+export function isUnusualFee(amount: bigint, fee: bigint): boolean {
+  return fee > MAX_USUAL_FLAT_FEE && fee > amount / 100n;
+}
+
+export function selectMaxFee(amount: bigint, fee: bigint, maxFee: bigint | undefined): bigint {
+  if (maxFee === undefined && isUnusualFee(amount, fee)) throw new UnusualFeeError(fee, amount);
+  checkAmount(maxFee ?? fee, "maxFee", 0n);
+  return maxFee ?? fee;
+}
+
+export function createTransfer(payment: Payment, fee: bigint): Action & { kind: "transfer" } {
+  const { id: _, to, amount, memo = "", maxFee, ...remainder } = payment;
+  refuseUnknownProperties(remainder);
+  parseAddress(to);
+  checkAmount(amount);
+  checkMemo(memo);
+  const recipient = to.toLowerCase();
+  return { kind: "transfer", recipient, amount, maxFee: selectMaxFee(amount, fee, maxFee), memo };
 }

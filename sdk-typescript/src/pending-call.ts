@@ -7,12 +7,14 @@ import {
   VerificationError,
 } from "./errors.js";
 import type { LedgerRouter } from "./ledger-router.js";
-import type { Answer, Call, ChainFact_Route } from "./schema.generated.js";
+import type { Answer, Call, ChainFact_Route, Credential, ProblemCode } from "./schema.generated.js";
 import { addAbortCallback } from "./timeouts.js";
 
 const INITIAL_BACKOFF_MS = 10;
 /** While the leader is in doubt. It bounds the delay that polling adds to a failover. */
 const ROUTING_RETRY_MS = 150;
+/** A watch is silent while the wallet is idle, so it probes rarely. */
+const WATCH_PROBE_INTERVAL_MS = 1000;
 /** Enough to leave a dead leader, and to follow another participant's redirect. */
 const IMMEDIATE_RETRY_COUNT = 2;
 
@@ -22,13 +24,14 @@ export interface CallSpecification<Kind extends Answer["kind"]> {
   ledger: number;
   call: Call;
   answerKind: Kind;
-  verifyAnswer(answer: AnswerOf<Kind>): Promise<void>;
-  /** Ends the call with not_found once a majority of the current members answers so. */
-  acceptsNotFound?: boolean;
+  verifyAnswer(answer: AnswerOf<Kind>): Promise<unknown>;
+  getCredential?(node: number): Credential;
+  /** The problems that end the call once a majority of the current members answers with one. */
+  finalCodes?: ProblemCode[];
   onFailure?(error: unknown): void;
 }
 
-export async function verifyAnswer<Kind extends Answer["kind"]>(
+async function verifyAnswer<Kind extends Answer["kind"]>(
   specification: CallSpecification<Kind>,
   result: Answer | Error,
 ): Promise<AnswerOf<Kind>> {
@@ -43,7 +46,7 @@ export async function verifyAnswer<Kind extends Answer["kind"]>(
 }
 
 /** Tells the tracker what a failed attempt reveals. Returns whether it concerned the routing. */
-export function recordRoutingFailure(
+function recordRoutingFailure(
   router: LedgerRouter,
   participant: number,
   error: unknown,
@@ -82,13 +85,13 @@ export class PendingCall<Kind extends Answer["kind"]> {
   constructor(
     private readonly specification: CallSpecification<Kind>,
     private readonly router: LedgerRouter,
-    private readonly blockIntervalMs: number,
     signal: AbortSignal,
   ) {
     this.result = new Promise((resolve, reject) => {
       this.#resolve = resolve;
       this.#reject = reject;
     });
+    const { blockIntervalMs } = router.chain.network;
     this.#escalationDelayMs = Math.max(
       blockIntervalMs / 5,
       Math.min(blockIntervalMs, 4 * router.tracker.latencyMs),
@@ -112,24 +115,23 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const { router } = this;
     const { tracker, chain } = router;
     const nowMs = performance.now();
-    const escalateAtMs = this.#startedAtMs + this.#escalationDelayMs;
-    const isTroubled = this.#lastFailure !== undefined || nowMs >= escalateAtMs;
+    const isWatch = this.specification.call.kind === "watch";
+    const escalateAtMs = isWatch ? Number.POSITIVE_INFINITY : this.#startedAtMs + this.#escalationDelayMs;
+    const isTroubled = this.#failureCount > 0 || nowMs >= escalateAtMs;
     const route = router.findRoute(isTroubled ? chain.pollIntervalMs : undefined);
     const wakeUpTimesMs = [escalateAtMs, nowMs + chain.pollIntervalMs];
-    if (!route) {
-      this.#fetchRoute();
-    } else if (tracker.leader === undefined) {
+    if (!route || tracker.leader === undefined) {
       this.#lastFailure = new Error(
         `ledger=${router.ledger} has no participant with an allowed api_url`,
       );
     } else {
       if (nowMs >= this.#retryAtMs && !this.#directAttempts.has(tracker.leader)) {
         this.#startAttempt(tracker.leader, false);
-        this.#probeAtMs = nowMs + tracker.probeDelayMs;
+        this.#probeAtMs = nowMs + (isWatch ? WATCH_PROBE_INTERVAL_MS : tracker.probeDelayMs);
       } else if (nowMs >= this.#probeAtMs && this.#directAttempts.has(tracker.leader)) {
         const participant = tracker.takeProbeTarget((id) => !this.#directAttempts.has(id));
         if (participant !== undefined) this.#startAttempt(participant, false);
-        this.#probeAtMs = nowMs + ROUTING_RETRY_MS;
+        this.#probeAtMs = nowMs + (isWatch ? WATCH_PROBE_INTERVAL_MS : ROUTING_RETRY_MS);
       }
       wakeUpTimesMs.push(this.#retryAtMs, this.#probeAtMs);
       if (nowMs >= escalateAtMs) this.#escalateCall(route, nowMs);
@@ -137,18 +139,6 @@ export class PendingCall<Kind extends Answer["kind"]> {
     clearTimeout(this.#timer);
     const wakeUpAtMs = Math.min(...wakeUpTimesMs.filter((timeMs) => timeMs > nowMs));
     this.#timer = setTimeout(() => this.#advanceCall(), Math.ceil(wakeUpAtMs - nowMs));
-  }
-
-  #fetchRoute(): void {
-    this.router.chain.fetchRoute(this.router.ledger).then(
-      () => this.#advanceCall(),
-      (error) => {
-        this.#lastFailure = error;
-        // The chain has no such ledger, or the descriptor belongs to another network.
-        if (hasProblemCode(error, "not_found") || error instanceof VerificationError)
-          this.#failCall(error);
-      },
-    );
   }
 
   #escalateCall(route: ChainFact_Route, nowMs: number): void {
@@ -170,7 +160,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const attempts = escalate ? this.#escalatedAttempts : this.#directAttempts;
     const sentAtMs = performance.now();
     const handleResult = async (result: Answer | Error) => {
-      const latencyMs = performance.now() - sentAtMs;
+      const latencyMs = call.kind === "watch" ? undefined : performance.now() - sentAtMs;
       try {
         const answer = await verifyAnswer(specification, result);
         this.#finishCall();
@@ -186,16 +176,18 @@ export class PendingCall<Kind extends Answer["kind"]> {
       }
     };
     const sender = router.nodes.get(participant);
-    if (sender)
-      attempts.set(participant, sender.sendCall({ ledger, escalate, call }, handleResult));
+    if (!sender) return;
+    const credential = specification.getCredential?.(participant);
+    attempts.set(participant, sender.sendCall({ ledger, escalate, call, credential }, handleResult));
   }
 
   #recordDirectFailure(participant: number, error: unknown): void {
-    const { router, blockIntervalMs } = this;
+    const { router } = this;
     const { tracker, chain } = router;
+    const { blockIntervalMs } = chain.network;
     const isInvalid = error instanceof VerificationError || error instanceof FormatError;
-    const isRefusal = hasProblemCode(error, "overloaded", "destination_unavailable");
-    if (isInvalid || (hasProblemCode(error, "not_found") && this.specification.acceptsNotFound))
+    const isRefusal = hasProblemCode(error, "overloaded", "destination_unavailable", "rationed");
+    if (isInvalid || hasProblemCode(error, ...(this.specification.finalCodes ?? [])))
       this.#escalationDelayMs = 0;
     else if (isRefusal && this.#escalationDelayMs > 0) this.#escalationDelayMs = blockIntervalMs;
     // A redirect is the least informative cause of a timeout.
@@ -224,19 +216,16 @@ export class PendingCall<Kind extends Answer["kind"]> {
   #recordEscalationFailure(member: number, error: unknown): void {
     this.#lastFailure ??= error;
     this.#escalationFailures.set(member, error);
-    const delayMs = (this.blockIntervalMs * (1 + Math.random())) / 2;
+    const delayMs = (this.router.chain.network.blockIntervalMs * (1 + Math.random())) / 2;
     this.#escalationRetryAtMs.set(member, performance.now() + delayMs);
     const route = this.router.findRoute();
-    if (!this.specification.acceptsNotFound || !route) return;
+    if (!hasProblemCode(error, ...(this.specification.finalCodes ?? [])) || !route) return;
     const { members = [] } =
       route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch) ?? {};
-    const notFoundCount = members.filter(({ operator }) =>
-      hasProblemCode(this.#escalationFailures.get(operator), "not_found"),
+    const agreeingCount = members.filter(({ operator }) =>
+      hasProblemCode(this.#escalationFailures.get(operator), error.code),
     ).length;
-    if (notFoundCount > members.length / 2)
-      this.#failCall(
-        new ProblemError("not_found", `wallet is not open on ledger=${route.ledger.id}`),
-      );
+    if (agreeingCount > members.length / 2) this.#failCall(error);
   }
 
   #failCall(error: unknown): void {

@@ -1,5 +1,15 @@
 import { TimeoutError } from "./errors.js";
 
+const DEFAULT_TIMEOUT_MS = 60_000;
+/** The reason of every abort after an operation has ended. Creating an error each time is slow. */
+const OPERATION_ENDED = new Error("the operation has ended");
+
+export interface CallOptions {
+  /** Defaults to 60,000. */
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
 const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
 
 /**
@@ -63,6 +73,13 @@ export async function runWithTimeout<T>(
   } finally {
     clearTimeout(timer);
     removeCallback();
-    controller.abort();
+    controller.abort(OPERATION_ENDED);
   }
+}
+
+export function runWithOptions<T>(
+  options: CallOptions,
+  operation: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  return runWithTimeout(options.timeoutMs ?? DEFAULT_TIMEOUT_MS, options.signal, operation);
 }

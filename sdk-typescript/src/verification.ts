@@ -1,7 +1,7 @@
 // The rules of docs/client.md, "Verification". Each check throws VerificationError.
 import { formatAddress, decodeAddress } from "./address.js";
 import { ConflictError, requireProof } from "./errors.js";
-import { hashRecord, hashVariant, isValidPath, ZERO_HASH } from "./hashing.js";
+import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";
 import type {
   Action,
   Answer_Outcome,
@@ -14,35 +14,63 @@ import type {
   QuorumProof_Certificate,
   Receipt,
   Request,
+  Result,
+  Result_RedactedEntry,
   Result_WalletEntry,
+  UpdateId,
   ResultProof,
 } from "./schema.generated.js";
 import { isValidSignature } from "./signatures.js";
 
 export type WalletEntry = Result_WalletEntry;
-export type EpochSource = (ledger: number, epoch: number) => Promise<EpochRecord | undefined>;
+/** An entry with or without the balance and position that only its wallet may see. */
+export type Posting = Result_WalletEntry | Result_RedactedEntry;
+
+/** What verification needs to know from the chain and from a ledger's current members. */
+export interface VerificationContext {
+  findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined>;
+  getChainHeight(): bigint;
+  /** Rejects unless a majority of the current members has committed the update. */
+  confirmCommit(update: UpdateId): Promise<void>;
+  onCertificate?(certificate: QuorumProof_Certificate): void;
+}
 
 /** What a valid receipt proves. */
 export interface VerifiedPayment {
+  /** With sender, identifies the payment: a receipt can be presented twice. */
   id: string;
   sender: string;
-  /** With sender, identifies the payment: a receipt can be presented twice. */
-  senderSequence: bigint;
   recipient: string;
   amount: bigint;
   fee: bigint;
   memo: string;
+  /** Of the debit. Absent for a payment of format 1. */
+  time?: Date;
 }
 
 export const RECEIPT_VERSION = 1;
 /** As `after` of a read, selects the newest entries. */
 export const NEWEST_ENTRIES = -1n;
 const MAX_CACHED_SIGNATURES = 8192;
-const OUTCOME_TYPES: EntryType[] = ["open", "debit", "withdrawal", "liquidity_release"];
-
+/** After this, the keys of an ended epoch's members are no longer trusted by themselves. */
+const ENDED_EPOCH_TRUST_BLOCKS = 30n;
+const KEY_ENTRY_TYPES = {
+  set_signing_key: "signing_key_set",
+  set_recovery_key: "recovery_key_set",
+  add_view_key: "view_key_added",
+  remove_view_key: "view_key_removed",
+} as const;
 /** A credit carries an id that its sender chose, so it is never the outcome of a request. */
-export function isOutcomeEntry(entry: WalletEntry): boolean {
-  return OUTCOME_TYPES.includes(entry.type);
+const OUTCOME_TYPES: EntryType[] = [
+  "open",
+  "debit",
+  "withdrawal",
+  "liquidity_release",
+  ...Object.values(KEY_ENTRY_TYPES),
+];
+
+export function isPosting(result: Result): result is Extract<Result, Posting> {
+  return result.kind === "wallet_entry" || result.kind === "redacted_entry";
 }
 
 export function getBalanceChange({ type, amount, fee }: WalletEntry): bigint {
@@ -70,8 +98,14 @@ function formatContent(action: Action): string {
   );
 }
 
-function isEntryOfRequest(entry: WalletEntry, { wallet, action }: Request): boolean {
+type RequestContent = Omit<Request, "expiry">;
+
+function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): boolean {
+  const counterpartyKey = entry.counterparty && decodeAddress(entry.counterparty).key;
   if (action.kind === "open") return entry.type === "open";
+  if (action.kind === "cancel") return false;
+  if ("key" in action)
+    return entry.type === KEY_ENTRY_TYPES[action.kind] && counterpartyKey === action.key;
   if (entry.amount !== action.amount) return false;
   switch (action.kind) {
     case "transfer":
@@ -85,28 +119,24 @@ function isEntryOfRequest(entry: WalletEntry, { wallet, action }: Request): bool
       return entry.type === "debit" && entry.counterparty === customer && entry.memo === "";
     }
     case "withdraw":
-      return (
-        entry.type === "withdrawal" &&
-        entry.counterparty !== undefined &&
-        decodeAddress(entry.counterparty).key === action.account
-      );
+      return entry.type === "withdrawal" && counterpartyKey === action.account;
     case "release_liquidity":
       return entry.type === "liquidity_release";
   }
 }
 
 /** Throws ConflictError unless a verified outcome has the content of `request`. */
-export function checkContent(request: Request, { proof: { result } }: Answer_Outcome): void {
+export function checkContent(request: RequestContent, { proof: { result } }: Answer_Outcome): void {
   const isSame =
     result.kind === "rejection"
-      ? formatContent(result.request.action) === formatContent(request.action)
-      : result.kind === "wallet_entry" && isEntryOfRequest(result, request);
+      ? result.request.action.kind === "cancel" || formatContent(result.request.action) === formatContent(request.action)
+      : isPosting(result) && isEntryOfRequest(result, request);
   if (!isSame) throw new ConflictError(`id=${request.id} was already used with other content`);
 }
 
-export function getDebit({ result }: ResultProof): WalletEntry & { counterparty: string } {
+export function getDebit({ result }: ResultProof): Posting & { counterparty: string } {
   requireProof(
-    result.kind === "wallet_entry" && result.type === "debit" && result.counterparty !== undefined,
+    isPosting(result) && result.type === "debit" && result.counterparty !== undefined,
     "result is not a debit",
   );
   return { ...result, counterparty: result.counterparty };
@@ -118,17 +148,17 @@ export class ProofVerifier {
 
   constructor(
     private readonly networkId: string,
-    private readonly findEpoch: EpochSource,
+    private readonly context: VerificationContext,
   ) {}
 
-  async verifyCertificate(
+  async #verifyCertificate(
     ledger: number,
     { header, signatures }: QuorumProof_Certificate,
-  ): Promise<void> {
+  ): Promise<EpochRecord> {
     const { epoch, height } = header;
     const position = `ledger=${header.ledger} epoch=${epoch} height=${height}`;
     requireProof(header.ledger === ledger, `certificate at ${position} is not on ledger=${ledger}`);
-    const record = await this.findEpoch(ledger, epoch);
+    const record = await this.context.findEpoch(ledger, epoch);
     requireProof(
       record && record.state !== "forming" && record.state !== "cancelled",
       `certificate at ${position} has epoch state=${record?.state ?? "unknown"}`,
@@ -158,6 +188,7 @@ export class ProofVerifier {
       );
       previousSigner = signer;
     }
+    return record;
   }
 
   #isValidAttestation(key: string, attestationHash: string, signature: string): boolean {
@@ -178,14 +209,25 @@ export class ProofVerifier {
         `ancestor height=${ancestor.height} is not the parent of height=${child.height}`,
       );
     });
-    await this.verifyCertificate(ledger, proof.certificate);
-    return getProvenHeader(proof);
+    const { context } = this;
+    const { state, stoppedAt, end } = await this.#verifyCertificate(ledger, proof.certificate);
+    const header = getProvenHeader(proof);
+    if (
+      state === "ended" &&
+      context.getChainHeight() > stoppedAt + ENDED_EPOCH_TRUST_BLOCKS &&
+      hashRecord("Header", proof.certificate.header) !== end?.hash
+    ) {
+      const { epoch, height } = header;
+      await context.confirmCommit({ ledger, epoch, height, hash: hashRecord("Header", header) });
+    }
+    context.onCertificate?.(proof.certificate);
+    return header;
   }
 
   async verifyResult(ledger: number, { result, path, header }: ResultProof): Promise<void> {
     const { resultsRoot, height } = await this.verifyHeader(ledger, header);
     requireProof(
-      isValidPath(hashVariant("Result", result), path, resultsRoot),
+      isValidPath(hashResult(result), path, resultsRoot),
       `result is not in the update at ledger=${ledger} height=${height}`,
     );
   }
@@ -200,16 +242,14 @@ export class ProofVerifier {
     requireProof(
       result.kind === "rejection"
         ? result.request.wallet === wallet && result.request.id === id
-        : result.kind === "wallet_entry" &&
-            isOutcomeEntry(result) &&
+        : isPosting(result) && OUTCOME_TYPES.includes(result.type) &&
             result.wallet === key &&
             result.id === id,
       `result is not the outcome of id=${id}`,
     );
     await this.verifyResult(ledger, proof);
     const isLocalDebit =
-      result.kind === "wallet_entry" &&
-      result.type === "debit" &&
+      isPosting(result) && result.type === "debit" &&
       decodeAddress(getDebit(proof).counterparty).ledger === ledger;
     requireProof(
       isLocalDebit === (credit !== undefined),
@@ -225,7 +265,7 @@ export class ProofVerifier {
     const recipient = decodeAddress(debit.counterparty);
     const credit = creditProof.result;
     requireProof(
-      credit.kind === "wallet_entry" &&
+      isPosting(credit) &&
         credit.type === "credit" &&
         credit.wallet === recipient.key &&
         credit.counterparty === formatAddress({ ledger: debitHeader.ledger, key: debit.wallet }) &&
@@ -262,12 +302,13 @@ export class ProofVerifier {
       receipt.version === RECEIPT_VERSION,
       `receipt version=${receipt.version} is not ${RECEIPT_VERSION}`,
     );
-    const { id, wallet, sequence, counterparty, amount, fee, memo } = getDebit(receipt.debit);
+    const { id, wallet, counterparty, amount, fee, memo, timeMillis } = getDebit(receipt.debit);
     const { ledger } = getProvenHeader(receipt.debit.header);
     await this.verifyResult(ledger, receipt.debit);
     await this.verifyCredit(receipt.debit, receipt.credit);
     const sender = formatAddress({ ledger, key: wallet });
-    return { id, sender, senderSequence: sequence, recipient: counterparty, amount, fee, memo };
+    const payment = { id, sender, recipient: counterparty, amount, fee, memo };
+    return timeMillis ? { ...payment, time: new Date(Number(timeMillis)) } : payment;
   }
 
   /** A `read` without a limit is a Watch, whose page has at least one entry. */
@@ -327,7 +368,7 @@ export class ProofVerifier {
       );
     } else {
       requireProof(
-        page.anchor && hashVariant("Result", page.anchor.result) === lastHash,
+        page.anchor && hashResult(page.anchor.result) === hashResult({ kind: "wallet_entry", ...last }),
         `page has no anchor for sequence=${last.sequence}`,
       );
       await this.verifyResult(ledger, page.anchor);

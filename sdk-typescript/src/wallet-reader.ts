@@ -1,20 +1,19 @@
-import { parseAddress } from "./address.js";
-import { hasProblemCode, ProblemError } from "./errors.js";
-import { normalizeRecord } from "./json.js";
-import { createRandomId } from "./keys.js";
-import { type CallOptions, type NetworkClient, runWithOptions } from "./network-client.js";
-import type { Answer_WalletPage } from "./schema.generated.js";
-import { runWithTimeout, waitForDelay } from "./timeouts.js";
-import {
-  checkEntryLink,
-  getProvenHeader,
-  isOutcomeEntry,
-  NEWEST_ENTRIES,
-  type WalletEntry,
-} from "./verification.js";
+import { decodeAddress } from "./address.js";
+import { ReaderCredentials } from "./credentials.js";
+import { CreditWatcher } from "./credit-watcher.js";
+import { FormatError, hasProblemCode } from "./errors.js";
+import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
+import { parseId } from "./ids.js";
+import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
+import type { NetworkClient } from "./network-client.js";
+import { OutcomeReader, type RequestResult } from "./outcome-reader.js";
+import { normalizePaymentRequest, type PaymentRequest } from "./payment-request.js";
+import { type CallOptions, runWithOptions } from "./timeouts.js";
+import { checkEntryLink, NEWEST_ENTRIES, type WalletEntry } from "./verification.js";
 
-export const MAX_PAGE_ENTRIES = 1000;
 const DEFAULT_PAGE_ENTRIES = 100;
+/** A payment is final within 3 blocks while both ledgers are live. */
+const PAYMENT_GRACE_BLOCKS = 3;
 
 export interface HistoryOptions extends CallOptions {
   /** Returns the entries with a higher sequence. Without it, returns the newest entries. */
@@ -23,41 +22,63 @@ export interface HistoryOptions extends CallOptions {
   limit?: number;
 }
 
-export interface HistoryPage {
-  balance: bigint;
-  /** The sequence of the wallet's newest entry. */
-  sequence: bigint;
-  /** The chain height of the header that proves this page. */
-  chainHeight: bigint;
-  entries: WalletEntry[];
-}
-
 export interface FollowOptions {
   /** The cursor: the sequence of the last entry that the caller has processed. Defaults to 0. */
   after?: bigint;
   /** Ends the stream. */
   signal?: AbortSignal;
+  /** Called about once per idle block, when a linearizable read shows that no entry is missing. */
+  onCurrent?(page: HistoryPage): void;
 }
 
-/** Verified, linearizable reads of one wallet. They need only its address. */
+/** The timeout applies to each page. */
+export interface StatementOptions extends CallOptions {
+  /** Inclusive */
+  from?: Date;
+  /** Exclusive */
+  to?: Date;
+}
+
+function convertToMillis(name: string, date: Date | undefined): bigint | undefined {
+  if (date === undefined) return undefined;
+  if (!(date instanceof Date) || Number.isNaN(date.getTime()))
+    throw new FormatError(`${name} is not a valid Date`);
+  return BigInt(date.getTime());
+}
+
+/** Verified, linearizable reads of one wallet, with its signing key, recovery key or a view key. */
 export class WalletReader {
   readonly address: string;
   readonly ledger: number;
+  /** The public key of this object's key. After a rotation it is not the key in the address. */
   readonly publicKey: string;
+  protected readonly outcomes: OutcomeReader;
+  readonly #history: HistoryReader;
+  readonly #creditWatcher: CreditWatcher;
 
   constructor(
     protected readonly client: NetworkClient,
-    address: string,
+    key: WalletKey,
   ) {
-    ({ ledger: this.ledger, key: this.publicKey } = parseAddress(address));
-    this.address = address.toLowerCase();
+    if (!(key?.seed instanceof Uint8Array))
+      throw new FormatError("key is not a WalletKey: reading a wallet needs its key or a view key");
+    this.address = getKeyAddress(key);
+    this.ledger = decodeAddress(this.address).ledger;
+    this.publicKey = getPublicKey(key);
+    const { networkId, blockIntervalMs } = client.network;
+    const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);
+    const getCredential = (node: number) =>
+      credentials.getCredential(node, client.chain.verifiedHeight);
+    this.#history = new HistoryReader(client, this.address, getCredential);
+    this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);
+    this.#creditWatcher = new CreditWatcher(this.#history, PAYMENT_GRACE_BLOCKS * blockIntervalMs);
   }
 
   async getBalance(options: CallOptions = {}): Promise<bigint> {
     return (await this.getHistory({ ...options, limit: 0 })).balance;
   }
 
-  /** Throws ProblemError with code not_found if the wallet is not open. */
+  /** Throws ProblemError: not_found if the wallet is not open, unauthorized if the key has no access. */
   async getHistory(options: HistoryOptions = {}): Promise<HistoryPage> {
     const { after = NEWEST_ENTRIES, limit = DEFAULT_PAGE_ENTRIES } = options;
     if (after < NEWEST_ENTRIES || limit < 0 || limit > MAX_PAGE_ENTRIES) {
@@ -65,149 +86,97 @@ export class WalletReader {
         `after=${after} must not be negative, and limit=${limit} must be 0 to ${MAX_PAGE_ENTRIES}`,
       );
     }
-    return runWithOptions(options, (signal) => this.#readPage(after, limit, signal));
-  }
-
-  /** Reads linearizably, unless a cached page from at least minChainHeight suffices. */
-  async #readPage(
-    after: bigint,
-    limit: number,
-    signal: AbortSignal,
-    minChainHeight?: bigint,
-  ): Promise<HistoryPage> {
-    const { dispatcher, verifier, chain } = this.client;
-    const { ledger, publicKey: wallet } = this;
-    const nonce = minChainHeight === undefined ? createRandomId() : undefined;
-    const read = normalizeRecord("Call.Read", { wallet, nonce, after, limit });
-    const verifyAnswer = async (page: Answer_WalletPage) => {
-      await verifier.verifyPage(ledger, read, page);
-      const { chainHeight } = getProvenHeader(page.header);
-      if (chainHeight < (minChainHeight ?? 0n)) {
-        throw new ProblemError(
-          "unavailable",
-          `chainHeight=${chainHeight} is below minChainHeight=${minChainHeight}`,
-        );
-      }
-      if (after !== NEWEST_ENTRIES && nonce === undefined && page.entries.length < limit) {
-        throw new ProblemError("unavailable", `cached page has fewer entries than limit=${limit}`);
-      }
-    };
-    const { state, header, entries } = await dispatcher.sendUntilVerified(
-      {
-        ledger,
-        call: { kind: "read", ...read },
-        answerKind: "wallet_page",
-        acceptsNotFound: true,
-        verifyAnswer,
-      },
-      signal,
-    );
-    const { chainHeight } = getProvenHeader(header);
-    chain.recordHeight(chainHeight);
-    return { balance: state.balance, sequence: state.sequence, chainHeight, entries };
+    return runWithOptions(options, (signal) => this.#history.readPage(after, limit, signal));
   }
 
   /**
    * Yields every entry after the cursor once, in order, across outages and takeovers. Waits for a
    * wallet that is not open yet.
    */
-  async *followHistory({ after = 0n, signal }: FollowOptions = {}): AsyncGenerator<WalletEntry> {
+  followHistory(options: FollowOptions = {}): AsyncGenerator<WalletEntry> {
+    const { after = 0n, signal = new AbortController().signal, onCurrent } = options;
+    if (typeof after !== "bigint" || after < 0n)
+      throw new RangeError(`after=${after} is not a non-negative bigint`);
+    return this.#history.followEntries(after, signal, onCurrent);
+  }
+
+  /** Yields the entries of a period, oldest first. An entry of format 1 has no time and precedes every `from`. */
+  async *readStatement(options: StatementOptions = {}): AsyncGenerator<WalletEntry> {
+    const fromMillis = convertToMillis("from", options.from);
+    const toMillis = convertToMillis("to", options.to);
+    if (fromMillis !== undefined && toMillis !== undefined && fromMillis > toMillis)
+      throw new FormatError("from is later than to");
+    const { sequence } = await this.getHistory({ ...options, limit: 0 });
+    let cursor = await runWithOptions(options, async (signal) =>
+      fromMillis ? this.#history.findLastSequenceBefore(fromMillis, sequence, signal) : 0n,
+    );
     let previous: WalletEntry | undefined;
-    let isCaughtUp = false;
-    while (!signal?.aborted) {
-      const cursor = previous?.sequence ?? after;
-      let entries: WalletEntry[] = [];
-      try {
-        if (isCaughtUp) {
-          entries = (await this.#watchOnce(cursor, signal))?.entries ?? [];
-          // Silence proves nothing, so a watch without entries is followed by a read.
-          isCaughtUp = entries.length > 0;
-        } else {
-          const page = await this.getHistory({
-            after: cursor,
-            limit: MAX_PAGE_ENTRIES,
-            timeoutMs: Number.POSITIVE_INFINITY,
-            signal,
-          });
-          entries = page.entries;
-          isCaughtUp = cursor + BigInt(entries.length) >= page.sequence;
-        }
-      } catch (error) {
-        if (signal?.aborted) return;
-        if (!hasProblemCode(error, "not_found")) throw error;
-        await waitForDelay(this.client.network.blockIntervalMs / 2, signal);
-      }
-      for (const entry of entries) {
-        if (signal?.aborted) return;
+    while (cursor < sequence) {
+      const count = Math.min(MAX_PAGE_ENTRIES, Number(sequence - cursor));
+      const readPage = (signal: AbortSignal) => this.#history.readEntries(cursor, count, signal);
+      for (const entry of await runWithOptions(options, readPage)) {
         if (previous) checkEntryLink(previous, entry);
+        if (toMillis !== undefined && (entry.timeMillis ?? 0n) >= toMillis) return;
         previous = entry;
         yield entry;
       }
+      cursor += BigInt(count);
     }
   }
 
   /**
-   * Searches the whole history, newest first. If it returns no entry, none existed at the returned
-   * chainHeight. With minChainHeight it uses cached reads, which members answer under a flood too.
+   * Looks up a request of this wallet or, if it has none with the id, a payment to it. The status
+   * is unknown if the ledger has saved neither.
    */
-  protected async findEntry(
-    isMatch: (entry: WalletEntry) => boolean,
-    signal: AbortSignal,
-    minChainHeight?: bigint,
-  ): Promise<{ entry?: WalletEntry; chainHeight: bigint }> {
-    let { entries, chainHeight } = await this.#readPage(
-      NEWEST_ENTRIES,
-      DEFAULT_PAGE_ENTRIES,
-      signal,
-      minChainHeight,
-    );
-    for (;;) {
-      const entry = entries.findLast(isMatch);
-      const oldest = entries[0];
-      if (entry || !oldest || oldest.sequence === 1n) return { entry, chainHeight };
-      const limit = Math.min(MAX_PAGE_ENTRIES, Number(oldest.sequence - 1n));
-      const after = oldest.sequence - 1n - BigInt(limit);
-      ({ entries } = await this.#readPage(after, limit, signal, minChainHeight));
-      checkEntryLink(entries.at(-1) as WalletEntry, oldest);
-    }
+  async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
+    const id = parseId(requestId);
+    return this.#lookUp(id, options, async (signal) => {
+      const outcome = await this.outcomes.findOutcome(id, 0n, signal);
+      if (outcome) return this.outcomes.completeOutcome(id, outcome, signal);
+      const credit = await this.outcomes.findCredit(id, signal);
+      if (!credit) return { id, status: "unknown" };
+      const receipt = await this.outcomes.fetchIncomingReceipt(credit, signal);
+      return { id, status: "completed", receipt, isIncoming: true };
+    });
   }
 
-  /** Like findEntry, for the entry that a request made. A wallet that is not open has none. */
-  protected async findOutcomeEntry(
+  /** Returns the result, with its receipt, of the payment that made a debit or credit entry. */
+  async getPaymentResult(entry: WalletEntry, options: CallOptions = {}): Promise<RequestResult> {
+    const { id, type } = entry;
+    if (type === "debit") return this.getStatus(id, options);
+    if (type !== "credit") throw new FormatError(`entry has type=${type}, expected debit or credit`);
+    return this.#lookUp(id, options, async (signal) => {
+      const receipt = await this.outcomes.fetchIncomingReceipt(entry, signal);
+      return { id, status: "completed", receipt, isIncoming: true };
+    });
+  }
+
+  /** Waits for the first payment of a request's exact amount, also one that has already arrived. */
+  async waitForPayment(
+    paymentRequest: PaymentRequest,
+    options: CallOptions = {},
+  ): Promise<RequestResult> {
+    const request = normalizePaymentRequest(paymentRequest);
+    if (request.to !== this.address)
+      throw new FormatError(`request is to=${request.to}, expected ${this.address}`);
+    return this.#lookUp(request.id, options, async (signal) => {
+      const credit = await this.#creditWatcher.waitForCredit(request, signal);
+      if (!credit) return { id: request.id, status: "expired" };
+      const receipt = await this.outcomes.fetchIncomingReceipt(credit, signal);
+      return { id: credit.id, status: "completed", receipt, isIncoming: true };
+    });
+  }
+
+  async #lookUp(
     id: string,
-    signal: AbortSignal,
-    minChainHeight?: bigint,
-  ): Promise<{ entry?: WalletEntry; chainHeight?: bigint }> {
+    options: CallOptions,
+    operation: (signal: AbortSignal) => Promise<RequestResult>,
+  ): Promise<RequestResult> {
     try {
-      return await this.findEntry(
-        (entry) => entry.id === id && isOutcomeEntry(entry),
-        signal,
-        minChainHeight,
-      );
-    } catch (error) {
-      if (hasProblemCode(error, "not_found")) return {};
-      throw error;
-    }
-  }
-
-  async #watchOnce(after: bigint, parent?: AbortSignal): Promise<Answer_WalletPage | undefined> {
-    const { dispatcher, verifier, chain, network } = this.client;
-    const { ledger, publicKey: wallet } = this;
-    try {
-      return await runWithTimeout(network.blockIntervalMs, parent, (signal) =>
-        dispatcher.sendOnce(
-          {
-            ledger,
-            call: { kind: "watch", wallet, after },
-            answerKind: "wallet_page",
-            verifyAnswer: (page) => verifier.verifyPage(ledger, { wallet, after }, page),
-          },
-          signal,
-        ),
-      );
-    } catch {
-      await waitForDelay(chain.pollIntervalMs, parent);
-      return undefined;
+      return await runWithOptions(options, operation);
+    } catch (cause) {
+      if (hasProblemCode(cause, "unauthorized")) throw cause;
+      return { id, status: "unknown", cause };
     }
   }
 }

@@ -1,296 +1,279 @@
-// The payment procedure of docs/client.md, "Paying".
-import { parseAddress } from "./address.js";
-import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
-import { hashRecord } from "./hashing.js";
-import { decodeJson, normalizeRecord } from "./json.js";
-import { createRandomId, getKeyAddress, type WalletKey } from "./keys.js";
-import { type CallOptions, type NetworkClient, runWithOptions } from "./network-client.js";
-import type {
-  Action,
-  Answer_Outcome,
-  Call,
-  Reason,
-  Receipt,
-  SignedRequest,
-} from "./schema.generated.js";
-import { isValidSignature, signHash } from "./signatures.js";
-import { runWithTimeout, waitForDelay } from "./timeouts.js";
-import { checkContent, getDebit, RECEIPT_VERSION } from "./verification.js";
+import { decodeAddress, parseAccountAddress, parsePublicKey } from "./address.js";
+import { type PaymentBatch, type BatchOptions, BatchPayer } from "./batch-payment.js";
+import { FormatError, hasProblemCode, ProblemError } from "./errors.js";
+import { computeRefundId, createRequestId, parseId } from "./ids.js";
+import { normalizeRecord } from "./json.js";
+import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
+import type { NetworkClient } from "./network-client.js";
+import type { RequestResult } from "./outcome-reader.js";
+import {
+  checkAmount,
+  createTransfer,
+  type Payment,
+  refuseUnknownProperties,
+  selectMaxFee,
+} from "./payment-fields.js";
+import {
+  getAttemptId,
+  MAX_ATTEMPT_COUNT,
+  normalizePaymentRequest,
+  type PaymentRequest,
+} from "./payment-request.js";
+import { RequestSender, type Submission } from "./request-sender.js";
+import { isSigned } from "./request-signer.js";
+import { findWorkId, WORK_BIT_COUNTS } from "./request-work.js";
+import type { Action, SignedRequest } from "./schema.generated.js";
+import { type CallOptions, runWithOptions } from "./timeouts.js";
+import type { Posting } from "./verification.js";
 import { WalletReader } from "./wallet-reader.js";
 
-const EXPIRY_BLOCKS = 30n;
-export const MAX_MEMO_BYTES = 128;
-
-export interface Payment {
-  to: string;
+export interface Withdrawal {
+  /** As for a Payment. */
+  id?: string;
   amount: bigint;
-  memo?: string;
-  /** Defaults to the ledger's current fee. */
+  /** A chain account's address. Defaults to the account of the wallet's signing key. */
+  account?: string;
+  /** Instead of `account`, its public key in hexadecimal, which has no checksum. */
+  rawAccountKey?: string;
   maxFee?: bigint;
 }
 
-export interface Withdrawal {
-  amount: bigint;
-  /** The chain account's public key in hexadecimal. Defaults to the wallet's own key. */
-  account?: string;
+export interface SendOptions extends CallOptions {
+  /** Called with each signed request before it leaves. If it throws, nothing is sent. */
+  onSigned?(signed: SignedRequest): unknown;
 }
 
-export type RequestResult = { id: string } & (
-  | { status: "completed" /** Present for a payment. */; receipt?: Receipt }
-  | { status: "rejected" | "refunded"; reason: Reason }
-  | { status: "expired" }
-  | {
-      status: "unknown" /** Pass it to sendRequest to continue. */;
-      request?: SignedRequest;
-      cause?: unknown;
-    }
-);
+export interface Refund {
+  /** The credit to return: its entry in this wallet's history, or its id. */
+  payment: Posting | string;
+  /** Defaults to the whole amount. A payment can be refunded only once. */
+  amount?: bigint;
+  maxFee?: bigint;
+}
 
-function checkAmount(amount: bigint): void {
-  if (typeof amount !== "bigint" || amount <= 0n || amount >= 2n ** 63n)
-    throw new FormatError(`amount=${amount} is not a bigint from 1 to 2^63 - 1`);
+function selectId(id: string | undefined): Pick<Submission, "id" | "isNewId"> {
+  return id === undefined ? { id: createRequestId(), isNewId: true } : { id: parseId(id), isNewId: false };
 }
 
 export class Wallet extends WalletReader {
-  readonly #seed: Uint8Array;
+  readonly role: KeyRole;
+  readonly #sender: RequestSender;
 
   constructor(client: NetworkClient, key: WalletKey) {
-    super(client, getKeyAddress(key));
-    this.#seed = key.seed;
+    super(client, key);
+    this.role = key.role ?? "signing";
+    this.#sender = new RequestSender(client, this.outcomes, key);
   }
 
   /** Opens the wallet on its ledger, unless it is open. */
-  openWallet(options: CallOptions = {}): Promise<void> {
-    return runWithOptions(options, async (signal) => {
-      const result = await this.#sendSigned(
-        await this.#signAction({ kind: "open" }, signal),
-        signal,
-      );
-      if (result.status === "completed") return;
-      const reason = "reason" in result ? result.reason : result.status;
-      if (reason !== "already_open")
-        throw new Error(`cannot open a wallet on ledger=${this.ledger}: ${reason}`);
-    });
+  async openWallet(options: CallOptions = {}): Promise<void> {
+    this.#requireRole("signing");
+    const result = await this.#sendWithWork({ kind: "open" }, options);
+    if (result.status === "completed") return;
+    if (result.status === "unknown") throw result.cause;
+    const reason = "reason" in result ? result.reason : result.status;
+    if (reason !== "already_open")
+      throw new Error(`cannot open a wallet on ledger=${this.ledger}: ${reason}`);
   }
 
-  /** Signs and sends a payment. An error means that nothing was sent. */
-  sendPayment(payment: Payment, options: CallOptions = {}): Promise<RequestResult> {
-    return this.#prepareAndSend((inner) => this.preparePayment(payment, inner), options);
+  /** Returns what the ledger charges for each payment. It never changes. */
+  getFee(options: CallOptions = {}): Promise<bigint> {
+    return runWithOptions(options, (signal) => this.#fetchFee(signal));
+  }
+
+  /** Signs and sends a payment. An error means that this call sent nothing. */
+  sendPayment(payment: Payment, options: SendOptions = {}): Promise<RequestResult> {
+    return this.#submitAction(payment.id, (fee) => createTransfer(payment, fee), options);
   }
 
   /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */
-  withdrawFunds(withdrawal: Withdrawal, options: CallOptions = {}): Promise<RequestResult> {
-    return this.#prepareAndSend((inner) => this.prepareWithdrawal(withdrawal, inner), options);
+  withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
+    return this.#submitAction(withdrawal.id, (fee) => this.#createWithdrawal(withdrawal, fee), options);
   }
 
-  /** Signs a payment with a new id. Persist the result before sendRequest to survive a crash. */
-  preparePayment(
-    { to, amount, memo = "", maxFee }: Payment,
-    options: CallOptions = {},
-  ): Promise<SignedRequest> {
-    return runWithOptions(options, async (signal) => {
-      parseAddress(to);
-      checkAmount(amount);
-      if (maxFee !== undefined && maxFee < 0n)
-        throw new FormatError(`maxFee=${maxFee} is negative`);
-      const memoBytes = new TextEncoder().encode(memo).length;
-      if (memoBytes > MAX_MEMO_BYTES)
-        throw new FormatError(
-          `memo has ${memoBytes} bytes of UTF-8, at most ${MAX_MEMO_BYTES} are allowed`,
-        );
-      const { chain } = this.client;
-      if (!chain.getCachedRoute(this.ledger))
-        await this.client.getHead(this.ledger, { signal, timeoutMs: Number.POSITIVE_INFINITY });
-      const fee = maxFee ?? chain.getCachedRoute(this.ledger)?.ledger.fee ?? 0n;
-      return this.#signAction(
-        { kind: "transfer", recipient: to, amount, maxFee: fee, memo },
-        signal,
-      );
-    });
+  /** Signs a payment with a new id, for sendRequest. */
+  preparePayment(payment: Omit<Payment, "id">, options: CallOptions = {}): Promise<SignedRequest> {
+    return this.#prepareAction(payment, (fee) => createTransfer(payment, fee), options);
   }
 
   /** Like preparePayment, for a withdrawal. */
-  prepareWithdrawal(
-    { amount, account = this.publicKey }: Withdrawal,
-    options: CallOptions = {},
-  ): Promise<SignedRequest> {
-    return runWithOptions(options, async (signal) => {
-      checkAmount(amount);
-      return this.#signAction({ kind: "withdraw", account, amount }, signal);
-    });
+  prepareWithdrawal(withdrawal: Omit<Withdrawal, "id">, options: CallOptions = {}): Promise<SignedRequest> {
+    return this.#prepareAction(withdrawal, (fee) => this.#createWithdrawal(withdrawal, fee), options);
   }
 
   /** Sends a signed request of this wallet. Any number of calls applies it at most once. */
   async sendRequest(request: SignedRequest, options: CallOptions = {}): Promise<RequestResult> {
     const signed = normalizeRecord("SignedRequest", request);
     const { wallet, id } = signed.request;
-    if (
-      wallet !== this.address ||
-      !isValidSignature(
-        this.publicKey,
-        this.client.network.networkId,
-        hashRecord("Request", signed.request),
-        signed.signature,
-      )
-    ) {
+    if (wallet !== this.address || !isSigned(signed, this.client.network.networkId)) {
       throw new FormatError(
         `request id=${id} is not signed by wallet=${this.address} for this network`,
       );
     }
-    return runWithOptions(options, (signal) =>
-      this.#reportUnknown(id, signed, () => this.#sendSigned(signed, signal)),
-    );
+    return runWithOptions(options, (signal) => this.#sender.sendSigned(signed, signal));
   }
 
-  /** Looks up a request. The status is unknown if the ledger has saved nothing for the id. */
-  async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
-    const lookup = decodeJson("Call.GetOutcome", { wallet: this.publicKey, id: requestId });
-    const { id } = lookup;
-    const specification = this.#specifyOutcomeCall({ kind: "get_outcome", ...lookup }, id);
-    const { dispatcher } = this.client;
-    return runWithOptions(options, (signal) =>
-      this.#reportUnknown(id, undefined, async () => {
-        let outcome = await dispatcher
-          .sendUntilVerified({ ...specification, acceptsNotFound: true }, signal)
-          .catch((error) => {
-            if (!hasProblemCode(error, "not_found")) throw error;
-          });
-        // not_found is no proof; the history is.
-        if (!outcome && !(await this.findOutcomeEntry(id, signal)).entry)
-          return { id, status: "unknown" };
-        outcome ??= await dispatcher.sendUntilVerified(specification, signal);
-        return this.#completeOutcome(id, outcome, signal);
-      }),
-    );
+  /** Returns one result per row. Every row is validated before the first is sent. */
+  async sendBatch(batch: PaymentBatch, options: BatchOptions = {}): Promise<RequestResult[]> {
+    this.#requireRole("signing");
+    const payer = new BatchPayer(this.client, this, this.outcomes, this.#sender);
+    return payer.sendBatch(batch, await this.getFee(options), options);
   }
 
-  #prepareAndSend(
-    prepareRequest: (options: CallOptions) => Promise<SignedRequest>,
-    options: CallOptions,
+  /** Pays a request at most once. After a rejection, refund or expiry, a further call tries again. */
+  async payRequest(
+    paymentRequest: PaymentRequest,
+    options: SendOptions & Pick<Payment, "maxFee"> = {},
+  ): Promise<RequestResult> {
+    this.#requireRole("signing");
+    const request = normalizePaymentRequest(paymentRequest);
+    const { to, amount, reference: memo, expiresAt } = request;
+    const remainingMs = (expiresAt?.getTime() ?? Number.MAX_SAFE_INTEGER) - Date.now();
+    const blockCount = Math.ceil(remainingMs / this.client.network.blockIntervalMs);
+    return runWithOptions(options, async (signal) => {
+      const action = createTransfer({ to, amount, memo, maxFee: options.maxFee }, await this.#fetchFee(signal));
+      for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        let isSent = false;
+        const onSigned = (signed: SignedRequest) => {
+          if (remainingMs <= 0)
+            throw new ProblemError("expired", `request expired at ${expiresAt?.toISOString()}`);
+          isSent = true;
+          return options.onSigned?.(signed);
+        };
+        const id = getAttemptId(request, attempt);
+        const maxExpiryBlocks = BigInt(Math.max(0, blockCount) + 1);
+        const result = await this.#sender.submitOnce(
+          { id, action, isNewId: false, maxExpiryBlocks, onSigned },
+          signal,
+        );
+        if (isSent || result.status === "completed" || result.status === "unknown") return result;
+      }
+      throw new ProblemError("conflict", `request id=${request.id} has failed ${MAX_ATTEMPT_COUNT} times`);
+    });
+  }
+
+  /** Pays a credit back to its sender. The refund's id and memo name the original payment. */
+  async refundPayment(refund: Refund, options: SendOptions = {}): Promise<RequestResult> {
+    const { payment, amount: requestedAmount, maxFee, ...remainder } = refund;
+    refuseUnknownProperties(remainder);
+    const credit =
+      typeof payment === "string"
+        ? await runWithOptions(options, (signal) => this.outcomes.findCredit(parseId(payment), signal))
+        : payment;
+    if (!credit) throw new ProblemError("not_found", `wallet has no credit with id=${payment}`);
+    const { type, wallet, counterparty: to } = credit;
+    if (type !== "credit" || !to || wallet !== decodeAddress(this.address).key)
+      throw new FormatError(`entry id=${credit.id} is not a credit of wallet=${this.address}`);
+    const amount = requestedAmount ?? credit.amount;
+    if (amount > credit.amount)
+      throw new FormatError(`amount=${amount} exceeds the payment's amount=${credit.amount}`);
+    const id = computeRefundId(to, credit.id);
+    return this.sendPayment({ id, to, amount, memo: `refund ${credit.id}`, maxFee }, options);
+  }
+
+  /** Lets a key from createKeyForWallet(address, "view") read the wallet. */
+  addViewKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#changeKey("add_view_key", key, "view", options);
+  }
+
+  /** Also takes a public key from the `keys` of getHistory. */
+  async revokeViewKey(key: WalletKey | KeyInfo | string, options: CallOptions = {}): Promise<RequestResult> {
+    if (typeof key !== "string") return this.#changeKey("remove_view_key", key, "view", options);
+    // The ledger would complete the removal of a mistyped key, and leave the intended one.
+    const publicKey = parsePublicKey(key);
+    if (!(await this.getHistory({ ...options, limit: 0 })).keys.viewKeys.includes(publicKey))
+      throw new ProblemError("not_found", `wallet has no view key=${publicKey}`);
+    return this.revokeViewKey({ address: this.address, publicKey, role: "view" }, options);
+  }
+
+  /** The signing key names the first recovery key. Only that key can replace itself. */
+  setRecoveryKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#changeKey("set_recovery_key", key, "recovery", options);
+  }
+
+  /**
+   * Replaces the signing key, revokes every view key, and keeps the address. Called with the
+   * recovery key, it replaces a lost or stolen key. Store the new key before this call.
+   */
+  rotateKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#changeKey("set_signing_key", key, "signing", options);
+  }
+
+  #requireRole(...roles: KeyRole[]): void {
+    if (!roles.includes(this.role))
+      throw new FormatError(`key has role=${this.role}, and this call needs ${roles.join(" or ")}`);
+  }
+
+  async #fetchFee(signal: AbortSignal): Promise<bigint> {
+    return (await this.client.dispatcher.waitForRoute(this.ledger, signal)).ledger.fee;
+  }
+
+  #createWithdrawal(withdrawal: Withdrawal, fee: bigint): Action {
+    const { id: _, amount, account, rawAccountKey, maxFee, ...remainder } = withdrawal;
+    refuseUnknownProperties(remainder);
+    checkAmount(amount);
+    if (selectMaxFee(amount, fee, maxFee) < fee)
+      throw new FormatError(`fee=${fee} exceeds maxFee=${maxFee}`);
+    if (account !== undefined && rawAccountKey !== undefined)
+      throw new FormatError("account and rawAccountKey exclude each other");
+    const key =
+      account === undefined ? parsePublicKey(rawAccountKey ?? this.publicKey) : parseAccountAddress(account);
+    return { kind: "withdraw", account: key, amount };
+  }
+
+  #submitAction(
+    id: string | undefined,
+    createAction: (fee: bigint) => Action,
+    options: SendOptions,
   ): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
-      const signed = await prepareRequest({ signal, timeoutMs: Number.POSITIVE_INFINITY });
-      return this.#reportUnknown(signed.request.id, signed, () => this.#sendSigned(signed, signal));
+      this.#requireRole("signing");
+      const { onSigned } = options;
+      const selectedId = selectId(id);
+      const action = createAction(await this.#fetchFee(signal));
+      return this.#sender.submitOnce({ ...selectedId, action, onSigned }, signal);
     });
   }
 
-  async #signAction(action: Action, signal: AbortSignal): Promise<SignedRequest> {
-    const { chain, network } = this.client;
-    // The head also answers while the chain is down.
-    if (chain.estimateHeight() === undefined)
-      await this.client.getHead(this.ledger, { signal, timeoutMs: Number.POSITIVE_INFINITY });
-    const expiry = (chain.estimateHeight() ?? chain.verifiedHeight) + EXPIRY_BLOCKS;
-    const request = normalizeRecord("Request", {
-      wallet: this.address,
-      id: createRandomId(),
-      expiry,
-      action,
+  #prepareAction(
+    fields: object,
+    createAction: (fee: bigint) => Action,
+    options: CallOptions,
+  ): Promise<SignedRequest> {
+    return runWithOptions(options, async (signal) => {
+      this.#requireRole("signing");
+      if ("id" in fields) refuseUnknownProperties({ id: fields.id });
+      const action = createAction(await this.#fetchFee(signal));
+      const submission = { ...selectId(undefined), action };
+      return (await this.#sender.signIfUnused(submission, signal)) as SignedRequest;
     });
-    return {
-      request,
-      signature: signHash(this.#seed, network.networkId, hashRecord("Request", request)),
-    };
   }
 
-  /** After the first byte is sent, a timeout or an abort leaves the result open and is no error. */
-  async #reportUnknown(
-    id: string,
-    request: SignedRequest | undefined,
-    operation: () => Promise<RequestResult>,
+  async #changeKey(
+    kind: Extract<Action, { key: string }>["kind"],
+    key: WalletKey | KeyInfo,
+    expectedRole: KeyRole,
+    options: CallOptions,
   ): Promise<RequestResult> {
-    try {
-      return await operation();
-    } catch (cause) {
-      if (cause instanceof ConflictError) throw cause;
-      return { id, status: "unknown", request, cause };
+    this.#requireRole("signing", expectedRole === "view" ? "signing" : "recovery");
+    const { address, publicKey, role } = "seed" in key ? getKeyInfo(key) : key;
+    if (address !== this.address || role !== expectedRole) {
+      throw new FormatError(
+        `key has role=${role} for wallet=${address}, expected ${expectedRole} for ${this.address}`,
+      );
     }
+    return this.#sendWithWork({ kind, key: parsePublicKey(publicKey) }, options);
   }
 
-  #specifyOutcomeCall(call: Call, id: string) {
-    return {
-      ledger: this.ledger,
-      call,
-      answerKind: "outcome" as const,
-      verifyAnswer: (outcome: Answer_Outcome) =>
-        this.client.verifier.verifyOutcome(this.address, id, outcome),
-    };
-  }
-
-  async #sendSigned(signed: SignedRequest, signal: AbortSignal): Promise<RequestResult> {
-    const { id } = signed.request;
-    const outcome = await this.#submitUntilExpired(signed, signal);
-    if (!outcome) return { id, status: "expired" };
-    checkContent(signed.request, outcome);
-    return this.#completeOutcome(id, outcome, signal);
-  }
-
-  /** Returns undefined once the history proves that the request expired without effect. */
-  #submitUntilExpired(
-    signed: SignedRequest,
-    parent: AbortSignal,
-  ): Promise<Answer_Outcome | undefined> {
-    const { id, expiry } = signed.request;
-    const { chain, dispatcher } = this.client;
-    return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
-      return new Promise((resolve, reject) => {
-        let isCheckDue = true;
-        const checkExpiry = async () => {
-          const { entry, chainHeight = 0n } = await this.findOutcomeEntry(id, signal, expiry + 1n);
-          // With an entry, Submit returns its proof, and no further check is needed.
-          if (entry) return;
-          if (chainHeight > expiry) resolve(undefined);
-          await waitForDelay(chain.pollIntervalMs * 4, signal);
-          isCheckDue = true;
-        };
-        const onFailure = (error: unknown) => {
-          if (!isCheckDue || !(hasProblemCode(error, "expired") || chain.verifiedHeight > expiry))
-            return;
-          isCheckDue = false;
-          checkExpiry().catch(reject);
-        };
-        const specification = this.#specifyOutcomeCall({ kind: "submit", request: signed }, id);
-        dispatcher.sendUntilVerified({ ...specification, onFailure }, signal).then(resolve, reject);
-      });
+  /** For an idempotent action, which may be signed under several ids. */
+  #sendWithWork(action: Action, options: CallOptions): Promise<RequestResult> {
+    return runWithOptions(options, async (signal) => {
+      for (let index = 0; ; index++) {
+        const id = await findWorkId(decodeAddress(this.address).key, WORK_BIT_COUNTS[index] ?? 0, signal);
+        const endsOnRationed = index < WORK_BIT_COUNTS.length - 1;
+        const result = await this.#sender.submitOnce({ id, action, isNewId: true, endsOnRationed }, signal);
+        if (result.status !== "unknown" || !hasProblemCode(result.cause, "rationed")) return result;
+      }
     });
-  }
-
-  async #completeOutcome(
-    id: string,
-    { proof, credit }: Answer_Outcome,
-    signal: AbortSignal,
-  ): Promise<RequestResult> {
-    const { result } = proof;
-    if (result.kind === "rejection") return { id, status: "rejected", reason: result.reason };
-    if (result.kind === "wallet_entry" && result.type === "withdrawal")
-      await this.client.chain.collectPayout(proof, signal);
-    if (result.kind !== "wallet_entry" || result.type !== "debit")
-      return { id, status: "completed" };
-    const { dispatcher, verifier } = this.client;
-    const { counterparty, channelSequence, sequence } = getDebit(proof);
-    credit ??= (
-      await dispatcher.sendUntilVerified(
-        {
-          ledger: parseAddress(counterparty).ledger,
-          call: { kind: "get_credit", source: this.ledger, channelSequence },
-          answerKind: "outcome",
-          verifyAnswer: (answer) =>
-            answer.proof.result.kind === "refusal"
-              ? verifier.verifyRefusal(proof, answer.proof)
-              : verifier.verifyCredit(proof, answer.proof),
-        },
-        signal,
-      )
-    ).proof;
-    if (credit.result.kind !== "refusal")
-      return {
-        id,
-        status: "completed",
-        receipt: { version: RECEIPT_VERSION, debit: proof, credit },
-      };
-    for await (const entry of this.followHistory({ after: sequence, signal })) {
-      if (entry.type === "refund" && entry.id === id)
-        return { id, status: "refunded", reason: credit.result.reason };
-    }
-    throw signal.reason;
   }
 }

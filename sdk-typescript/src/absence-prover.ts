@@ -1,0 +1,82 @@
+import type { CallDispatcher } from "./call-dispatcher.js";
+import { decodeAddress } from "./address.js";
+import { requireProof } from "./errors.js";
+import { MemberTally } from "./member-poll.js";
+import type { Credential } from "./schema.generated.js";
+import { addAbortCallback } from "./timeouts.js";
+
+const MAX_IDS_PER_CALL = 1024;
+
+export interface AbsenceQuery {
+  id: string;
+  minChainHeight: bigint;
+  /** A majority of the members has signed that the id has no result through minChainHeight. */
+  onAbsent(): void;
+  /** A member has left the id out, so it has a result unless that member lies. May be repeated. */
+  onOmitted(): void;
+  onError(error: unknown): void;
+}
+
+/** Asks the members whether one wallet's ids are unused. Concurrent queries share one call. */
+export class AbsenceProver {
+  #nextPoll?: { tallies: Map<AbsenceQuery, MemberTally>; controller: AbortController };
+
+  constructor(
+    private readonly dispatcher: CallDispatcher,
+    private readonly address: string,
+    private readonly getCredential: (node: number) => Credential,
+  ) {}
+
+  /** The query is repeated until `signal` aborts. */
+  startQuery(query: AbsenceQuery, signal: AbortSignal): void {
+    if (!this.#nextPoll || this.#nextPoll.tallies.size === MAX_IDS_PER_CALL) {
+      const poll = { tallies: new Map(), controller: new AbortController() };
+      this.#nextPoll = poll;
+      queueMicrotask(() => {
+        if (this.#nextPoll === poll) this.#nextPoll = undefined;
+        this.#runPoll(poll.tallies, poll.controller.signal);
+      });
+    }
+    const { tallies, controller } = this.#nextPoll;
+    tallies.set(query, new MemberTally());
+    addAbortCallback(signal, () => {
+      tallies.delete(query);
+      if (tallies.size > 0) return;
+      if (this.#nextPoll?.tallies === tallies) this.#nextPoll = undefined;
+      controller.abort(signal.reason);
+    });
+  }
+
+  #runPoll(tallies: Map<AbsenceQuery, MemberTally>, signal: AbortSignal): void {
+    const { address, getCredential } = this;
+    const { ledger, key: wallet } = decodeAddress(address);
+    this.dispatcher
+      .pollMembers(
+        {
+          ledger,
+          getCredential,
+          createCall: () => ({
+            kind: "get_absence",
+            wallet,
+            ids: [...new Set(Array.from(tallies.keys(), ({ id }) => id))],
+          }),
+          onStatement(statement, member, epoch) {
+            requireProof(
+              statement.kind === "absence" && statement.wallet === address,
+              `statement of member=${member} is not an absence for wallet=${address}`,
+            );
+            const absentIds = new Set(statement.ids);
+            for (const [query, tally] of tallies) {
+              if (!absentIds.has(query.id)) query.onOmitted();
+              else if (statement.chainHeight >= query.minChainHeight && tally.addMember(member, epoch))
+                query.onAbsent();
+            }
+          },
+        },
+        signal,
+      )
+      .catch((error) => {
+        for (const query of tallies.keys()) query.onError(error);
+      });
+  }
+}

@@ -1,0 +1,159 @@
+// Reads one wallet's verified entries (docs/client.md, "Wallet page" and "Following a wallet").
+import { decodeAddress } from "./address.js";
+import { hasProblemCode, ProblemError, TimeoutError } from "./errors.js";
+import { createReadNonce } from "./ids.js";
+import { normalizeRecord } from "./json.js";
+import type { NetworkClient } from "./network-client.js";
+import type { Credential, WalletKeys } from "./schema.generated.js";
+import { runWithTimeout, waitForDelay } from "./timeouts.js";
+import { checkEntryLink, getProvenHeader, type WalletEntry } from "./verification.js";
+
+export const MAX_PAGE_ENTRIES = 1000;
+
+export interface HistoryPage {
+  balance: bigint;
+  /** The sequence of the wallet's newest entry. */
+  sequence: bigint;
+  keys: WalletKeys;
+  /** The chain height of the header that proves this page. */
+  chainHeight: bigint;
+  /** The Unix time of that header. */
+  timeMillis: bigint;
+  entries: WalletEntry[];
+}
+
+export class HistoryReader {
+  readonly #ledger: number;
+  readonly #wallet: string;
+
+  constructor(
+    private readonly client: NetworkClient,
+    address: string,
+    private readonly getCredential: (node: number) => Credential,
+  ) {
+    ({ ledger: this.#ledger, key: this.#wallet } = decodeAddress(address));
+  }
+
+  /** Reads linearizably. */
+  readPage(after: bigint, limit: number, signal: AbortSignal): Promise<HistoryPage> {
+    return this.#sendRead(after, limit, createReadNonce(), signal);
+  }
+
+  /** Reads entries that are known to exist. They never change, so a cached read suffices. */
+  async readEntries(after: bigint, count: number, signal: AbortSignal): Promise<WalletEntry[]> {
+    return (await this.#sendRead(after, count, undefined, signal)).entries;
+  }
+
+  /** Returns the sequence of the last entry before timeMillis, among the first entryCount. */
+  async findLastSequenceBefore(
+    timeMillis: bigint,
+    entryCount: bigint,
+    signal: AbortSignal,
+  ): Promise<bigint> {
+    let [low, high] = [0n, entryCount];
+    // Recent times are the common case, so the search first steps back from the end, doubling.
+    for (let step = 1n; low < high; step *= 2n) {
+      const middle = (low + high + 1n) / 2n;
+      const sequence = high - step + 1n > middle ? high - step + 1n : middle;
+      const [entry] = await this.readEntries(sequence - 1n, 1, signal);
+      if ((entry?.timeMillis ?? 0n) < timeMillis) low = sequence;
+      else high = sequence - 1n;
+    }
+    return low;
+  }
+
+  /**
+   * Yields every entry after the cursor once, in order, until `signal` aborts. It calls onCurrent
+   * whenever it has yielded all entries of a linearizable read.
+   */
+  async *followEntries(
+    after: bigint,
+    signal: AbortSignal,
+    onCurrent?: (page: HistoryPage) => void,
+  ): AsyncGenerator<WalletEntry> {
+    let previous: WalletEntry | undefined;
+    let isCaughtUp = false;
+    while (!signal.aborted) {
+      const cursor = previous?.sequence ?? after;
+      let entries: WalletEntry[] = [];
+      let currentPage: HistoryPage | undefined;
+      try {
+        if (isCaughtUp) {
+          entries = await this.#watchEntries(cursor, signal);
+          // Silence proves nothing, so a watch without entries is followed by a read.
+          isCaughtUp = entries.length > 0;
+        } else {
+          const page = await this.readPage(cursor, MAX_PAGE_ENTRIES, signal);
+          entries = page.entries;
+          isCaughtUp = cursor + BigInt(entries.length) >= page.sequence;
+          if (isCaughtUp) currentPage = page;
+        }
+      } catch (error) {
+        if (signal.aborted) return;
+        if (!hasProblemCode(error, "not_found")) throw error;
+        await waitForDelay(this.client.network.blockIntervalMs / 2, signal);
+      }
+      for (const entry of entries) {
+        if (signal.aborted) return;
+        if (previous) checkEntryLink(previous, entry);
+        previous = entry;
+        yield entry;
+      }
+      if (currentPage) onCurrent?.(currentPage);
+    }
+  }
+
+  async #sendRead(
+    after: bigint,
+    limit: number,
+    nonce: string | undefined,
+    signal: AbortSignal,
+  ): Promise<HistoryPage> {
+    const { dispatcher, verifier, chain } = this.client;
+    const ledger = this.#ledger;
+    const read = normalizeRecord("Call.Read", { wallet: this.#wallet, nonce, after, limit });
+    const { state, header, entries } = await dispatcher.sendUntilVerified(
+      {
+        ledger,
+        call: { kind: "read", ...read },
+        answerKind: "wallet_page",
+        getCredential: this.getCredential,
+        finalCodes: ["not_found", "unauthorized"],
+        async verifyAnswer(page) {
+          await verifier.verifyPage(ledger, read, page);
+          if (nonce === undefined && page.entries.length < limit)
+            throw new ProblemError("timeout", `cached page has fewer entries than limit=${limit}`);
+        },
+      },
+      signal,
+    );
+    const { chainHeight, timeMillis = 0n } = getProvenHeader(header);
+    chain.recordHeight(chainHeight);
+    const { balance, sequence, keys = { signingKey: state.key, viewKeys: [] } } = state;
+    return { balance, sequence, keys, chainHeight, timeMillis, entries };
+  }
+
+  /** Returns no entries after one block interval without any. */
+  async #watchEntries(after: bigint, parent: AbortSignal): Promise<WalletEntry[]> {
+    const { dispatcher, verifier, network } = this.client;
+    const [ledger, wallet] = [this.#ledger, this.#wallet];
+    try {
+      const { entries } = await runWithTimeout(network.blockIntervalMs, parent, (signal) =>
+        dispatcher.sendUntilVerified(
+          {
+            ledger,
+            call: { kind: "watch", wallet, after },
+            answerKind: "wallet_page",
+            getCredential: this.getCredential,
+            verifyAnswer: (page) => verifier.verifyPage(ledger, { wallet, after }, page),
+          },
+          signal,
+        ),
+      );
+      return entries;
+    } catch (error) {
+      if (error instanceof TimeoutError) return [];
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,203 @@
+// Finds saved outcomes, and follows each to its final status (docs/client.md, "Paying").
+import { AbsenceProver } from "./absence-prover.js";
+import { decodeAddress, formatAddress } from "./address.js";
+import { createPaymentCredential } from "./credentials.js";
+import { hasProblemCode, requireProof } from "./errors.js";
+import type { HistoryReader } from "./history-reader.js";
+import type { NetworkClient } from "./network-client.js";
+import type { CallSpecification } from "./pending-call.js";
+import type {
+  Answer_Outcome,
+  Call,
+  Credential,
+  Reason,
+  Receipt,
+  ResultProof,
+  SignedRequest,
+} from "./schema.generated.js";
+import { addAbortCallback, runWithTimeout } from "./timeouts.js";
+import { getDebit, isPosting, type Posting, RECEIPT_VERSION } from "./verification.js";
+
+export type RequestResult = { id: string } & (
+  | {
+      status: "completed";
+      /** Present for a payment. */
+      receipt?: Receipt;
+      /** The wallet did not send this payment but received it. Its sender chose the id. */
+      isIncoming?: true;
+    }
+  | { status: "rejected" | "refunded"; reason: Reason }
+  | { status: "expired" }
+  | { status: "unknown"; request?: SignedRequest; cause?: unknown }
+);
+
+export class OutcomeReader {
+  readonly #ledger: number;
+  readonly #walletKey: string;
+  readonly #absenceProver: AbsenceProver;
+
+  constructor(
+    private readonly client: NetworkClient,
+    private readonly address: string,
+    private readonly history: HistoryReader,
+    private readonly getCredential: (node: number) => Credential,
+  ) {
+    ({ ledger: this.#ledger, key: this.#walletKey } = decodeAddress(address));
+    this.#absenceProver = new AbsenceProver(client.dispatcher, address, getCredential);
+  }
+
+  specifyOutcomeCall(call: Call, id: string, address = this.address): CallSpecification<"outcome"> {
+    return {
+      ledger: decodeAddress(address).ledger,
+      call,
+      answerKind: "outcome",
+      verifyAnswer: (outcome) => this.client.verifier.verifyOutcome(address, id, outcome),
+    };
+  }
+
+  /** Returns undefined only on proof that the id has no outcome through minChainHeight. */
+  findOutcome(
+    id: string,
+    minChainHeight: bigint,
+    parent: AbortSignal,
+  ): Promise<Answer_Outcome | undefined> {
+    const { getCredential } = this;
+    const call: Call = { kind: "get_outcome", wallet: this.#walletKey, id };
+    return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
+      return new Promise((resolve, reject) => {
+        let outcome: Promise<void> | undefined;
+        const onOmitted = () => {
+          outcome ??= this.client.dispatcher
+            .sendUntilVerified({ ...this.specifyOutcomeCall(call, id), getCredential }, signal)
+            .then(resolve, reject);
+        };
+        addAbortCallback(signal, () => reject(signal.reason));
+        this.#absenceProver.startQuery(
+          { id, minChainHeight, onAbsent: () => resolve(undefined), onOmitted, onError: reject },
+          signal,
+        );
+      });
+    });
+  }
+
+  /** Returns the earliest credit with the id, or undefined if a majority of the members has none. */
+  async findCredit(id: string, signal: AbortSignal): Promise<Posting | undefined> {
+    try {
+      const specification = this.#specifyIncomingCall(id, "credit");
+      const { proof } = await this.client.dispatcher.sendUntilVerified(
+        { ...specification, finalCodes: ["not_found", "unauthorized"] },
+        signal,
+      );
+      return proof.result as Posting;
+    } catch (error) {
+      if (hasProblemCode(error, "not_found")) return undefined;
+      throw error;
+    }
+  }
+
+  /** `outcome` must be verified, and belong to this wallet. */
+  async completeOutcome(
+    id: string,
+    outcome: Answer_Outcome,
+    signal: AbortSignal,
+  ): Promise<RequestResult> {
+    const { proof } = outcome;
+    const { result } = proof;
+    if (result.kind === "rejection") {
+      return result.request.action.kind === "cancel"
+        ? { id, status: "expired" }
+        : { id, status: "rejected", reason: result.reason };
+    }
+    const { type } = result as Posting;
+    if (type === "withdrawal") await this.client.chain.waitForPayout(proof, signal);
+    if (type !== "debit") return { id, status: "completed" };
+    const credit = await this.#fetchCredit(this.#ledger, outcome, signal);
+    if (credit.result.kind !== "refusal")
+      return { id, status: "completed", receipt: { version: RECEIPT_VERSION, debit: proof, credit } };
+    await this.#waitForRefund(getDebit(proof), signal);
+    return { id, status: "refunded", reason: credit.result.reason };
+  }
+
+  /** `credit` must be a verified credit of this wallet. */
+  async fetchIncomingReceipt(credit: Posting, signal: AbortSignal): Promise<Receipt> {
+    const { id, amount, memo, counterparty: sender = "" } = credit;
+    const { ledger, key: wallet } = decodeAddress(sender);
+    const specification = this.specifyOutcomeCall({ kind: "get_outcome", wallet, id }, id, sender);
+    const credential = createPaymentCredential(this.#ledger, credit);
+    const recipient = formatAddress({ ledger: this.#ledger, key: credit.wallet });
+    const outcome = await this.client.dispatcher.sendUntilVerified(
+      {
+        ...specification,
+        getCredential: () => credential,
+        async verifyAnswer(answer) {
+          const debit = getDebit(answer.proof);
+          requireProof(
+            debit.counterparty === recipient && debit.amount === amount && debit.memo === memo,
+            `debit id=${id} does not match the credit`,
+          );
+          await specification.verifyAnswer(answer);
+        },
+      },
+      signal,
+    );
+    const creditProof = await this.#fetchCredit(ledger, outcome, signal);
+    requireProof(isPosting(creditProof.result), `payment id=${id} was refused`);
+    return { version: RECEIPT_VERSION, debit: outcome.proof, credit: creditProof };
+  }
+
+  /** Returns the credit or refusal of a verified debit on ledger `source`. */
+  async #fetchCredit(
+    source: number,
+    { proof, credit }: Answer_Outcome,
+    signal: AbortSignal,
+  ): Promise<ResultProof> {
+    if (credit) return credit;
+    const { dispatcher, verifier } = this.client;
+    const debit = getDebit(proof);
+    const credential = createPaymentCredential(source, debit);
+    const answer = await dispatcher.sendUntilVerified(
+      {
+        ledger: decodeAddress(debit.counterparty).ledger,
+        call: { kind: "get_credit", source, channelSequence: debit.channelSequence },
+        answerKind: "outcome",
+        getCredential: () => credential,
+        verifyAnswer: (candidate) =>
+          candidate.proof.result.kind === "refusal"
+            ? verifier.verifyRefusal(proof, candidate.proof)
+            : verifier.verifyCredit(proof, candidate.proof),
+      },
+      signal,
+    );
+    return answer.proof;
+  }
+
+  async #waitForRefund(debit: Posting, signal: AbortSignal): Promise<void> {
+    if (!("sequence" in debit)) {
+      const specification = this.#specifyIncomingCall(debit.id, "refund");
+      await this.client.dispatcher.sendUntilVerified(specification, signal);
+      return;
+    }
+    // Nodes have no index of the refunds that were saved in format 1.
+    for await (const entry of this.history.followEntries(debit.sequence, signal))
+      if (entry.type === "refund" && entry.id === debit.id) return;
+    throw signal.reason;
+  }
+
+  #specifyIncomingCall(id: string, type: "credit" | "refund"): CallSpecification<"outcome"> {
+    const wallet = this.#walletKey;
+    return {
+      ledger: this.#ledger,
+      call: { kind: "get_incoming", wallet, id, type },
+      answerKind: "outcome",
+      getCredential: this.getCredential,
+      verifyAnswer: async ({ proof }) => {
+        const { result } = proof;
+        requireProof(
+          isPosting(result) && result.wallet === wallet && result.id === id && result.type === type,
+          `result is not a ${type} with id=${id}`,
+        );
+        await this.client.verifier.verifyResult(this.#ledger, proof);
+      },
+    };
+  }
+}

@@ -1,0 +1,142 @@
+// Applies each id at most once (docs/client.md, "Paying").
+import { decodeAddress } from "./address.js";
+import { ConflictError, hasProblemCode } from "./errors.js";
+import { normalizeRecord } from "./json.js";
+import { getKeyAddress, type WalletKey } from "./keys.js";
+import type { NetworkClient } from "./network-client.js";
+import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
+import { RequestSigner } from "./request-signer.js";
+import type { Action, Answer_Outcome, Request, SignedRequest } from "./schema.generated.js";
+import { runWithTimeout } from "./timeouts.js";
+import { checkContent } from "./verification.js";
+
+const EXPIRY_BLOCKS = 30n;
+/** The members remember an id for at least this long after it is saved. */
+const MAX_EXPIRY_BLOCKS = 60n;
+
+export interface Submission {
+  id: string;
+  action: Action;
+  /** Whether the SDK has just created the id, so that it cannot have been signed before. */
+  isNewId: boolean;
+  /** Limits the request's expiry, which is otherwise 30 blocks away. */
+  maxExpiryBlocks?: bigint;
+  /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
+  onSigned?(signed: SignedRequest): unknown;
+  /** Ends the call with the status unknown when the leader answers rationed. */
+  endsOnRationed?: boolean;
+}
+
+export class RequestSender {
+  readonly #signer: RequestSigner;
+  readonly #address: string;
+  readonly #canCancel: boolean;
+
+  constructor(
+    private readonly client: NetworkClient,
+    private readonly outcomes: OutcomeReader,
+    key: WalletKey,
+  ) {
+    this.#signer = new RequestSigner(key.seed, client.network.networkId);
+    this.#address = getKeyAddress(key);
+    this.#canCancel = key.role !== "recovery";
+  }
+
+  /**
+   * Returns the id's saved outcome, or else a new signature for it. An earlier signature that is
+   * saved after this check is still remembered when the new one expires, so only one can apply.
+   */
+  async signIfUnused(
+    { id, action, isNewId, maxExpiryBlocks = EXPIRY_BLOCKS }: Submission,
+    signal: AbortSignal,
+  ): Promise<SignedRequest | Answer_Outcome> {
+    const { chain } = this.client;
+    // The head also answers while the chain is down.
+    if (chain.estimateHeight() === undefined) {
+      const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
+      await this.client.getHead(decodeAddress(this.#address).ledger, options);
+    }
+    const blockCount = maxExpiryBlocks < EXPIRY_BLOCKS ? maxExpiryBlocks : EXPIRY_BLOCKS;
+    const expiry = (chain.estimateHeight() ?? chain.verifiedHeight) + blockCount;
+    const request = normalizeRecord("Request", { wallet: this.#address, id, expiry, action });
+    const outcome = isNewId
+      ? undefined
+      : await this.outcomes.findOutcome(id, expiry - MAX_EXPIRY_BLOCKS, signal);
+    return outcome ?? this.#signer.signRequest(request);
+  }
+
+  /** Throws only if nothing was sent under the id by this call, or on a conflict. */
+  async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
+    const { id, action } = submission;
+    let signedOrSaved: SignedRequest | Answer_Outcome;
+    try {
+      signedOrSaved = await this.signIfUnused(submission, signal);
+    } catch (cause) {
+      // An earlier call may have sent the id.
+      if (!submission.isNewId && signal.aborted) return { id, status: "unknown", cause };
+      throw cause;
+    }
+    if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
+    await submission.onSigned?.(signedOrSaved);
+    return this.sendSigned(signedOrSaved, signal, submission.endsOnRationed);
+  }
+
+  /** Follows a saved outcome to its final status. Throws ConflictError if its content differs. */
+  resumeRequest(
+    { id, action }: Pick<Request, "id" | "action">,
+    outcome: Answer_Outcome,
+    signal: AbortSignal,
+  ): Promise<RequestResult> {
+    checkContent({ wallet: this.#address, id, action }, outcome);
+    return this.outcomes
+      .completeOutcome(id, outcome, signal)
+      .catch((cause) => ({ id, status: "unknown", cause }));
+  }
+
+  /** After the first byte is sent, a timeout or an abort leaves the result open and is no error. */
+  async sendSigned(
+    signed: SignedRequest,
+    signal: AbortSignal,
+    endsOnRationed = false,
+  ): Promise<RequestResult> {
+    const { id, action } = signed.request;
+    try {
+      let outcome = await this.#submitUntilExpired(signed, signal, endsOnRationed);
+      if (!outcome && (!this.#canCancel || action.kind === "open")) return { id, status: "expired" };
+      // A saved cancellation makes expired final, also for a repeat from another machine.
+      while (!outcome) {
+        const cancel = await this.signIfUnused({ id, action: { kind: "cancel" }, isNewId: false }, signal);
+        outcome = "proof" in cancel ? cancel : await this.#submitUntilExpired(cancel, signal, false);
+      }
+      checkContent(signed.request, outcome);
+      return await this.outcomes.completeOutcome(id, outcome, signal);
+    } catch (cause) {
+      if (cause instanceof ConflictError) throw cause;
+      return { id, status: "unknown", request: signed, cause };
+    }
+  }
+
+  /** Returns undefined once the members prove that the request expired without effect. */
+  #submitUntilExpired(
+    signed: SignedRequest,
+    parent: AbortSignal,
+    endsOnRationed: boolean,
+  ): Promise<Answer_Outcome | undefined> {
+    const { id, expiry } = signed.request;
+    const { chain, dispatcher } = this.client;
+    const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
+    return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
+      return new Promise((resolve, reject) => {
+        let expiryCheck: Promise<void> | undefined;
+        const onFailure = (error: unknown) => {
+          if (endsOnRationed && hasProblemCode(error, "rationed")) reject(error);
+          if (hasProblemCode(error, "expired") || chain.verifiedHeight > expiry)
+            expiryCheck ??= this.outcomes.findOutcome(id, expiry + 1n, signal).then(resolve, reject);
+        };
+        dispatcher
+          .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)
+          .then(resolve, reject);
+      });
+    });
+  }
+}

@@ -1,0 +1,62 @@
+import { decodeAddress } from "./address.js";
+import { buildMerkleTree, computeRoot, hashRecord } from "./hashing.js";
+import type { Request, SignedRequest } from "./schema.generated.js";
+import { derivePublicKey, isValidSignature, signHash } from "./signatures.js";
+
+/** Each doubling adds 32 bytes to every request of the batch. */
+export const MAX_SIGNED_BATCH = 256;
+
+interface QueuedRequest {
+  request: Request;
+  resolve(signed: SignedRequest): void;
+}
+
+/** Whether the signature is by the key that the request names. The ledger checks that key's rights. */
+export function isSigned(signed: SignedRequest, networkId: string): boolean {
+  const { request, signature, signer = decodeAddress(request.wallet).key, batchPath } = signed;
+  const requestHash = hashRecord("Request", request);
+  const root = batchPath && computeRoot(requestHash, batchPath);
+  if (batchPath && !root) return false;
+  const signedHash = root ? hashRecord("RequestBatch", { root }) : requestHash;
+  return isValidSignature(signer, networkId, signedHash, signature);
+}
+
+/** Signs concurrent requests with one signature over their Merkle root. */
+export class RequestSigner {
+  readonly #seed: Uint8Array;
+  readonly #publicKey: string;
+  readonly #queue: QueuedRequest[] = [];
+
+  constructor(
+    seed: Uint8Array,
+    private readonly networkId: string,
+  ) {
+    this.#seed = seed;
+    this.#publicKey = derivePublicKey(seed);
+  }
+
+  /** `request` must be canonical. */
+  signRequest(request: Request): Promise<SignedRequest> {
+    if (this.#queue.length === 0) {
+      queueMicrotask(() => {
+        while (this.#queue.length > 0) this.#signBatch(this.#queue.splice(0, MAX_SIGNED_BATCH));
+      });
+    }
+    return new Promise((resolve) => this.#queue.push({ request, resolve }));
+  }
+
+  #signBatch(batch: QueuedRequest[]): void {
+    const { root, paths } = buildMerkleTree(batch.map(({ request }) => hashRecord("Request", request)));
+    const isSingle = batch.length === 1;
+    const signedHash = isSingle ? root : hashRecord("RequestBatch", { root });
+    const signature = signHash(this.#seed, this.networkId, signedHash);
+    batch.forEach(({ request, resolve }, index) => {
+      resolve({
+        request,
+        signature,
+        ...(decodeAddress(request.wallet).key !== this.#publicKey && { signer: this.#publicKey }),
+        ...(!isSingle && { batchPath: paths[index] }),
+      });
+    });
+  }
+}
