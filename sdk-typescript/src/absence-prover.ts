@@ -1,5 +1,5 @@
-import type { CallDispatcher } from "./call-dispatcher.js";
 import { decodeAddress } from "./address.js";
+import type { CallDispatcher } from "./call-dispatcher.js";
 import { requireProof } from "./errors.js";
 import { MemberTally } from "./member-poll.js";
 import type { Credential } from "./schema.generated.js";
@@ -68,7 +68,10 @@ export class AbsenceProver {
             const absentIds = new Set(statement.ids);
             for (const [query, tally] of tallies) {
               if (!absentIds.has(query.id)) query.onOmitted();
-              else if (statement.chainHeight >= query.minChainHeight && tally.addMember(member, epoch))
+              else if (
+                statement.chainHeight >= query.minChainHeight &&
+                tally.addMember(member, epoch)
+              )
                 query.onAbsent();
             }
           },

@@ -48,8 +48,11 @@ async function runInGroups(rows: Row[], runGroup: (group: Row[]) => Promise<unkn
       nextIndex = rows.length;
     }
   };
-  const settlements = await Promise.allSettled(Array.from({ length: CONCURRENT_GROUP_COUNT }, runGroups));
-  for (const settlement of settlements) if (settlement.status === "rejected") throw settlement.reason;
+  const settlements = await Promise.allSettled(
+    Array.from({ length: CONCURRENT_GROUP_COUNT }, runGroups),
+  );
+  for (const settlement of settlements)
+    if (settlement.status === "rejected") throw settlement.reason;
 }
 
 function createRows({ id: batchId, rows }: PaymentBatch, fee: bigint): Row[] {
@@ -79,11 +82,17 @@ export class BatchPayer {
     private readonly sender: RequestSender,
   ) {}
 
-  async sendBatch(batch: PaymentBatch, fee: bigint, options: BatchOptions): Promise<RequestResult[]> {
+  async sendBatch(
+    batch: PaymentBatch,
+    fee: bigint,
+    options: BatchOptions,
+  ): Promise<RequestResult[]> {
     const rows = createRows(batch, fee);
     await this.#checkLedgers(rows, options);
     await runInGroups(rows, (group) =>
-      runWithOptions(options, (signal) => Promise.all(group.map((row) => this.#findOutcome(row, signal)))),
+      runWithOptions(options, (signal) =>
+        Promise.all(group.map((row) => this.#findOutcome(row, signal))),
+      ),
     );
     await this.#checkBalance(rows, fee, options);
     const results = new Array<RequestResult>(rows.length);
@@ -96,7 +105,8 @@ export class BatchPayer {
       options.onResult?.(index, result);
     };
     await runInGroups(rows, (group) => {
-      const payGroup = (signal: AbortSignal) => Promise.all(group.map((row) => payRow(row, signal)));
+      const payGroup = (signal: AbortSignal) =>
+        Promise.all(group.map((row) => payRow(row, signal)));
       return options.signal?.aborted ? payGroup(options.signal) : runWithOptions(options, payGroup);
     });
     return results;
@@ -133,7 +143,9 @@ export class BatchPayer {
     await runInGroups(
       rows.filter((row) => !row.outcome),
       (group) =>
-        runWithOptions(options, (signal) => Promise.all(group.map((row) => this.#findOutcome(row, signal)))),
+        runWithOptions(options, (signal) =>
+          Promise.all(group.map((row) => this.#findOutcome(row, signal))),
+        ),
     );
     if (sumUnpaidRows() > balance) throw new InsufficientFundsError(sumUnpaidRows(), balance);
   }

@@ -2,8 +2,8 @@
 import { formatAddress } from "./address.js";
 import { hashRecord } from "./hashing.js";
 import type { Credential } from "./schema.generated.js";
-import type { Posting } from "./verification.js";
 import { derivePublicKey, signHash } from "./signatures.js";
+import type { Posting } from "./verification.js";
 
 const PERIOD_BLOCKS = 180n;
 
@@ -36,10 +36,7 @@ export class ReaderCredentials {
 }
 
 /** Authorizes the other half of a debit or credit that is saved on `ledger`. */
-export function createPaymentCredential(
-  ledger: number,
-  entry: Posting,
-): Credential {
+export function createPaymentCredential(ledger: number, entry: Posting): Credential {
   const { wallet, type, id, amount, memo, counterparty = "" } = entry;
   const address = formatAddress({ ledger, key: wallet });
   const [sender, recipient] = type === "debit" ? [address, counterparty] : [counterparty, address];

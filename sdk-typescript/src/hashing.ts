@@ -1,7 +1,13 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encodeBinary } from "./binary.js";
-import { DEFINITIONS, type HashedName, type MerklePath, type Result, type Schema } from "./schema.generated.js";
+import {
+  DEFINITIONS,
+  type HashedName,
+  type MerklePath,
+  type Result,
+  type Schema,
+} from "./schema.generated.js";
 
 export const ZERO_HASH = "00".repeat(32);
 const MAX_PATH_LENGTH = 31;

@@ -3,7 +3,6 @@ import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { v4, v7 } from "uuid";
 import { FormatError } from "./errors.js";
-import { hashRecord } from "./hashing.js";
 
 /** Returns a version 7 UUID, which nodes index most cheaply. */
 export function createRequestId(): string {
@@ -22,24 +21,17 @@ export function parseId(id: string): string {
   return id.toLowerCase();
 }
 
-/** Keeps the first 6 bytes of parentId, so that related ids are adjacent in a node's index. */
-function combineId(parentId: string, digest: Uint8Array, version: number): string {
-  const view = new DataView(digest.buffer, digest.byteOffset);
-  view.setUint8(6, (view.getUint8(6) & 0x0f) | (version << 4));
-  view.setUint8(8, (view.getUint8(8) & 0x3f) | 0x80);
-  const suffix = hex.encode(digest.subarray(6, 16)).replace(/^(.{4})(.{4})/, "$1-$2-");
-  return parentId.slice(0, 14) + suffix;
-}
-
 /** docs/client.md, "Derived ids". The same parentId and label always give the same id. */
 export function deriveId(parentId: string, label: string): string {
   const id = parseId(parentId);
   const digest = sha256(concatBytes(hex.decode(id.replaceAll("-", "")), utf8ToBytes(label)));
-  return combineId(id, digest, id[14] === "7" ? 7 : 8);
+  const view = new DataView(digest.buffer, digest.byteOffset);
+  view.setUint8(6, (view.getUint8(6) & 0x0f) | (id[14] === "7" ? 0x70 : 0x80));
+  view.setUint8(8, (view.getUint8(8) & 0x3f) | 0x80);
+  return id.slice(0, 14) + hex.encode(digest.subarray(6, 16)).replace(/^(.{4})(.{4})/, "$1-$2-");
 }
 
 /** Returns the id of the one refund of a payment, which its payer can compute too. */
 export function computeRefundId(payer: string, paymentId: string): string {
-  const id = parseId(paymentId);
-  return combineId(id, hex.decode(hashRecord("RefundLink", { payer, paymentId: id })), 8);
+  return deriveId(paymentId, `refund:${payer.toLowerCase()}`);
 }

@@ -119,11 +119,17 @@ function decodeKeyFile(text: string): { part: PublicPart; seed: Uint8Array | Enc
       : decodeHexProperty(file.seed, "seed", 32);
   const ledger = file.ledger ?? undefined;
   if (file.version === 1)
-    return { part: { ledger, role: "signing", public_key: derivePublicKey(seed as Uint8Array) }, seed };
+    return {
+      part: { ledger, role: "signing", public_key: derivePublicKey(seed as Uint8Array) },
+      seed,
+    };
   requireProperty(ROLES.includes(file.role), `a role of ${ROLES.join(", ")}`);
   const decodeKey = (name: string) => hex.encode(decodeHexProperty(file[name], name, 32));
   const wallet_key = file.wallet_key == null ? undefined : decodeKey("wallet_key");
-  return { part: { ledger, wallet_key, role: file.role, public_key: decodeKey("public_key") }, seed };
+  return {
+    part: { ledger, wallet_key, role: file.role, public_key: decodeKey("public_key") },
+    seed,
+  };
 }
 
 function selectLedger(part: PublicPart, ledger = part.ledger): number {

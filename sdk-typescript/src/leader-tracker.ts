@@ -42,9 +42,14 @@ export class LeaderTracker {
       this.#setLeader(participants.includes(operator) ? operator : participants[0]);
   }
 
-  recordAnswer(participant: number, latencyMs = this.#latencyMs): void {
+  /** latencyMs is absent for an answer that needs no commit, which is no sign of a live leader. */
+  recordAnswer(participant: number, latencyMs: number | undefined): void {
+    if (participant !== this.#leader && this.#isLeaderAnswering()) return;
+    if (latencyMs === undefined) {
+      this.#setLeader(participant);
+      return;
+    }
     if (participant === this.#leader) this.#latencyMs += (latencyMs - this.#latencyMs) / 8;
-    else if (this.#isLeaderAnswering()) return;
     this.#leader = participant;
     this.#answeredAtMs = performance.now();
     if (participant === this.#confirmedLeader) return;

@@ -1,9 +1,9 @@
 import type { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
 import { hasProblemCode, TimeoutError, VerificationError } from "./errors.js";
-import { addAbortCallback } from "./timeouts.js";
 import { LeaderTracker } from "./leader-tracker.js";
 import type { Call, ChainFact_Route } from "./schema.generated.js";
+import { addAbortCallback } from "./timeouts.js";
 
 /** Per call kind. Escalation multiplies the load by the quorum size. */
 const MAX_ESCALATED_CALLS = 64;

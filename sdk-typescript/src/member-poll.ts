@@ -61,8 +61,13 @@ export async function pollMembers(
       onStatement(result.statement, seat.operator, epoch);
     } catch (error) {
       lastFailure = error;
-      if (hasProblemCode(error, "unauthorized") && unauthorizedMembers.addMember(seat.operator, epoch))
-        stopPolling.abort(new ProblemError("unauthorized", `key has no access on ledger=${ledger}`));
+      if (
+        hasProblemCode(error, "unauthorized") &&
+        unauthorizedMembers.addMember(seat.operator, epoch)
+      )
+        stopPolling.abort(
+          new ProblemError("unauthorized", `key has no access on ledger=${ledger}`),
+        );
     }
   }
 

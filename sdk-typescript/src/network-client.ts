@@ -145,7 +145,11 @@ export class NetworkClient {
                 if (statement.update.hash === hash) {
                   if (confirming.addMember(member, epoch)) resolve();
                 } else if (denying.addMember(member, epoch)) {
-                  reject(new VerificationError(`ledger=${ledger} has another update at height=${height}`));
+                  reject(
+                    new VerificationError(
+                      `ledger=${ledger} has another update at height=${height}`,
+                    ),
+                  );
                 }
               },
             },

@@ -65,9 +65,11 @@ export class OutcomeReader {
     const call: Call = { kind: "get_outcome", wallet: this.#walletKey, id };
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
-        let outcome: Promise<void> | undefined;
+        let isRequested = false;
         const onOmitted = () => {
-          outcome ??= this.client.dispatcher
+          if (isRequested) return;
+isRequested = true;
+this.client.dispatcher
             .sendUntilVerified({ ...this.specifyOutcomeCall(call, id), getCredential }, signal)
             .then(resolve, reject);
         };
@@ -113,7 +115,11 @@ export class OutcomeReader {
     if (type !== "debit") return { id, status: "completed" };
     const credit = await this.#fetchCredit(this.#ledger, outcome, signal);
     if (credit.result.kind !== "refusal")
-      return { id, status: "completed", receipt: { version: RECEIPT_VERSION, debit: proof, credit } };
+      return {
+        id,
+        status: "completed",
+        receipt: { version: RECEIPT_VERSION, debit: proof, credit },
+      };
     await this.#waitForRefund(getDebit(proof), signal);
     return { id, status: "refunded", reason: credit.result.reason };
   }

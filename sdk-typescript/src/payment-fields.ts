@@ -45,7 +45,7 @@ export function isUnusualFee(amount: bigint, fee: bigint): boolean {
   return fee > MAX_USUAL_FLAT_FEE && fee > amount / 100n;
 }
 
-export function selectMaxFee(amount: bigint, fee: bigint, maxFee: bigint | undefined): bigint {
+function selectMaxFee(amount: bigint, fee: bigint, maxFee: bigint | undefined): bigint {
   if (maxFee === undefined && isUnusualFee(amount, fee)) throw new UnusualFeeError(fee, amount);
   checkAmount(maxFee ?? fee, "maxFee", 0n);
   return maxFee ?? fee;

@@ -45,12 +45,12 @@ async function verifyAnswer<Kind extends Answer["kind"]>(
   return result as AnswerOf<Kind>;
 }
 
+function needsCommit(call: Call): boolean {
+  return call.kind === "read" ? call.nonce !== undefined : ["submit", "get_credit"].includes(call.kind);
+}
+
 /** Tells the tracker what a failed attempt reveals. Returns whether it concerned the routing. */
-function recordRoutingFailure(
-  router: LedgerRouter,
-  participant: number,
-  error: unknown,
-): boolean {
+function recordRoutingFailure(router: LedgerRouter, participant: number, error: unknown): boolean {
   if (error instanceof ProblemError && !hasProblemCode(error, "not_operator", "unavailable"))
     return false;
   const leader = router.findParticipant(
@@ -116,7 +116,9 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const { tracker, chain } = router;
     const nowMs = performance.now();
     const isWatch = this.specification.call.kind === "watch";
-    const escalateAtMs = isWatch ? Number.POSITIVE_INFINITY : this.#startedAtMs + this.#escalationDelayMs;
+    const escalateAtMs = isWatch
+      ? Number.POSITIVE_INFINITY
+      : this.#startedAtMs + this.#escalationDelayMs;
     const isTroubled = this.#failureCount > 0 || nowMs >= escalateAtMs;
     const route = router.findRoute(isTroubled ? chain.pollIntervalMs : undefined);
     const wakeUpTimesMs = [escalateAtMs, nowMs + chain.pollIntervalMs];
@@ -160,7 +162,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const attempts = escalate ? this.#escalatedAttempts : this.#directAttempts;
     const sentAtMs = performance.now();
     const handleResult = async (result: Answer | Error) => {
-      const latencyMs = call.kind === "watch" ? undefined : performance.now() - sentAtMs;
+      const latencyMs = needsCommit(call) ? performance.now() - sentAtMs : undefined;
       try {
         const answer = await verifyAnswer(specification, result);
         this.#finishCall();
@@ -178,7 +180,10 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const sender = router.nodes.get(participant);
     if (!sender) return;
     const credential = specification.getCredential?.(participant);
-    attempts.set(participant, sender.sendCall({ ledger, escalate, call, credential }, handleResult));
+    attempts.set(
+      participant,
+      sender.sendCall({ ledger, escalate, call, credential }, handleResult),
+    );
   }
 
   #recordDirectFailure(participant: number, error: unknown): void {

@@ -102,11 +102,16 @@ export class RequestSender {
     const { id, action } = signed.request;
     try {
       let outcome = await this.#submitUntilExpired(signed, signal, endsOnRationed);
-      if (!outcome && (!this.#canCancel || action.kind === "open")) return { id, status: "expired" };
+      if (!outcome && (!this.#canCancel || action.kind === "open"))
+        return { id, status: "expired" };
       // A saved cancellation makes expired final, also for a repeat from another machine.
       while (!outcome) {
-        const cancel = await this.signIfUnused({ id, action: { kind: "cancel" }, isNewId: false }, signal);
-        outcome = "proof" in cancel ? cancel : await this.#submitUntilExpired(cancel, signal, false);
+        const cancel = await this.signIfUnused(
+          { id, action: { kind: "cancel" }, isNewId: false },
+          signal,
+        );
+        outcome =
+          "proof" in cancel ? cancel : await this.#submitUntilExpired(cancel, signal, false);
       }
       checkContent(signed.request, outcome);
       return await this.outcomes.completeOutcome(id, outcome, signal);
@@ -127,11 +132,14 @@ export class RequestSender {
     const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
-        let expiryCheck: Promise<void> | undefined;
+        let isCheckStarted = false;
         const onFailure = (error: unknown) => {
           if (endsOnRationed && hasProblemCode(error, "rationed")) reject(error);
-          if (hasProblemCode(error, "expired") || chain.verifiedHeight > expiry)
-            expiryCheck ??= this.outcomes.findOutcome(id, expiry + 1n, signal).then(resolve, reject);
+          if (isCheckStarted || !(hasProblemCode(error, "expired") || chain.verifiedHeight > expiry)) return;
+isCheckStarted = true;
+this.outcomes
+              .findOutcome(id, expiry + 1n, signal)
+              .then(resolve, reject);
         };
         dispatcher
           .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)

@@ -46,7 +46,9 @@ export class RequestSigner {
   }
 
   #signBatch(batch: QueuedRequest[]): void {
-    const { root, paths } = buildMerkleTree(batch.map(({ request }) => hashRecord("Request", request)));
+    const { root, paths } = buildMerkleTree(
+      batch.map(({ request }) => hashRecord("Request", request)),
+    );
     const isSingle = batch.length === 1;
     const signedHash = isSingle ? root : hashRecord("RequestBatch", { root });
     const signature = signHash(this.#seed, this.networkId, signedHash);

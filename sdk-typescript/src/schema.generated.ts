@@ -79,17 +79,26 @@ export type ChainFact =
   | ({ kind: "route" } & ChainFact_Route)
   | ({ kind: "epoch" } & ChainFact_Epoch)
   | ({ kind: "account" } & ChainFact_Account)
-  | ({ kind: "payout" } & ChainFact_Payout);
+  | ({ kind: "payout" } & ChainFact_Payout)
+  | ({ kind: "order_status" } & ChainFact_OrderStatus);
 export interface ChainFact_Account {
   chainHeight: bigint;
   key: string;
   balance: bigint;
   nonce: bigint;
   operator?: OperatorRecord;
+  stakes?: StakeRecord[];
 }
 export interface ChainFact_Epoch {
   chainHeight: bigint;
   epoch: EpochRecord;
+}
+export interface ChainFact_OrderStatus {
+  chainHeight: bigint;
+  account: string;
+  id: string;
+  appliedAt: bigint;
+  instruction?: AccountOrder_Instruction;
 }
 export interface ChainFact_Payout {
   chainHeight: bigint;
@@ -114,6 +123,8 @@ export interface ChainFact_Summary {
   totalSupply: bigint;
   accountBalances: bigint;
   stakeBalances: bigint;
+  burned?: bigint;
+  parameters?: NetworkParameters;
 }
 export type Credential =
   | ({ kind: "reader" } & Credential_Reader)
@@ -127,6 +138,7 @@ export interface Credential_Reader {
   expiry: bigint;
   signature: string;
 }
+export type Health = "serving" | "degraded" | "stalled";
 export interface LedgerCall {
   ledger: number;
   escalate: boolean;
@@ -168,7 +180,8 @@ export type AccountOrder_Instruction =
   | ({ kind: "deposit" } & AccountOrder_Deposit)
   | ({ kind: "add_liquidity" } & AccountOrder_AddLiquidity)
   | ({ kind: "register_operator" } & AccountOrder_RegisterOperator)
-  | ({ kind: "open_ledger" } & AccountOrder_OpenLedger);
+  | ({ kind: "open_ledger" } & AccountOrder_OpenLedger)
+  | ({ kind: "register_node" } & AccountOrder_RegisterNode);
 export interface AccountOrder_OpenLedger {
   fee: bigint;
   minimumHeadroom: bigint;
@@ -179,10 +192,25 @@ export interface AccountOrder_Pay {
   recipient: string;
   amount: bigint;
 }
+export interface AccountOrder_RegisterNode {
+  nodeKey: string;
+  consent: string;
+  peerAddress: string;
+  apiUrl: string;
+}
 export interface AccountOrder_RegisterOperator {
   peerAddress: string;
   apiUrl: string;
 }
+export interface Accusation {
+  ledger: number;
+  epoch: number;
+  accuser: number;
+  accused: number;
+  kind: Accusation_Kind;
+  expiry: bigint;
+}
+export type Accusation_Kind = "silence" | "censorship" | "stall" | "absence";
 export interface Block {
   height: bigint;
   parent: string;
@@ -196,6 +224,7 @@ export interface Block {
   stakeEvents: StakeEvent[];
   poolBalance: bigint;
   deferredLedgers: number[];
+  parameters?: NetworkParameters;
 }
 export interface Configuration {
   ledger: number;
@@ -222,10 +251,20 @@ export interface EpochRecord {
   drawSeed: string;
   start?: UpdateId;
   end?: UpdateId;
+  operatorAccount?: string;
+  endedAt?: bigint;
 }
 export type EpochRecord_State = "forming" | "registered" | "active" | "frozen" | "ended" | "cancelled";
+export interface EpochRequest {
+  ledger: number;
+  epoch: number;
+  signer: number;
+  kind: EpochRequest_Kind;
+}
+export type EpochRequest_Kind = "resign" | "renew";
 export interface FraudVerdict {
   invalidUpdate: UpdateId;
+  isProposerOnly?: boolean;
 }
 export interface LedgerRecord {
   id: number;
@@ -239,6 +278,19 @@ export interface LedgerRecord {
   stake: bigint;
   vault: Vault;
   takeover?: Takeover;
+  vacancy?: Vacancy;
+  removals?: Removal[];
+  heldStakes?: StakeRecord[];
+}
+export interface LiquidityTopUp {
+  ledger: number;
+  epoch: number;
+  amount: bigint;
+  chainHeight: bigint;
+}
+export interface MemberPresence {
+  operator: number;
+  chainHeight: bigint;
 }
 export interface NetworkDescriptor {
   version: number;
@@ -246,6 +298,17 @@ export interface NetworkDescriptor {
   chainKey: string;
   chainUrl: string;
   blockIntervalMs: number;
+  certificateAuthority?: string;
+}
+export interface NetworkParameters {
+  silenceBlocks: number;
+  disputeBlocks: number;
+  registrationFee: bigint;
+  openingFee: bigint;
+  auditors: string[];
+}
+export interface NodeConsent {
+  account: string;
 }
 export interface OperatorRecord {
   id: number;
@@ -255,10 +318,28 @@ export interface OperatorRecord {
   convicted: boolean;
   stakedLedgerCount: number;
   seatCount: number;
+  account?: string;
+  absent?: boolean;
+}
+export interface OrderRequest {
+  account: string;
+  id: string;
+  expiry: bigint;
+  instruction: AccountOrder_Instruction;
+}
+export interface PayoutApproval {
+  ledger: number;
+  epoch: number;
+  entryHash: string;
 }
 export interface Presence {
   ledger: number;
   epoch: number;
+}
+export interface Removal {
+  member: number;
+  requestedAt: bigint;
+  deadline: bigint;
 }
 export interface Report {
   ledger: number;
@@ -273,6 +354,10 @@ export interface Report {
   recovered: boolean;
   secret?: string;
 }
+export interface RevealedSecret {
+  member: number;
+  secret: string;
+}
 export interface Seat {
   operator: number;
   key: string;
@@ -286,6 +371,10 @@ export interface SeatAcceptance {
 }
 export interface SignedAcceptance {
   acceptance: SeatAcceptance;
+  signature: string;
+}
+export interface SignedAccusation {
+  accusation: Accusation;
   signature: string;
 }
 export interface SignedBlock {
@@ -304,6 +393,21 @@ export interface StakeEvent {
   amount: bigint;
 }
 export type StakeEvent_Kind = "posted" | "seized" | "forfeited" | "awarded" | "returned";
+export interface StakeRecord {
+  ledger: number;
+  epoch: number;
+  operator: number;
+  amount: bigint;
+  status: StakeRecord_Status;
+  deadline: bigint;
+}
+export type StakeRecord_Status = "seized" | "unbonding" | "redeemed" | "posted";
+export interface Succession {
+  ledger: number;
+  epoch: number;
+  operator: number;
+  accepts: boolean;
+}
 export interface Takeover {
   frozenAt: bigint;
   reporters: number[];
@@ -329,15 +433,36 @@ export type Transaction =
   | ({ kind: "claim" } & Transaction_Claim)
   | ({ kind: "rotation" } & Transaction_Rotation)
   | ({ kind: "accept_seat" } & Transaction_AcceptSeat)
-  | ({ kind: "redeem" } & Transaction_Redeem);
+  | ({ kind: "redeem" } & Transaction_Redeem)
+  | ({ kind: "accuse" } & Transaction_Accuse)
+  | ({ kind: "request_epoch" } & Transaction_RequestEpoch)
+  | ({ kind: "succeed" } & Transaction_Succeed)
+  | ({ kind: "accept_seats" } & Transaction_AcceptSeats)
+  | ({ kind: "reveal" } & Transaction_Reveal)
+  | ({ kind: "prove_presence" } & Transaction_ProvePresence)
+  | ({ kind: "approve_payout" } & Transaction_ApprovePayout)
+  | ({ kind: "top_up" } & Transaction_TopUp)
+  | ({ kind: "submit_order" } & Transaction_SubmitOrder);
 export interface Transaction_AcceptSeat {
   acceptance: SignedAcceptance;
+}
+export interface Transaction_AcceptSeats {
+  acceptances: SignedAcceptance[];
+}
+export interface Transaction_Accuse {
+  accusations: SignedAccusation[];
 }
 export interface Transaction_AddCertificate {
   certificate: QuorumProof_Certificate;
 }
 export interface Transaction_Anchor {
   certificate: QuorumProof_Certificate;
+}
+export interface Transaction_ApprovePayout {
+  ledger: number;
+  epoch: number;
+  entry: Result_WalletEntry;
+  approvals: NodeSignature[];
 }
 export interface Transaction_Claim {
   reports: SignedReport[];
@@ -359,16 +484,52 @@ export interface Transaction_Order {
   order: AccountOrder;
   signature: string;
 }
+export interface Transaction_ProvePresence {
+  presence: MemberPresence;
+  signature: string;
+}
 export interface Transaction_Redeem {
   presence: Presence;
   signature: string;
 }
+export interface Transaction_RequestEpoch {
+  request: EpochRequest;
+  signature: string;
+}
+export interface Transaction_Reveal {
+  ledger: number;
+  epoch: number;
+  secrets: RevealedSecret[];
+}
 export interface Transaction_Rotation {
   configuration: EndorsedConfiguration;
+}
+export interface Transaction_SubmitOrder {
+  order: OrderRequest;
+  signature: string;
+}
+export interface Transaction_Succeed {
+  succession: Succession;
+  signature: string;
+}
+export interface Transaction_TopUp {
+  topUp: LiquidityTopUp;
+  signature: string;
 }
 export interface Transaction_Withdrawal {
   proof: ResultProof;
 }
+export interface Vacancy {
+  cause: Vacancy_Cause;
+  epoch: number;
+  vacatedAt: bigint;
+  revealers: number[];
+  rankedAt: bigint;
+  ranking: number[];
+  passed: number[];
+  successor: number;
+}
+export type Vacancy_Cause = "resignation" | "silence" | "censorship" | "fraud";
 export interface Vault {
   balance: bigint;
   paidToPool: bigint;
@@ -382,6 +543,7 @@ export interface VaultEvent {
   amount: bigint;
   account?: string;
   wallet?: string;
+  orderId?: string;
 }
 export type VaultEvent_Kind = "deposit" | "add_liquidity" | "forfeit_liquidity" | "draw";
 export type Verdict = "blameless" | "unresponsive" | "fraud";
@@ -620,12 +782,14 @@ export interface Schema {
   "ChainFact": ChainFact;
   "ChainFact.Account": ChainFact_Account;
   "ChainFact.Epoch": ChainFact_Epoch;
+  "ChainFact.OrderStatus": ChainFact_OrderStatus;
   "ChainFact.Payout": ChainFact_Payout;
   "ChainFact.Route": ChainFact_Route;
   "ChainFact.Summary": ChainFact_Summary;
   "Credential": Credential;
   "Credential.Payment": Credential_Payment;
   "Credential.Reader": Credential_Reader;
+  "Health": Health;
   "LedgerCall": LedgerCall;
   "PaymentToken": PaymentToken;
   "ProblemCode": ProblemCode;
@@ -637,39 +801,67 @@ export interface Schema {
   "AccountOrder.Instruction": AccountOrder_Instruction;
   "AccountOrder.OpenLedger": AccountOrder_OpenLedger;
   "AccountOrder.Pay": AccountOrder_Pay;
+  "AccountOrder.RegisterNode": AccountOrder_RegisterNode;
   "AccountOrder.RegisterOperator": AccountOrder_RegisterOperator;
+  "Accusation": Accusation;
+  "Accusation.Kind": Accusation_Kind;
   "Block": Block;
   "Configuration": Configuration;
   "EndorsedConfiguration": EndorsedConfiguration;
   "EpochRecord": EpochRecord;
   "EpochRecord.State": EpochRecord_State;
+  "EpochRequest": EpochRequest;
+  "EpochRequest.Kind": EpochRequest_Kind;
   "FraudVerdict": FraudVerdict;
   "LedgerRecord": LedgerRecord;
+  "LiquidityTopUp": LiquidityTopUp;
+  "MemberPresence": MemberPresence;
   "NetworkDescriptor": NetworkDescriptor;
+  "NetworkParameters": NetworkParameters;
+  "NodeConsent": NodeConsent;
   "OperatorRecord": OperatorRecord;
+  "OrderRequest": OrderRequest;
+  "PayoutApproval": PayoutApproval;
   "Presence": Presence;
+  "Removal": Removal;
   "Report": Report;
+  "RevealedSecret": RevealedSecret;
   "Seat": Seat;
   "SeatAcceptance": SeatAcceptance;
   "SignedAcceptance": SignedAcceptance;
+  "SignedAccusation": SignedAccusation;
   "SignedBlock": SignedBlock;
   "SignedReport": SignedReport;
   "StakeEvent": StakeEvent;
   "StakeEvent.Kind": StakeEvent_Kind;
+  "StakeRecord": StakeRecord;
+  "StakeRecord.Status": StakeRecord_Status;
+  "Succession": Succession;
   "Takeover": Takeover;
   "TakeoverOutcome": TakeoverOutcome;
   "Transaction": Transaction;
   "Transaction.AcceptSeat": Transaction_AcceptSeat;
+  "Transaction.AcceptSeats": Transaction_AcceptSeats;
+  "Transaction.Accuse": Transaction_Accuse;
   "Transaction.AddCertificate": Transaction_AddCertificate;
   "Transaction.Anchor": Transaction_Anchor;
+  "Transaction.ApprovePayout": Transaction_ApprovePayout;
   "Transaction.Claim": Transaction_Claim;
   "Transaction.Equivocation": Transaction_Equivocation;
   "Transaction.Freeze": Transaction_Freeze;
   "Transaction.InvalidUpdate": Transaction_InvalidUpdate;
   "Transaction.Order": Transaction_Order;
+  "Transaction.ProvePresence": Transaction_ProvePresence;
   "Transaction.Redeem": Transaction_Redeem;
+  "Transaction.RequestEpoch": Transaction_RequestEpoch;
+  "Transaction.Reveal": Transaction_Reveal;
   "Transaction.Rotation": Transaction_Rotation;
+  "Transaction.SubmitOrder": Transaction_SubmitOrder;
+  "Transaction.Succeed": Transaction_Succeed;
+  "Transaction.TopUp": Transaction_TopUp;
   "Transaction.Withdrawal": Transaction_Withdrawal;
+  "Vacancy": Vacancy;
+  "Vacancy.Cause": Vacancy_Cause;
   "Vault": Vault;
   "VaultEvent": VaultEvent;
   "VaultEvent.Kind": VaultEvent_Kind;
@@ -723,7 +915,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "AccountOrder" | "Block" | "Configuration" | "FraudVerdict" | "Presence" | "Report" | "SeatAcceptance" | "Attestation" | "ChannelMessage" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "WalletState";
 
 export type Definition =
   | {
@@ -753,15 +945,17 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
   "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
-  "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"]]},
-  "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"]]},
+  "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"],[6,"order_status","ChainFact.OrderStatus"]]},
+  "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"],["stakes","stakes","StakeRecord[]"]],"plainFieldCount":5},
   "ChainFact.Epoch": {"domain":21,"fields":[["chainHeight","chain_height","long"],["epoch","epoch","EpochRecord"]]},
+  "ChainFact.OrderStatus": {"domain":88,"fields":[["chainHeight","chain_height","long"],["account","account","public_key"],["id","id","uuid"],["appliedAt","applied_at","long"],["instruction","instruction","AccountOrder.Instruction?"]]},
   "ChainFact.Payout": {"domain":23,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","int"],["entryHash","entry_hash","hash"],["paid","paid","boolean"]]},
   "ChainFact.Route": {"domain":20,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","LedgerRecord"],["epochs","epochs","EpochRecord[]"],["operators","operators","OperatorRecord[]"]]},
-  "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"]]},
+  "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"],["burned","burned","long"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":10},
   "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},
   "Credential.Payment": {"fields":[["token","token","hash"]]},
   "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
+  "Health": {"constants":["serving","degraded","stalled"]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3},
   "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
   "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction"]},
@@ -770,44 +964,72 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},
   "AccountOrder.Deposit": {"fields":[["wallet","wallet","Address"],["amount","amount","long"]]},
-  "AccountOrder.Instruction": {"variants":[[1,"pay","AccountOrder.Pay"],[2,"deposit","AccountOrder.Deposit"],[3,"add_liquidity","AccountOrder.AddLiquidity"],[4,"register_operator","AccountOrder.RegisterOperator"],[5,"open_ledger","AccountOrder.OpenLedger"]]},
+  "AccountOrder.Instruction": {"variants":[[1,"pay","AccountOrder.Pay"],[2,"deposit","AccountOrder.Deposit"],[3,"add_liquidity","AccountOrder.AddLiquidity"],[4,"register_operator","AccountOrder.RegisterOperator"],[5,"open_ledger","AccountOrder.OpenLedger"],[6,"register_node","AccountOrder.RegisterNode"]]},
   "AccountOrder.OpenLedger": {"fields":[["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["liquidity","liquidity","long"]]},
   "AccountOrder.Pay": {"fields":[["recipient","recipient","public_key"],["amount","amount","long"]]},
+  "AccountOrder.RegisterNode": {"fields":[["nodeKey","node_key","public_key"],["consent","consent","signature"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
-  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"]]},
+  "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
+  "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
+  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":12},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
-  "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"]]},
+  "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"],["operatorAccount","operator_account","public_key?"],["endedAt","ended_at","long"]],"plainFieldCount":11},
   "EpochRecord.State": {"constants":["forming","registered","active","frozen","ended","cancelled"]},
-  "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"]]},
-  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"]]},
-  "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"]]},
-  "OperatorRecord": {"fields":[["id","id","int"],["key","key","public_key"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"],["convicted","convicted","boolean"],["stakedLedgerCount","staked_ledger_count","int"],["seatCount","seat_count","int"]]},
+  "EpochRequest": {"domain":81,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["signer","signer","int"],["kind","kind","EpochRequest.Kind"]]},
+  "EpochRequest.Kind": {"constants":["resign","renew"]},
+  "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1},
+  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11},
+  "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
+  "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
+  "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5},
+  "NetworkParameters": {"fields":[["silenceBlocks","silence_blocks","int"],["disputeBlocks","dispute_blocks","int"],["registrationFee","registration_fee","long"],["openingFee","opening_fee","long"],["auditors","auditors","public_key[]"]]},
+  "NodeConsent": {"domain":87,"fields":[["account","account","public_key"]]},
+  "OperatorRecord": {"fields":[["id","id","int"],["key","key","public_key"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"],["convicted","convicted","boolean"],["stakedLedgerCount","staked_ledger_count","int"],["seatCount","seat_count","int"],["account","account","public_key?"],["absent","absent","boolean"]],"plainFieldCount":7},
+  "OrderRequest": {"domain":86,"fields":[["account","account","public_key"],["id","id","uuid"],["expiry","expiry","long"],["instruction","instruction","AccountOrder.Instruction"]]},
+  "PayoutApproval": {"domain":84,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entryHash","entry_hash","hash"]]},
   "Presence": {"domain":16,"fields":[["ledger","ledger","int"],["epoch","epoch","int"]]},
+  "Removal": {"fields":[["member","member","int"],["requestedAt","requested_at","long"],["deadline","deadline","long"]]},
   "Report": {"domain":12,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["proof","proof","QuorumProof?"],["hashes","hashes","hash[]"],["handover","handover","Header?"],["verdict","verdict","Verdict"],["invalidUpdate","invalid_update","UpdateId?"],["notVoting","not_voting","int[]"],["recovered","recovered","boolean"],["secret","secret","hash?"]]},
+  "RevealedSecret": {"fields":[["member","member","int"],["secret","secret","hash"]]},
   "Seat": {"fields":[["operator","operator","int"],["key","key","public_key"],["commitment","commitment","hash"]]},
   "SeatAcceptance": {"domain":14,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["commitment","commitment","hash"]]},
   "SignedAcceptance": {"fields":[["acceptance","acceptance","SeatAcceptance"],["signature","signature","signature"]]},
+  "SignedAccusation": {"fields":[["accusation","accusation","Accusation"],["signature","signature","signature"]]},
   "SignedBlock": {"fields":[["block","block","Block"],["signature","signature","signature"]]},
   "SignedReport": {"fields":[["report","report","Report"],["signature","signature","signature"]]},
   "StakeEvent": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["kind","kind","StakeEvent.Kind"],["amount","amount","long"]]},
   "StakeEvent.Kind": {"constants":["posted","seized","forfeited","awarded","returned"]},
+  "StakeRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["amount","amount","long"],["status","status","StakeRecord.Status"],["deadline","deadline","long"]]},
+  "StakeRecord.Status": {"constants":["seized","unbonding","redeemed","posted"]},
+  "Succession": {"domain":82,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["accepts","accepts","boolean"]]},
   "Takeover": {"fields":[["frozenAt","frozen_at","long"],["reporters","reporters","int[]"],["highestHeight","highest_height","long"],["outcome","outcome","TakeoverOutcome?"]]},
   "TakeoverOutcome": {"fields":[["closedAt","closed_at","long"],["base","base","UpdateId"],["verdict","verdict","Verdict"],["seed","seed","hash"],["ranking","ranking","int[]"],["retainedMembers","retained_members","int[]"]]},
-  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"]]},
+  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"]]},
   "Transaction.AcceptSeat": {"fields":[["acceptance","acceptance","SignedAcceptance"]]},
+  "Transaction.AcceptSeats": {"fields":[["acceptances","acceptances","SignedAcceptance[]"]]},
+  "Transaction.Accuse": {"fields":[["accusations","accusations","SignedAccusation[]"]]},
   "Transaction.AddCertificate": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Transaction.Anchor": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
+  "Transaction.ApprovePayout": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entry","entry","Result.WalletEntry"],["approvals","approvals","NodeSignature[]"]]},
   "Transaction.Claim": {"fields":[["reports","reports","SignedReport[]"],["configuration","configuration","EndorsedConfiguration"]]},
   "Transaction.Equivocation": {"fields":[["first","first","SignedAttestation"],["second","second","SignedAttestation"]]},
   "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"]]},
   "Transaction.InvalidUpdate": {"fields":[["verdict","verdict","FraudVerdict"],["verdicts","verdicts","NodeSignature[]"],["attestations","attestations","SignedAttestation[]"]]},
   "Transaction.Order": {"fields":[["order","order","AccountOrder"],["signature","signature","signature"]]},
+  "Transaction.ProvePresence": {"fields":[["presence","presence","MemberPresence"],["signature","signature","signature"]]},
   "Transaction.Redeem": {"fields":[["presence","presence","Presence"],["signature","signature","signature"]]},
+  "Transaction.RequestEpoch": {"fields":[["request","request","EpochRequest"],["signature","signature","signature"]]},
+  "Transaction.Reveal": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["secrets","secrets","RevealedSecret[]"]]},
   "Transaction.Rotation": {"fields":[["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.SubmitOrder": {"fields":[["order","order","OrderRequest"],["signature","signature","signature"]]},
+  "Transaction.Succeed": {"fields":[["succession","succession","Succession"],["signature","signature","signature"]]},
+  "Transaction.TopUp": {"fields":[["topUp","top_up","LiquidityTopUp"],["signature","signature","signature"]]},
   "Transaction.Withdrawal": {"fields":[["proof","proof","ResultProof"]]},
+  "Vacancy": {"fields":[["cause","cause","Vacancy.Cause"],["epoch","epoch","int"],["vacatedAt","vacated_at","long"],["revealers","revealers","int[]"],["rankedAt","ranked_at","long"],["ranking","ranking","int[]"],["passed","passed","int[]"],["successor","successor","int"]]},
+  "Vacancy.Cause": {"constants":["resignation","silence","censorship","fraud"]},
   "Vault": {"fields":[["balance","balance","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"],["anchoredHeight","anchored_height","long"]]},
-  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"]]},
+  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"]],"plainFieldCount":5},
   "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw"]},
   "Verdict": {"constants":["blameless","unresponsive","fraud"]},
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},

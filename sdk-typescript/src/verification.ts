@@ -1,5 +1,5 @@
 // The rules of docs/client.md, "Verification". Each check throws VerificationError.
-import { formatAddress, decodeAddress } from "./address.js";
+import { decodeAddress, formatAddress } from "./address.js";
 import { ConflictError, requireProof } from "./errors.js";
 import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";
 import type {
@@ -17,8 +17,8 @@ import type {
   Result,
   Result_RedactedEntry,
   Result_WalletEntry,
-  UpdateId,
   ResultProof,
+  UpdateId,
 } from "./schema.generated.js";
 import { isValidSignature } from "./signatures.js";
 
@@ -115,7 +115,10 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
         entry.memo === action.memo
       );
     case "enroll": {
-      const customer = formatAddress({ ledger: decodeAddress(wallet).ledger, key: action.customer });
+      const customer = formatAddress({
+        ledger: decodeAddress(wallet).ledger,
+        key: action.customer,
+      });
       return entry.type === "debit" && entry.counterparty === customer && entry.memo === "";
     }
     case "withdraw":
@@ -129,7 +132,8 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
 export function checkContent(request: RequestContent, { proof: { result } }: Answer_Outcome): void {
   const isSame =
     result.kind === "rejection"
-      ? result.request.action.kind === "cancel" || formatContent(result.request.action) === formatContent(request.action)
+      ? result.request.action.kind === "cancel" ||
+        formatContent(result.request.action) === formatContent(request.action)
       : isPosting(result) && isEntryOfRequest(result, request);
   if (!isSame) throw new ConflictError(`id=${request.id} was already used with other content`);
 }
@@ -242,14 +246,16 @@ export class ProofVerifier {
     requireProof(
       result.kind === "rejection"
         ? result.request.wallet === wallet && result.request.id === id
-        : isPosting(result) && OUTCOME_TYPES.includes(result.type) &&
+        : isPosting(result) &&
+            OUTCOME_TYPES.includes(result.type) &&
             result.wallet === key &&
             result.id === id,
       `result is not the outcome of id=${id}`,
     );
     await this.verifyResult(ledger, proof);
     const isLocalDebit =
-      isPosting(result) && result.type === "debit" &&
+      isPosting(result) &&
+      result.type === "debit" &&
       decodeAddress(getDebit(proof).counterparty).ledger === ledger;
     requireProof(
       isLocalDebit === (credit !== undefined),
@@ -368,7 +374,8 @@ export class ProofVerifier {
       );
     } else {
       requireProof(
-        page.anchor && hashResult(page.anchor.result) === hashResult({ kind: "wallet_entry", ...last }),
+        page.anchor &&
+          hashResult(page.anchor.result) === hashResult({ kind: "wallet_entry", ...last }),
         `page has no anchor for sequence=${last.sequence}`,
       );
       await this.verifyResult(ledger, page.anchor);

@@ -144,7 +144,8 @@ export class WalletReader {
   async getPaymentResult(entry: WalletEntry, options: CallOptions = {}): Promise<RequestResult> {
     const { id, type } = entry;
     if (type === "debit") return this.getStatus(id, options);
-    if (type !== "credit") throw new FormatError(`entry has type=${type}, expected debit or credit`);
+    if (type !== "credit")
+      throw new FormatError(`entry has type=${type}, expected debit or credit`);
     return this.#lookUp(id, options, async (signal) => {
       const receipt = await this.outcomes.fetchIncomingReceipt(entry, signal);
       return { id, status: "completed", receipt, isIncoming: true };

@@ -1,5 +1,5 @@
 import { decodeAddress, parseAccountAddress, parsePublicKey } from "./address.js";
-import { type PaymentBatch, type BatchOptions, BatchPayer } from "./batch-payment.js";
+import { type BatchOptions, BatchPayer, type PaymentBatch } from "./batch-payment.js";
 import { FormatError, hasProblemCode, ProblemError } from "./errors.js";
 import { computeRefundId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
@@ -11,7 +11,6 @@ import {
   createTransfer,
   type Payment,
   refuseUnknownProperties,
-  selectMaxFee,
 } from "./payment-fields.js";
 import {
   getAttemptId,
@@ -35,7 +34,6 @@ export interface Withdrawal {
   account?: string;
   /** Instead of `account`, its public key in hexadecimal, which has no checksum. */
   rawAccountKey?: string;
-  maxFee?: bigint;
 }
 
 export interface SendOptions extends CallOptions {
@@ -52,7 +50,9 @@ export interface Refund {
 }
 
 function selectId(id: string | undefined): Pick<Submission, "id" | "isNewId"> {
-  return id === undefined ? { id: createRequestId(), isNewId: true } : { id: parseId(id), isNewId: false };
+  return id === undefined
+    ? { id: createRequestId(), isNewId: true }
+    : { id: parseId(id), isNewId: false };
 }
 
 export class Wallet extends WalletReader {
@@ -88,7 +88,11 @@ export class Wallet extends WalletReader {
 
   /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */
   withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
-    return this.#submitAction(withdrawal.id, (fee) => this.#createWithdrawal(withdrawal, fee), options);
+    return this.#submitAction(
+      withdrawal.id,
+      () => this.#createWithdrawal(withdrawal),
+      options,
+    );
   }
 
   /** Signs a payment with a new id, for sendRequest. */
@@ -97,8 +101,15 @@ export class Wallet extends WalletReader {
   }
 
   /** Like preparePayment, for a withdrawal. */
-  prepareWithdrawal(withdrawal: Omit<Withdrawal, "id">, options: CallOptions = {}): Promise<SignedRequest> {
-    return this.#prepareAction(withdrawal, (fee) => this.#createWithdrawal(withdrawal, fee), options);
+  prepareWithdrawal(
+    withdrawal: Omit<Withdrawal, "id">,
+    options: CallOptions = {},
+  ): Promise<SignedRequest> {
+    return this.#prepareAction(
+      withdrawal,
+      () => this.#createWithdrawal(withdrawal),
+      options,
+    );
   }
 
   /** Sends a signed request of this wallet. Any number of calls applies it at most once. */
@@ -131,7 +142,10 @@ export class Wallet extends WalletReader {
     const remainingMs = (expiresAt?.getTime() ?? Number.MAX_SAFE_INTEGER) - Date.now();
     const blockCount = Math.ceil(remainingMs / this.client.network.blockIntervalMs);
     return runWithOptions(options, async (signal) => {
-      const action = createTransfer({ to, amount, memo, maxFee: options.maxFee }, await this.#fetchFee(signal));
+      const action = createTransfer(
+        { to, amount, memo, maxFee: options.maxFee },
+        await this.#fetchFee(signal),
+      );
       for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
         let isSent = false;
         const onSigned = (signed: SignedRequest) => {
@@ -148,7 +162,10 @@ export class Wallet extends WalletReader {
         );
         if (isSent || result.status === "completed" || result.status === "unknown") return result;
       }
-      throw new ProblemError("conflict", `request id=${request.id} has failed ${MAX_ATTEMPT_COUNT} times`);
+      throw new ProblemError(
+        "conflict",
+        `request id=${request.id} has failed ${MAX_ATTEMPT_COUNT} times`,
+      );
     });
   }
 
@@ -158,7 +175,9 @@ export class Wallet extends WalletReader {
     refuseUnknownProperties(remainder);
     const credit =
       typeof payment === "string"
-        ? await runWithOptions(options, (signal) => this.outcomes.findCredit(parseId(payment), signal))
+        ? await runWithOptions(options, (signal) =>
+            this.outcomes.findCredit(parseId(payment), signal),
+          )
         : payment;
     if (!credit) throw new ProblemError("not_found", `wallet has no credit with id=${payment}`);
     const { type, wallet, counterparty: to } = credit;
@@ -177,7 +196,10 @@ export class Wallet extends WalletReader {
   }
 
   /** Also takes a public key from the `keys` of getHistory. */
-  async revokeViewKey(key: WalletKey | KeyInfo | string, options: CallOptions = {}): Promise<RequestResult> {
+  async revokeViewKey(
+    key: WalletKey | KeyInfo | string,
+    options: CallOptions = {},
+  ): Promise<RequestResult> {
     if (typeof key !== "string") return this.#changeKey("remove_view_key", key, "view", options);
     // The ledger would complete the removal of a mistyped key, and leave the intended one.
     const publicKey = parsePublicKey(key);
@@ -208,16 +230,16 @@ export class Wallet extends WalletReader {
     return (await this.client.dispatcher.waitForRoute(this.ledger, signal)).ledger.fee;
   }
 
-  #createWithdrawal(withdrawal: Withdrawal, fee: bigint): Action {
-    const { id: _, amount, account, rawAccountKey, maxFee, ...remainder } = withdrawal;
+  #createWithdrawal(withdrawal: Withdrawal): Action {
+    const { id: _, amount, account, rawAccountKey, ...remainder } = withdrawal;
     refuseUnknownProperties(remainder);
     checkAmount(amount);
-    if (selectMaxFee(amount, fee, maxFee) < fee)
-      throw new FormatError(`fee=${fee} exceeds maxFee=${maxFee}`);
     if (account !== undefined && rawAccountKey !== undefined)
       throw new FormatError("account and rawAccountKey exclude each other");
     const key =
-      account === undefined ? parsePublicKey(rawAccountKey ?? this.publicKey) : parseAccountAddress(account);
+      account === undefined
+        ? parsePublicKey(rawAccountKey ?? this.publicKey)
+        : parseAccountAddress(account);
     return { kind: "withdraw", account: key, amount };
   }
 
@@ -269,9 +291,16 @@ export class Wallet extends WalletReader {
   #sendWithWork(action: Action, options: CallOptions): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
       for (let index = 0; ; index++) {
-        const id = await findWorkId(decodeAddress(this.address).key, WORK_BIT_COUNTS[index] ?? 0, signal);
+        const id = await findWorkId(
+          decodeAddress(this.address).key,
+          WORK_BIT_COUNTS[index] ?? 0,
+          signal,
+        );
         const endsOnRationed = index < WORK_BIT_COUNTS.length - 1;
-        const result = await this.#sender.submitOnce({ id, action, isNewId: true, endsOnRationed }, signal);
+        const result = await this.#sender.submitOnce(
+          { id, action, isNewId: true, endsOnRationed },
+          signal,
+        );
         if (result.status !== "unknown" || !hasProblemCode(result.cause, "rationed")) return result;
       }
     });

@@ -23,7 +23,7 @@ interface Props<Values> {
   isInline?: boolean;
   keepsValues?: boolean;
   children?: ComponentChildren;
-  onEdit?(): void;
+  onEdit?(event: Event): void;
   /** The form is disabled until it settles. What it throws is shown below the form. */
   onSubmit(values: Values): unknown;
 }

@@ -8,7 +8,10 @@ export interface View {
 
 function readView(): View {
   const [, page, query] = /^#?([^?]*)\??(.*)$/s.exec(location.hash) ?? [];
-  return { page: page === "wallet" ? "wallet" : "explorer", parameters: new URLSearchParams(query) };
+  return {
+    page: page === "wallet" ? "wallet" : "explorer",
+    parameters: new URLSearchParams(query),
+  };
 }
 
 export function useView(): View {

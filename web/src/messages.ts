@@ -9,7 +9,10 @@ export class InputError extends Error {
 export function describeError(error: unknown): string {
   if (error instanceof InputError) return error.message;
   if (error instanceof PassphraseError) return "That passphrase is wrong.";
-  if (error instanceof TimeoutError || (error instanceof TypeError && /fetch|load/i.test(error.message)))
+  if (
+    error instanceof TimeoutError ||
+    (error instanceof TypeError && /fetch|load/i.test(error.message))
+  )
     return "The network did not answer. Check your connection and try again.";
   if (error instanceof ProblemError && error.code === "unauthorized")
     return "This key no longer has access to the wallet. It was replaced or revoked.";

@@ -118,7 +118,8 @@ export function Explorer({ overview, client, parameters }: Props) {
       </section>
       <section class="chart">
         <h2>
-          <Term name="block space">Block space</Term> <small>transactions of {summary.block_capacity} per block</small>
+          <Term name="block space">Block space</Term>{" "}
+          <small>transactions of {summary.block_capacity} per block</small>
         </h2>
         <Plot
           xValues={history.blocks.map((block) => Number(block.height))}

@@ -26,7 +26,13 @@ function Rows({ rows }: { rows: Row[] }) {
 }
 
 /** Give it the ledger's id as its key, so that no header of another ledger is shown. */
-export function LedgerDetails({ ledger, client }: { ledger: LedgerSummary; client: NetworkClient }) {
+export function LedgerDetails({
+  ledger,
+  client,
+}: {
+  ledger: LedgerSummary;
+  client: NetworkClient;
+}) {
   const [head, setHead] = useState<{ header: Header; receivedAtMs: number }>();
   useEffect(() => {
     const controller = new AbortController();

@@ -21,7 +21,9 @@ export function LedgerTable({ ledgers, filter, poller, selected, onSelect }: Pro
   // Rows move only when their health changes, so that a click or key press hits the intended one.
   const rows = ledgers
     .filter(({ id, health }) => `${id}` === query || health.startsWith(query))
-    .sort((left, right) => HEALTH_VALUES.indexOf(left.health) - HEALTH_VALUES.indexOf(right.health));
+    .sort(
+      (left, right) => HEALTH_VALUES.indexOf(left.health) - HEALTH_VALUES.indexOf(right.health),
+    );
   const pageCount = Math.max(1, Math.ceil(rows.length / PAGE_ROWS));
   const page = Math.min(requestedPage, pageCount - 1);
   return (
@@ -103,7 +105,9 @@ export function LedgerTable({ ledgers, filter, poller, selected, onSelect }: Pro
             aria-label="Ledger number or health"
             placeholder="Ledger number or health"
             defaultValue={filter}
-            onInput={(event) => updateView({ filter: event.currentTarget.value }, { replace: true })}
+            onInput={(event) =>
+              updateView({ filter: event.currentTarget.value }, { replace: true })
+            }
           />
           <button type="button" disabled={page === 0} onClick={() => setPage(page - 1)}>
             Previous

@@ -53,7 +53,9 @@ export class NodePoller {
   /** Call it once per second. */
   pollNodes({ operators: registered, ledgers }: Pick<Overview, "operators" | "ledgers">): void {
     // Registering needs no stake, so anyone could otherwise choose a URL that every visitor requests.
-    const participants = new Set(ledgers.flatMap(({ operator, members }) => [operator, ...members]));
+    const participants = new Set(
+      ledgers.flatMap(({ operator, members }) => [operator, ...members]),
+    );
     const operators = registered.filter(
       ({ id, convicted, api_url }) =>
         participants.has(id) && !convicted && isAllowedNodeUrl(api_url, this.chainUrl),

@@ -1,6 +1,8 @@
-export function downloadJson(fileName: string, text: string): void {
+export function downloadText(fileName: string, text: string): void {
   const link = document.createElement("a");
-  link.href = `data:application/json,${encodeURIComponent(text)}`;
+  const type = fileName.endsWith(".csv") ? "text/csv" : "application/json";
+  link.href = URL.createObjectURL(new Blob([text], { type }));
   link.download = fileName;
   link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }

@@ -53,7 +53,7 @@ export function parseMemo(input: string): string {
   return memo;
 }
 
-export function parsePassphrase(text: string): string {
+function parsePassphrase(text: string): string {
   if (text === "") throw new InputError("Enter the passphrase.");
   return text;
 }
@@ -81,3 +81,26 @@ export const NEW_PASSPHRASE_FIELDS = {
     },
   },
 } as const;
+
+export const PASSPHRASE_FIELD = {
+  label: "Passphrase",
+  type: "password",
+  autocomplete: "current-password",
+  parse: parsePassphrase,
+} as const;
+
+export const AMOUNT_FIELD = {
+  label: "Amount",
+  hint: "A whole number of the smallest unit, like cents",
+  inputMode: "numeric",
+  parse: parseAmount,
+} as const;
+
+/** Returns the start of a date input's day, plus dayOffset days, in the browser's time zone. */
+export function parseDay(text: string, input: HTMLInputElement, dayOffset = 0): Date | undefined {
+  const date = new Date(`${text}T00:00`);
+  if (text === "" && !input.validity.badInput) return undefined;
+  if (Number.isNaN(date.getTime())) throw new InputError("Enter a complete date.");
+  date.setDate(date.getDate() + dayOffset);
+  return date;
+}

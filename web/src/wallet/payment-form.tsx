@@ -1,157 +1,114 @@
-import {
-  type Action_Transfer,
-  formatJson,
-  type RequestResult,
-  type SignedRequest,
-  type Wallet,
-} from "@tarnwell/sdk";
-import { useEffect, useMemo, useState } from "preact/hooks";
-import { formatError, formatExact } from "../formatting.js";
-import { downloadJson } from "./download.js";
-import type { WalletStorage } from "./wallet-storage.js";
+import { type PaymentRequest, parseAddress, parsePaymentUri } from "@tarnwell/sdk";
+import { useState } from "preact/hooks";
+import { Form } from "../form.js";
+import { formatDate, formatExact } from "../formatting.js";
+import { InputError } from "../messages.js";
+import type { LedgerSummary } from "../overview.js";
+import { Term } from "../terms.js";
+import type { PaymentSummary, StartAttempt } from "./attempts.js";
+import { AMOUNT_FIELD, parseMemo, parseRecipient } from "./inputs.js";
+import { Review } from "./review.js";
+import type { Session } from "./session.js";
 
-interface PaymentState {
-  signed: SignedRequest;
-  /** Absent while the payment is in flight. */
-  result?: RequestResult;
-}
-
-function describeResult(result: RequestResult | undefined): [status: string, text: string] {
-  switch (result?.status) {
-    case undefined:
-      return ["rotating", "in progress; it continues after a reload"];
-    case "completed":
-      return ["active", "completed; debit and credit verified"];
-    case "rejected":
-    case "refunded":
-      return ["unreachable", `${result.status}: ${result.reason.replaceAll("_", " ")}`];
-    case "expired":
-      return ["idle", "expired; nothing was paid"];
-    case "unknown":
-      return ["frozen", `not yet resolved; reload to continue (${formatError(result.cause)})`];
-  }
-}
-
-export function PaymentForm({
-  wallet,
-  storage,
-  fee,
-}: {
-  wallet: Wallet;
-  storage: WalletStorage;
+interface Props {
+  session: Session;
+  ledgers: LedgerSummary[];
   fee: bigint;
-}) {
-  const [payments, setPayments] = useState<PaymentState[]>([]);
-  const [isSigning, setSigning] = useState(false);
-  const [error, setError] = useState<unknown>();
-  const controller = useMemo(() => new AbortController(), []);
+  initialRecipient: string;
+  onPay: StartAttempt;
+}
 
-  async function sendPayment(signed: SignedRequest) {
-    setPayments((current) => [
-      { signed },
-      ...current.filter(({ result }) => !result || result.status === "unknown"),
-    ]);
-    const result = await wallet.sendRequest(signed, {
-      timeoutMs: Number.POSITIVE_INFINITY,
-      signal: controller.signal,
-    });
-    if (result.status !== "unknown") storage.removePayment(result.id);
-    setPayments((current) =>
-      current.map((payment) => (payment.signed === signed ? { signed, result } : payment)),
-    );
+function isPaymentUri(text: string): boolean {
+  return /^\s*tarnwell:/i.test(text);
+}
+
+function parseRequest(text: string, ledgerCount: number): PaymentRequest {
+  let request: PaymentRequest;
+  try {
+    request = parsePaymentUri(text.trim());
+  } catch {
+    throw new InputError("This payment request is incomplete or mistyped. Copy it again.");
   }
+  parseRecipient(request.to, ledgerCount);
+  if (request.expiresAt && request.expiresAt.getTime() <= Date.now())
+    throw new InputError(`This request expired on ${formatDate(request.expiresAt.getTime())}.`);
+  return request;
+}
 
-  useEffect(() => {
-    for (const signed of storage.listPayments(wallet.address)) sendPayment(signed).catch(setError);
-    return () => controller.abort();
-  }, []);
+export function PaymentForm({ session: { wallet }, ledgers, fee, initialRecipient, onPay }: Props) {
+  const [draft, setDraft] = useState<PaymentSummary & { request?: PaymentRequest }>();
+  const [hasRequest, setHasRequest] = useState(isPaymentUri(initialRecipient));
+  /** As the form's key, it empties the form. */
+  const [paymentCount, setPaymentCount] = useState(0);
 
-  async function submitForm(form: HTMLFormElement) {
-    const { to, amount, memo } = Object.fromEntries(new FormData(form)) as Record<
-      "to" | "amount" | "memo",
-      string
-    >;
-    setError(undefined);
-    setSigning(true);
-    try {
-      const signed = await wallet.preparePayment(
-        { to: to.trim(), amount: BigInt(amount), memo, maxFee: fee },
-        { signal: controller.signal },
-      );
-      // Stored first: after a reload the same bytes are sent, so the payment applies once.
-      storage.savePayment(signed);
-      form.reset();
-      sendPayment(signed).catch(setError);
-    } catch (error) {
-      setError(error);
-    } finally {
-      setSigning(false);
-    }
+  function confirmPayment({ request, ...summary }: NonNullable<typeof draft>) {
+    onPay(summary, (options) =>
+      request
+        ? wallet.payRequest(request, { ...options, maxFee: fee })
+        : wallet.sendPayment({ ...summary, maxFee: fee }, options),
+    );
+    setDraft(undefined);
+    setHasRequest(false);
+    setPaymentCount(paymentCount + 1);
+    document.getElementById("attempts")?.focus();
   }
 
   return (
-    <section>
+    <>
       <h2>
-        Pay <small>fee {formatExact(fee)}</small>
+        {draft ? "Check this payment" : "Pay"}{" "}
+        <small>
+          <Term name="fee">fee</Term> {formatExact(fee)}
+        </small>
       </h2>
-      <form
-        onSubmit={(event) => {
-          event.preventDefault();
-          if (!isSigning) submitForm(event.currentTarget);
-        }}
-      >
-        <label>
-          Recipient
-          <input name="to" required placeholder="tw1…" autocomplete="off" spellcheck={false} />
-        </label>
-        <label>
-          Amount, in minor units
-          <input
-            name="amount"
-            required
-            inputmode="numeric"
-            pattern="[0-9]+"
-            title="A whole number"
-            autocomplete="off"
-          />
-        </label>
-        <label>
-          Memo, which anyone can read
-          <input name="memo" autocomplete="off" />
-        </label>
-        <button type="submit" class="primary" disabled={isSigning}>
-          Pay
-        </button>
-      </form>
-      {error !== undefined && (
-        <p class="error" role="alert">
-          {formatError(error)}
-        </p>
-      )}
-      <div role="status">
-        {payments.map(({ signed: { request }, result }) => {
-          const [status, text] = describeResult(result);
-          const receipt = result?.status === "completed" && result.receipt;
-          return (
-            <p key={request.id} class="payment">
-              <span class={`status ${status}`}>
-                Payment of {formatExact((request.action as Action_Transfer).amount)}: {text}
-              </span>{" "}
-              {receipt && (
-                <button
-                  type="button"
-                  class="link"
-                  onClick={() =>
-                    downloadJson(`receipt-${request.id}.json`, formatJson("Receipt", receipt))
-                  }
-                >
-                  Download receipt
-                </button>
-              )}
-            </p>
-          );
-        })}
+      <div hidden={draft !== undefined}>
+        <Form<{ recipient: string | PaymentRequest; amount?: bigint; memo?: string }>
+          key={paymentCount}
+          keepsValues
+          fields={{
+            recipient: {
+              label: "Recipient",
+              hint: "An address, or a payment request that starts with tarnwell:",
+              initialValue: paymentCount === 0 ? initialRecipient : "",
+              parse: (text) =>
+                isPaymentUri(text) ? parseRequest(text, ledgers.length) : parseRecipient(text, ledgers.length).address,
+            },
+            ...(!hasRequest && {
+              amount: AMOUNT_FIELD,
+              memo: {
+                label: "Memo",
+                hint: "Optional. The recipient sees it, as do those who run or audit the two ledgers.",
+                parse: parseMemo,
+              },
+            }),
+          }}
+          submitLabel="Review payment"
+          onEdit={({ target }) => {
+            const { name, value } = target as HTMLInputElement;
+            if (name === "recipient") setHasRequest(isPaymentUri(value));
+          }}
+          onSubmit={({ recipient, amount = 0n, memo = "" }) =>
+            setDraft(
+              typeof recipient === "string"
+                ? { to: recipient, amount, memo }
+                : { to: recipient.to, amount: recipient.amount, memo: recipient.reference, request: recipient },
+            )
+          }
+        />
       </div>
-    </section>
+      {draft && (
+        <Review
+          details={{ To: <code>{draft.to}</code>, Memo: <bdi>{draft.memo || "none"}</bdi> }}
+          amounts={[draft.amount]}
+          fee={fee}
+          warning={
+            ledgers[parseAddress(draft.to).ledger]?.health === "stalled" &&
+            "The recipient's ledger is stalled, so this payment will wait."
+          }
+          onConfirm={() => confirmPayment(draft)}
+          onCancel={() => setDraft(undefined)}
+        />
+      )}
+    </>
   );
 }

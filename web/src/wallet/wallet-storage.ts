@@ -1,55 +1,51 @@
-import {
-  formatJson,
-  formatKeyFile,
-  parseJson,
-  parseKeyFile,
-  type SignedRequest,
-  type WalletKey,
-} from "@tarnwell/sdk";
+import { InputError } from "../messages.js";
 
-/** One network's key and unresolved payments in localStorage, which all tabs share. */
+/**
+ * payment: a signed request that is not completed. attempt: its time and final status.
+ * request: the URI of a payment request that the wallet has issued.
+ */
+type RecordKind = "payment" | "attempt" | "request";
+
+/** next-key holds the new key file during a rotation, until the ledger has accepted it. */
+type KeySlot = "key" | "next-key";
+
+/** One network's encrypted key file and records in localStorage, which all tabs share. */
 export class WalletStorage {
-  readonly #keyItem: string;
-  readonly #paymentPrefix: string;
+  readonly #prefix: string;
 
   constructor(networkId: string) {
-    this.#keyItem = `tarnwell/1/${networkId}/key`;
-    this.#paymentPrefix = `tarnwell/1/${networkId}/payment/`;
+    this.#prefix = `tarnwell/1/${networkId}/`;
   }
 
-  loadKey(): WalletKey | undefined {
-    const text = localStorage.getItem(this.#keyItem);
-    return text === null ? undefined : parseKeyFile(text);
+  loadKeyFile(slot: KeySlot = "key"): string | undefined {
+    return localStorage.getItem(this.#prefix + slot) ?? undefined;
   }
 
-  saveKey(key: WalletKey): void {
-    if (localStorage.getItem(this.#keyItem) !== null) {
-      throw new Error("Another tab has stored a key. Reload this page to use it.");
-    }
-    localStorage.setItem(this.#keyItem, formatKeyFile(key));
+  /** Throws unless the slot holds expectedText, so that no tab overwrites or uses another's key. */
+  requireKeyFile(expectedText: string | undefined, slot: KeySlot = "key"): void {
+    if (this.loadKeyFile(slot) !== expectedText)
+      throw new InputError("The key was changed or removed in another tab.");
   }
 
-  /** Leaves a different key, which another tab stored, in place. */
-  removeKey(key: WalletKey): void {
-    if (localStorage.getItem(this.#keyItem) === formatKeyFile(key))
-      localStorage.removeItem(this.#keyItem);
+  replaceKeyFile(expectedText: string | undefined, text: string | undefined, slot: KeySlot = "key"): void {
+    this.requireKeyFile(expectedText, slot);
+    if (text === undefined) localStorage.removeItem(this.#prefix + slot);
+    else localStorage.setItem(this.#prefix + slot, text);
   }
 
-  listPayments(address: string): SignedRequest[] {
+  /** Returns each record's id and text. */
+  listRecords(kind: RecordKind): [id: string, text: string][] {
+    const prefix = `${this.#prefix}${kind}/`;
     return Object.entries(localStorage)
-      .filter(([item]) => item.startsWith(this.#paymentPrefix))
-      .map(([, text]) => parseJson("SignedRequest", text))
-      .filter(({ request }) => request.wallet === address);
+      .filter(([item]) => item.startsWith(prefix))
+      .map(([item, text]) => [item.slice(prefix.length), text]);
   }
 
-  savePayment(signed: SignedRequest): void {
-    localStorage.setItem(
-      this.#paymentPrefix + signed.request.id,
-      formatJson("SignedRequest", signed),
-    );
+  saveRecord(kind: RecordKind, id: string, text: string): void {
+    localStorage.setItem(`${this.#prefix}${kind}/${id}`, text);
   }
 
-  removePayment(id: string): void {
-    localStorage.removeItem(this.#paymentPrefix + id);
+  removeRecord(kind: RecordKind, id: string): void {
+    localStorage.removeItem(`${this.#prefix}${kind}/${id}`);
   }
 }

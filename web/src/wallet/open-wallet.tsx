@@ -1,0 +1,89 @@
+import type { ComponentChildren } from "preact";
+import { Age } from "../age.js";
+import { formatExact } from "../formatting.js";
+import { describeError } from "../messages.js";
+import type { LedgerSummary } from "../overview.js";
+import { AttemptList, useAttempts } from "./attempts.js";
+import { BatchPanel } from "./batch-panel.js";
+import { HistoryPanel } from "./history-panel.js";
+import { KeysPanel } from "./keys-panel.js";
+import { PaymentForm } from "./payment-form.js";
+import { RequestsPanel } from "./requests-panel.js";
+import type { Session, UnlockedKey } from "./session.js";
+import { Shareable } from "./shareable.js";
+import { useWalletState } from "./wallet-state.js";
+
+interface Props {
+  session: Session;
+  ledgers: LedgerSummary[];
+  parameters: URLSearchParams;
+  /** Replaces the session's key after a rotation. */
+  onKey(key: UnlockedKey): void;
+  /** The buttons that lock, download and remove the key. */
+  children: ComponentChildren;
+}
+
+export function OpenWallet({ session, ledgers, parameters, onKey, children }: Props) {
+  const { wallet, client } = session;
+  const state = useWalletState(session);
+  const attempts = useAttempts(session);
+  const { balance, verifiedAtMs, error } = state;
+  const ledger = ledgers[wallet.ledger];
+  const fee = BigInt(ledger?.fee ?? 0);
+  const canPay = wallet.role === "signing";
+  return (
+    <div class="wallet">
+      <section>
+        <h2>
+          Balance{" "}
+          <small id="balance-age">
+            {verifiedAtMs === undefined ? (
+              "waiting for the ledger"
+            ) : (
+              <>
+                checked <Age sinceMs={verifiedAtMs} staleAfterMs={client.network.blockIntervalMs + 3000} />
+              </>
+            )}
+          </small>
+        </h2>
+        <p id="balance">{balance === undefined ? "–" : formatExact(balance)}</p>
+        {error !== undefined && (
+          <p class="error" role="alert">
+            {describeError(error)}
+          </p>
+        )}
+        {ledger?.health === "stalled" && (
+          <p class="notice">Your ledger is stalled, so payments wait. Your money stays where it is.</p>
+        )}
+        {!canPay && <p class="notice">This is a view key. It shows the wallet, and cannot pay.</p>}
+        <h3>
+          Address <small>on <a href={`#explorer?ledger=${wallet.ledger}`}>ledger {wallet.ledger}</a></small>
+        </h3>
+        <Shareable text={wallet.address} name="address" id="address" />
+        {balance === 0n && (
+          <p class="muted">
+            On a local cluster, fund it with{" "}
+            <code>tarnwell cluster fund --dir DIR --to ADDRESS --amount 1000</code>
+          </p>
+        )}
+        <p class="controls">{children}</p>
+        <p class="muted">Keep the key file: clearing this site's data deletes the key.</p>
+      </section>
+      {canPay && (
+        <section id="pay">
+          <PaymentForm
+            key={parameters.get("pay")}
+            {...{ session, ledgers, fee }}
+            initialRecipient={parameters.get("pay") ?? ""}
+            onPay={attempts.startAttempt}
+          />
+          <AttemptList attempts={attempts} />
+        </section>
+      )}
+      <HistoryPanel session={session} newestEntries={state.newestEntries} fee={fee} onRefund={attempts.startAttempt} />
+      <RequestsPanel session={session} />
+      {canPay && <BatchPanel session={session} ledgerCount={ledgers.length} fee={fee} />}
+      {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}
+    </div>
+  );
+}

@@ -1,0 +1,41 @@
+import { formatJson, type Reason, type Receipt, type RequestResult } from "@tarnwell/sdk";
+import { describeError } from "../messages.js";
+import { downloadText } from "./download.js";
+
+const REASONS: Partial<Record<Reason, string>> = {
+  insufficient_funds: "The balance does not cover the amount and the fee.",
+  fee_too_high: "The fee is higher than the one you accepted.",
+  unknown_wallet: "Your wallet is not open on its ledger.",
+  unknown_recipient: "No wallet has this address.",
+  unknown_ledger: "The recipient's ledger does not exist.",
+  no_headroom: "The recipient's ledger cannot take this much right now.",
+  amount_overflow: "The amount is too large.",
+  not_permitted: "This key is not allowed to do that.",
+  ledger_full: "The ledger has no room for another wallet.",
+};
+
+export function describeReason(reason: Reason): string {
+  return REASONS[reason] ?? `The ledger's reason: ${reason.replaceAll("_", " ")}.`;
+}
+
+/** Returns a CSS class and a sentence. A payment without a result is in flight. */
+export function describeResult(result: RequestResult | undefined): [color: string, text: string] {
+  switch (result?.status) {
+    case undefined:
+      return ["pending", "In progress. Do not send it again: it continues, also after a reload."];
+    case "completed":
+      return ["serving", "Completed. The money has arrived."];
+    case "rejected":
+      return ["stalled", `Not paid. ${describeReason(result.reason)}`];
+    case "refunded":
+      return ["stalled", `Not paid; the amount and the fee are back. ${describeReason(result.reason)}`];
+    case "expired":
+      return ["stalled", "Not paid. It could not be delivered in time, and never will be."];
+    case "unknown":
+      return ["degraded", `Not confirmed yet, so do not send it again. ${describeError(result.cause)}`];
+  }
+}
+
+export function downloadReceipt(id: string, receipt: Receipt): void {
+  downloadText(`receipt-${id}.json`, formatJson("Receipt", receipt));
+}

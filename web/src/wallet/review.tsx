@@ -1,0 +1,67 @@
+import { isUnusualFee } from "@tarnwell/sdk";
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { formatExact } from "../formatting.js";
+
+interface Props {
+  details: Record<string, ComponentChildren>;
+  /** One per payment */
+  amounts: bigint[];
+  fee: bigint;
+  warning?: string | false;
+  onConfirm(): void;
+  onCancel(): void;
+}
+
+/** Shows exactly what will be paid. An unusual fee must be accepted separately. */
+export function Review({ details, amounts, fee, warning, onConfirm, onCancel }: Props) {
+  const [isFeeAccepted, setFeeAccepted] = useState(false);
+  const container = useRef<HTMLDivElement>(null);
+  const isConfirmed = useRef(false);
+  useEffect(() => container.current?.focus(), []);
+  const amount = amounts.reduce((sum, value) => sum + value, 0n);
+  const fees = fee * BigInt(amounts.length);
+  const needsAcceptance = amounts.some((value) => isUnusualFee(value, fee));
+  const rows = {
+    ...details,
+    Amount: formatExact(amount),
+    Fee: formatExact(fees),
+    Total: <b>{formatExact(amount + fees)}</b>,
+  };
+  return (
+    <div class="review" ref={container} tabIndex={-1}>
+      <dl class="rows">
+        {Object.entries(rows).map(([label, value]) => (
+          <div key={label}>
+            <dt>{label}</dt>
+            <dd>{value}</dd>
+          </div>
+        ))}
+      </dl>
+      {warning && <p class="notice">{warning}</p>}
+      {needsAcceptance && (
+        <label class="notice">
+          <input type="checkbox" onChange={(event) => setFeeAccepted(event.currentTarget.checked)} /> The fee is
+          unusually high for this amount. I accept it.
+        </label>
+      )}
+      <p class="controls">
+        <button
+          type="button"
+          class="primary"
+          disabled={needsAcceptance && !isFeeAccepted}
+          onClick={() => {
+            // A double click can arrive before the next render removes the button.
+            if (!isConfirmed.current) onConfirm();
+            isConfirmed.current = true;
+          }}
+        >
+          Pay {formatExact(amount + fees)}
+        </button>
+        <button type="button" onClick={onCancel}>
+          Back
+        </button>
+      </p>
+    </div>
+  );
+}
