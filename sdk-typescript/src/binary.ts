@@ -85,7 +85,10 @@ class BinaryWriter {
         this.writeValue(fieldType, isDefault ? getDefaultValue(fieldType) : record[property]);
       }
     };
-    if (plainFieldCount === fields.length) { writeFields(0, fields.length); return; }
+    if (plainFieldCount === fields.length) {
+      writeFields(0, fields.length);
+      return;
+    }
     // The prefix follows the leading fields whose first byte is arbitrary.
     const prefixIndex = fields.findIndex(
       ([, , fieldType]) => fieldType !== "uuid" && !(fieldType in HEX_BYTE_COUNTS),

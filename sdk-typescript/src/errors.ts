@@ -3,13 +3,15 @@ import type { ProblemCode } from "./schema.generated.js";
 const MAX_QUOTED_CHARACTERS = 512;
 
 /** Makes untrusted text safe for a terminal or a log. */
+export function escapeControls(text: string): string {
+  return text.replace(/[\p{Cc}\p{Cf}\p{Cs}\p{Zl}\p{Zp}]/gu, (match) =>
+    match.replace(/./gs, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`),
+  );
+}
+
+/** Shortens and escapes untrusted text for an error message. */
 export function escapeText(text: string): string {
-  return text
-    .slice(0, MAX_QUOTED_CHARACTERS)
-    .replace(
-      /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu,
-      (match) => `\\u{${match.codePointAt(0)?.toString(16)}}`,
-    );
+  return escapeControls(text.slice(0, MAX_QUOTED_CHARACTERS));
 }
 
 /** Input that does not match its documented format. */

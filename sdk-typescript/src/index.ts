@@ -8,6 +8,7 @@ export {
 export type { BatchOptions, PaymentBatch } from "./batch-payment.js";
 export {
   ConflictError,
+  escapeControls,
   FormatError,
   InsufficientFundsError,
   InvalidRowError,

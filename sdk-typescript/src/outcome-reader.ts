@@ -18,7 +18,11 @@ import type {
 import { addAbortCallback, runWithTimeout } from "./timeouts.js";
 import { getDebit, isPosting, type Posting, RECEIPT_VERSION } from "./verification.js";
 
-export type RequestResult = { id: string } & (
+export type RequestResult = {
+  id: string;
+  /** The call sent nothing, because the id already had this outcome. */
+  isRepeat?: true;
+} & (
   | {
       status: "completed";
       /** Present for a payment. */
@@ -68,8 +72,8 @@ export class OutcomeReader {
         let isRequested = false;
         const onOmitted = () => {
           if (isRequested) return;
-isRequested = true;
-this.client.dispatcher
+          isRequested = true;
+          this.client.dispatcher
             .sendUntilVerified({ ...this.specifyOutcomeCall(call, id), getCredential }, signal)
             .then(resolve, reject);
         };

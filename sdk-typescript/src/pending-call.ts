@@ -46,7 +46,9 @@ async function verifyAnswer<Kind extends Answer["kind"]>(
 }
 
 function needsCommit(call: Call): boolean {
-  return call.kind === "read" ? call.nonce !== undefined : ["submit", "get_credit"].includes(call.kind);
+  return call.kind === "read"
+    ? call.nonce !== undefined
+    : ["submit", "get_credit"].includes(call.kind);
 }
 
 /** Tells the tracker what a failed attempt reveals. Returns whether it concerned the routing. */

@@ -82,15 +82,17 @@ export class RequestSender {
   }
 
   /** Follows a saved outcome to its final status. Throws ConflictError if its content differs. */
-  resumeRequest(
+  async resumeRequest(
     { id, action }: Pick<Request, "id" | "action">,
     outcome: Answer_Outcome,
     signal: AbortSignal,
   ): Promise<RequestResult> {
     checkContent({ wallet: this.#address, id, action }, outcome);
-    return this.outcomes
-      .completeOutcome(id, outcome, signal)
-      .catch((cause) => ({ id, status: "unknown", cause }));
+    try {
+      return { ...(await this.outcomes.completeOutcome(id, outcome, signal)), isRepeat: true };
+    } catch (cause) {
+      return { id, status: "unknown", cause };
+    }
   }
 
   /** After the first byte is sent, a timeout or an abort leaves the result open and is no error. */
@@ -135,11 +137,13 @@ export class RequestSender {
         let isCheckStarted = false;
         const onFailure = (error: unknown) => {
           if (endsOnRationed && hasProblemCode(error, "rationed")) reject(error);
-          if (isCheckStarted || !(hasProblemCode(error, "expired") || chain.verifiedHeight > expiry)) return;
-isCheckStarted = true;
-this.outcomes
-              .findOutcome(id, expiry + 1n, signal)
-              .then(resolve, reject);
+          if (
+            isCheckStarted ||
+            !(hasProblemCode(error, "expired") || chain.verifiedHeight > expiry)
+          )
+            return;
+          isCheckStarted = true;
+          this.outcomes.findOutcome(id, expiry + 1n, signal).then(resolve, reject);
         };
         dispatcher
           .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)

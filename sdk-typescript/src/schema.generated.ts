@@ -5,7 +5,8 @@ export type Answer =
   | ({ kind: "wallet_page" } & Answer_WalletPage)
   | ({ kind: "update_page" } & Answer_UpdatePage)
   | ({ kind: "head" } & Answer_Head)
-  | ({ kind: "problem" } & Answer_Problem);
+  | ({ kind: "problem" } & Answer_Problem)
+  | ({ kind: "signed_statement" } & Answer_SignedStatement);
 export interface Answer_Head {
   certificate: QuorumProof_Certificate;
 }
@@ -17,6 +18,10 @@ export interface Answer_Problem {
   code: ProblemCode;
   detail: string;
   operatorUrl?: string;
+}
+export interface Answer_SignedStatement {
+  statement: Statement;
+  signature: NodeSignature;
 }
 export interface Answer_UpdatePage {
   updates: Update[];
@@ -47,12 +52,28 @@ export type Call =
   | ({ kind: "read" } & Call_Read)
   | ({ kind: "watch" } & Call_Watch)
   | ({ kind: "get_updates" } & Call_GetUpdates)
-  | ({ kind: "get_head" } & Call_GetHead);
+  | ({ kind: "get_head" } & Call_GetHead)
+  | ({ kind: "get_absence" } & Call_GetAbsence)
+  | ({ kind: "get_commit" } & Call_GetCommit)
+  | ({ kind: "get_incoming" } & Call_GetIncoming);
+export interface Call_GetAbsence {
+  wallet: string;
+  ids: string[];
+}
+export interface Call_GetCommit {
+  height: bigint;
+}
 export interface Call_GetCredit {
   source: number;
   channelSequence: bigint;
 }
 export interface Call_GetHead {
+}
+export interface Call_GetIncoming {
+  wallet: string;
+  id: string;
+  type: EntryType;
+  counterparty?: string;
 }
 export interface Call_GetOutcome {
   wallet: string;
@@ -145,6 +166,21 @@ export interface LedgerCall {
   call: Call;
   credential?: Credential;
 }
+export interface NodeHealth {
+  operator: number;
+  chainHeight: bigint;
+  ledgers: NodeHealth_LedgerHealth[];
+  problems: string[];
+}
+export interface NodeHealth_LedgerHealth {
+  ledger: number;
+  epoch: number;
+  health: Health;
+  leader: number;
+  view: number;
+  votingMemberCount: number;
+  headroom: bigint;
+}
 export interface PaymentToken {
   id: string;
   sender: string;
@@ -152,7 +188,7 @@ export interface PaymentToken {
   amount: bigint;
   memo: string;
 }
-export type ProblemCode = "malformed" | "too_large" | "bad_signature" | "expired" | "expiry_too_far" | "not_found" | "not_operator" | "unavailable" | "destination_unavailable" | "overloaded" | "timeout" | "conflict" | "unauthorized" | "invalid_transaction";
+export type ProblemCode = "malformed" | "too_large" | "bad_signature" | "expired" | "expiry_too_far" | "not_found" | "not_operator" | "unavailable" | "destination_unavailable" | "overloaded" | "timeout" | "conflict" | "unauthorized" | "invalid_transaction" | "rationed";
 export interface ReadGrant {
   ledger: number;
   node: number;
@@ -161,6 +197,17 @@ export interface ReadGrant {
 export interface SignedFact {
   fact: ChainFact;
   signature: string;
+}
+export type Statement =
+  | ({ kind: "absence" } & Statement_Absence)
+  | ({ kind: "commit" } & Statement_Commit);
+export interface Statement_Absence {
+  wallet: string;
+  chainHeight: bigint;
+  ids: string[];
+}
+export interface Statement_Commit {
+  update: UpdateId;
 }
 export interface AccountOrder {
   account: string;
@@ -461,7 +508,7 @@ export interface Transaction_Anchor {
 export interface Transaction_ApprovePayout {
   ledger: number;
   epoch: number;
-  entry: Result_WalletEntry;
+  entry: Result;
   approvals: NodeSignature[];
 }
 export interface Transaction_Claim {
@@ -591,6 +638,7 @@ export interface Entry_Allocation {
 export interface Entry_Delivery {
   messages: ChannelMessage[];
   proof: ResultProof;
+  laterMessages?: string[];
 }
 export interface Entry_OpeningBalance {
   key: string;
@@ -598,6 +646,9 @@ export interface Entry_OpeningBalance {
 }
 export interface Entry_Submission {
   request: SignedRequest;
+}
+export interface EntryCommitment {
+  linkHash: string;
 }
 export interface ExecutedUpdate {
   update: Update;
@@ -615,6 +666,7 @@ export interface Header {
   readsRoot: string;
   totals: Totals;
   handoverEpoch: number;
+  timeMillis?: bigint;
 }
 export interface HeaderProof {
   ancestors: Header[];
@@ -647,11 +699,28 @@ export type Result =
   | ({ kind: "wallet_entry" } & Result_WalletEntry)
   | ({ kind: "rejection" } & Result_Rejection)
   | ({ kind: "refusal" } & Result_Refusal)
-  | ({ kind: "channel_head" } & Result_ChannelHead);
+  | ({ kind: "channel_head" } & Result_ChannelHead)
+  | ({ kind: "redacted_entry" } & Result_RedactedEntry);
 export interface Result_ChannelHead {
   destination: number;
   sequence: bigint;
   head: string;
+}
+export type Result_Posting =
+  | ({ kind: "wallet_entry" } & Result_WalletEntry)
+  | ({ kind: "redacted_entry" } & Result_RedactedEntry);
+export interface Result_RedactedEntry {
+  wallet: string;
+  chainHeight: bigint;
+  timeMillis: bigint;
+  type: EntryType;
+  amount: bigint;
+  fee: bigint;
+  id: string;
+  counterparty?: string;
+  channelSequence: bigint;
+  memo: string;
+  commitment: string;
 }
 export interface Result_Refusal {
   source: number;
@@ -675,6 +744,8 @@ export interface Result_WalletEntry {
   counterparty?: string;
   channelSequence: bigint;
   memo: string;
+  timeMillis?: bigint;
+  salt?: string;
 }
 export interface ResultProof {
   result: Result;
@@ -709,6 +780,7 @@ export interface Update {
 export interface UpdateBody {
   entries: Entry[];
   nonces: ReadNonce[];
+  salt?: string;
 }
 export interface UpdateId {
   ledger: number;
@@ -716,20 +788,47 @@ export interface UpdateId {
   height: bigint;
   hash: string;
 }
+export interface AccountAddress {
+  key: string;
+}
 export type Action =
   | ({ kind: "open" } & Action_Open)
   | ({ kind: "transfer" } & Action_Transfer)
   | ({ kind: "withdraw" } & Action_Withdraw)
   | ({ kind: "enroll" } & Action_Enroll)
-  | ({ kind: "release_liquidity" } & Action_ReleaseLiquidity);
+  | ({ kind: "release_liquidity" } & Action_ReleaseLiquidity)
+  | ({ kind: "set_signing_key" } & Action_SetSigningKey)
+  | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
+  | ({ kind: "add_view_key" } & Action_AddViewKey)
+  | ({ kind: "remove_view_key" } & Action_RemoveViewKey)
+  | ({ kind: "cancel" } & Action_Cancel);
+export interface Action_AddViewKey {
+  key: string;
+}
+export interface Action_Cancel {
+}
 export interface Action_Enroll {
   customer: string;
   amount: bigint;
 }
+export type Action_KeyChange =
+  | ({ kind: "set_signing_key" } & Action_SetSigningKey)
+  | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
+  | ({ kind: "add_view_key" } & Action_AddViewKey)
+  | ({ kind: "remove_view_key" } & Action_RemoveViewKey);
 export interface Action_Open {
 }
 export interface Action_ReleaseLiquidity {
   amount: bigint;
+}
+export interface Action_RemoveViewKey {
+  key: string;
+}
+export interface Action_SetRecoveryKey {
+  key: string;
+}
+export interface Action_SetSigningKey {
+  key: string;
 }
 export interface Action_Transfer {
   recipient: string;
@@ -741,23 +840,39 @@ export interface Action_Withdraw {
   account: string;
   amount: bigint;
 }
-export type EntryType = "open" | "debit" | "credit" | "refund" | "deposit" | "withdrawal" | "fee" | "liquidity_release";
-export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full";
+export type EntryType = "open" | "debit" | "credit" | "refund" | "deposit" | "withdrawal" | "fee" | "liquidity_release" | "signing_key_set" | "recovery_key_set" | "view_key_added" | "view_key_removed";
+export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired";
 export interface Request {
   wallet: string;
   id: string;
   expiry: bigint;
   action: Action;
 }
+export interface RequestBatch {
+  root: string;
+}
+export interface RequestKey {
+  wallet: string;
+  id: string;
+}
 export interface SignedRequest {
   request: Request;
   signature: string;
+  signer?: string;
+  batchPath?: MerklePath;
+}
+export interface WalletKeys {
+  signingKey: string;
+  recoveryKey?: string;
+  viewKeys: string[];
 }
 export interface WalletState {
   key: string;
   balance: bigint;
   sequence: bigint;
   head: string;
+  keys?: WalletKeys;
+  awaitsFunds?: boolean;
 }
 
 /** Maps each name in docs/schema.md to its type. */
@@ -766,14 +881,18 @@ export interface Schema {
   "Answer.Head": Answer_Head;
   "Answer.Outcome": Answer_Outcome;
   "Answer.Problem": Answer_Problem;
+  "Answer.SignedStatement": Answer_SignedStatement;
   "Answer.UpdatePage": Answer_UpdatePage;
   "Answer.WalletPage": Answer_WalletPage;
   "Batch": Batch;
   "Batch.Item": Batch_Item;
   "BlockPage": BlockPage;
   "Call": Call;
+  "Call.GetAbsence": Call_GetAbsence;
+  "Call.GetCommit": Call_GetCommit;
   "Call.GetCredit": Call_GetCredit;
   "Call.GetHead": Call_GetHead;
+  "Call.GetIncoming": Call_GetIncoming;
   "Call.GetOutcome": Call_GetOutcome;
   "Call.GetUpdates": Call_GetUpdates;
   "Call.Read": Call_Read;
@@ -791,10 +910,15 @@ export interface Schema {
   "Credential.Reader": Credential_Reader;
   "Health": Health;
   "LedgerCall": LedgerCall;
+  "NodeHealth": NodeHealth;
+  "NodeHealth.LedgerHealth": NodeHealth_LedgerHealth;
   "PaymentToken": PaymentToken;
   "ProblemCode": ProblemCode;
   "ReadGrant": ReadGrant;
   "SignedFact": SignedFact;
+  "Statement": Statement;
+  "Statement.Absence": Statement_Absence;
+  "Statement.Commit": Statement_Commit;
   "AccountOrder": AccountOrder;
   "AccountOrder.AddLiquidity": AccountOrder_AddLiquidity;
   "AccountOrder.Deposit": AccountOrder_Deposit;
@@ -880,6 +1004,7 @@ export interface Schema {
   "Entry.Delivery": Entry_Delivery;
   "Entry.OpeningBalance": Entry_OpeningBalance;
   "Entry.Submission": Entry_Submission;
+  "EntryCommitment": EntryCommitment;
   "ExecutedUpdate": ExecutedUpdate;
   "Header": Header;
   "HeaderProof": HeaderProof;
@@ -891,6 +1016,8 @@ export interface Schema {
   "Receipt": Receipt;
   "Result": Result;
   "Result.ChannelHead": Result_ChannelHead;
+  "Result.Posting": Result_Posting;
+  "Result.RedactedEntry": Result_RedactedEntry;
   "Result.Refusal": Result_Refusal;
   "Result.Rejection": Result_Rejection;
   "Result.WalletEntry": Result_WalletEntry;
@@ -901,21 +1028,31 @@ export interface Schema {
   "Update": Update;
   "UpdateBody": UpdateBody;
   "UpdateId": UpdateId;
+  "AccountAddress": AccountAddress;
   "Action": Action;
+  "Action.AddViewKey": Action_AddViewKey;
+  "Action.Cancel": Action_Cancel;
   "Action.Enroll": Action_Enroll;
+  "Action.KeyChange": Action_KeyChange;
   "Action.Open": Action_Open;
   "Action.ReleaseLiquidity": Action_ReleaseLiquidity;
+  "Action.RemoveViewKey": Action_RemoveViewKey;
+  "Action.SetRecoveryKey": Action_SetRecoveryKey;
+  "Action.SetSigningKey": Action_SetSigningKey;
   "Action.Transfer": Action_Transfer;
   "Action.Withdraw": Action_Withdraw;
   "EntryType": EntryType;
   "Reason": Reason;
   "Request": Request;
+  "RequestBatch": RequestBatch;
+  "RequestKey": RequestKey;
   "SignedRequest": SignedRequest;
+  "WalletKeys": WalletKeys;
   "WalletState": WalletState;
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "RequestBatch" | "RequestKey" | "WalletState";
 
 export type Definition =
   | {
@@ -928,18 +1065,22 @@ export type Definition =
   | { constants: string[] };
 
 export const DEFINITIONS: Record<keyof Schema, Definition> = {
-  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"]]},
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"]]},
   "Answer.Head": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Answer.Outcome": {"fields":[["proof","proof","ResultProof"],["credit","credit","ResultProof?"]]},
   "Answer.Problem": {"fields":[["code","code","ProblemCode"],["detail","detail","string"],["operatorUrl","operator_url","string?"]]},
+  "Answer.SignedStatement": {"fields":[["statement","statement","Statement"],["signature","signature","NodeSignature"]]},
   "Answer.UpdatePage": {"fields":[["updates","updates","Update[]"]]},
   "Answer.WalletPage": {"fields":[["state","state","WalletState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath?"],["entries","entries","Result.WalletEntry[]"],["anchor","anchor","ResultProof?"]]},
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"]]},
+  "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
+  "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
   "Call.GetHead": {"fields":[]},
+  "Call.GetIncoming": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["type","type","EntryType"],["counterparty","counterparty","Address?"]]},
   "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
@@ -957,10 +1098,15 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
   "Health": {"constants":["serving","degraded","stalled"]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3},
+  "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"]]},
+  "NodeHealth.LedgerHealth": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["health","health","Health"],["leader","leader","int"],["view","view","int"],["votingMemberCount","voting_member_count","int"],["headroom","headroom","long"]]},
   "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
-  "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction"]},
+  "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction","rationed"]},
   "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},
   "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
+  "Statement": {"variants":[[1,"absence","Statement.Absence"],[2,"commit","Statement.Commit"]]},
+  "Statement.Absence": {"domain":63,"fields":[["wallet","wallet","Address"],["chainHeight","chain_height","long"],["ids","ids","uuid[]"]]},
+  "Statement.Commit": {"domain":64,"fields":[["update","update","UpdateId"]]},
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},
   "AccountOrder.Deposit": {"fields":[["wallet","wallet","Address"],["amount","amount","long"]]},
@@ -1011,7 +1157,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Transaction.Accuse": {"fields":[["accusations","accusations","SignedAccusation[]"]]},
   "Transaction.AddCertificate": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Transaction.Anchor": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
-  "Transaction.ApprovePayout": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entry","entry","Result.WalletEntry"],["approvals","approvals","NodeSignature[]"]]},
+  "Transaction.ApprovePayout": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entry","entry","Result"],["approvals","approvals","NodeSignature[]"]]},
   "Transaction.Claim": {"fields":[["reports","reports","SignedReport[]"],["configuration","configuration","EndorsedConfiguration"]]},
   "Transaction.Equivocation": {"fields":[["first","first","SignedAttestation"],["second","second","SignedAttestation"]]},
   "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"]]},
@@ -1043,11 +1189,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
   "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"]]},
-  "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"]]},
+  "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2},
   "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},
   "Entry.Submission": {"fields":[["request","request","SignedRequest"]]},
+  "EntryCommitment": {"domain":61,"fields":[["linkHash","link_hash","hash"]]},
   "ExecutedUpdate": {"fields":[["update","update","Update"],["results","results","Result[]"]]},
-  "Header": {"domain":8,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["parent","parent","hash"],["chainHeight","chain_height","long"],["bodyHash","body_hash","hash"],["resultsRoot","results_root","hash"],["stateRoot","state_root","hash"],["readsRoot","reads_root","hash"],["totals","totals","Totals"],["handoverEpoch","handover_epoch","int"]]},
+  "Header": {"domain":8,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["parent","parent","hash"],["chainHeight","chain_height","long"],["bodyHash","body_hash","hash"],["resultsRoot","results_root","hash"],["stateRoot","state_root","hash"],["readsRoot","reads_root","hash"],["totals","totals","Totals"],["handoverEpoch","handover_epoch","int"],["timeMillis","time_millis","long"]],"plainFieldCount":11},
   "HeaderProof": {"fields":[["ancestors","ancestors","Header[]"],["certificate","certificate","QuorumProof.Certificate"]]},
   "NodeSignature": {"fields":[["signer","signer","int"],["signature","signature","signature"]]},
   "QuorumProof": {"variants":[[1,"lock","QuorumProof.Lock"],[2,"certificate","QuorumProof.Certificate"]]},
@@ -1055,27 +1202,39 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "QuorumProof.Lock": {"fields":[["header","header","Header"],["signatures","signatures","NodeSignature[]"]]},
   "ReadNonce": {"domain":9,"fields":[["value","value","uuid"]]},
   "Receipt": {"fields":[["version","version","int"],["debit","debit","ResultProof"],["credit","credit","ResultProof"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
+  "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
+  "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
   "Result.Rejection": {"domain":4,"fields":[["request","request","Request"],["reason","reason","Reason"]]},
-  "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"]]},
+  "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["timeMillis","time_millis","long"],["salt","salt","uuid?"]],"plainFieldCount":12},
   "ResultProof": {"fields":[["result","result","Result"],["path","path","MerklePath"],["header","header","HeaderProof"]]},
   "SignedAttestation": {"fields":[["attestation","attestation","Attestation"],["signer","signer","int"],["signature","signature","signature"]]},
   "Thresholds": {"fields":[["memberCount","member_count","int"],["majority","majority","int"],["voteThreshold","vote_threshold","int"],["agreementThreshold","agreement_threshold","int"]]},
   "Totals": {"fields":[["balances","balances","long"],["pendingOutbound","pending_outbound","long"],["reserves","reserves","long"],["netPosition","net_position","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"]]},
   "Update": {"fields":[["header","header","Header"],["signature","signature","signature"],["body","body","UpdateBody"]]},
-  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"]]},
+  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"],["salt","salt","hash?"]],"plainFieldCount":2},
   "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
-  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"]]},
+  "AccountAddress": {"fields":[["key","key","public_key"]]},
+  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"]]},
+  "Action.AddViewKey": {"fields":[["key","key","public_key"]]},
+  "Action.Cancel": {"fields":[]},
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
+  "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"]]},
   "Action.Open": {"fields":[]},
   "Action.ReleaseLiquidity": {"fields":[["amount","amount","long"]]},
+  "Action.RemoveViewKey": {"fields":[["key","key","public_key"]]},
+  "Action.SetRecoveryKey": {"fields":[["key","key","public_key"]]},
+  "Action.SetSigningKey": {"fields":[["key","key","public_key"]]},
   "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"]]},
   "Action.Withdraw": {"fields":[["account","account","public_key"],["amount","amount","long"]]},
-  "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release"]},
-  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full"]},
+  "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release","signing_key_set","recovery_key_set","view_key_added","view_key_removed"]},
+  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired"]},
   "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"]]},
-  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"]]},
-  "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"]]},
+  "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
+  "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
+  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"]],"plainFieldCount":2},
+  "WalletKeys": {"fields":[["signingKey","signing_key","public_key"],["recoveryKey","recovery_key","public_key?"],["viewKeys","view_keys","public_key[]"]]},
+  "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"],["keys","keys","WalletKeys?"],["awaitsFunds","awaits_funds","boolean"]],"plainFieldCount":4},
 };

@@ -88,11 +88,7 @@ export class Wallet extends WalletReader {
 
   /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */
   withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
-    return this.#submitAction(
-      withdrawal.id,
-      () => this.#createWithdrawal(withdrawal),
-      options,
-    );
+    return this.#submitAction(withdrawal.id, () => this.#createWithdrawal(withdrawal), options);
   }
 
   /** Signs a payment with a new id, for sendRequest. */
@@ -105,11 +101,7 @@ export class Wallet extends WalletReader {
     withdrawal: Omit<Withdrawal, "id">,
     options: CallOptions = {},
   ): Promise<SignedRequest> {
-    return this.#prepareAction(
-      withdrawal,
-      () => this.#createWithdrawal(withdrawal),
-      options,
-    );
+    return this.#prepareAction(withdrawal, () => this.#createWithdrawal(withdrawal), options);
   }
 
   /** Sends a signed request of this wallet. Any number of calls applies it at most once. */
@@ -147,11 +139,9 @@ export class Wallet extends WalletReader {
         await this.#fetchFee(signal),
       );
       for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        let isSent = false;
         const onSigned = (signed: SignedRequest) => {
           if (remainingMs <= 0)
             throw new ProblemError("expired", `request expired at ${expiresAt?.toISOString()}`);
-          isSent = true;
           return options.onSigned?.(signed);
         };
         const id = getAttemptId(request, attempt);
@@ -160,7 +150,7 @@ export class Wallet extends WalletReader {
           { id, action, isNewId: false, maxExpiryBlocks, onSigned },
           signal,
         );
-        if (isSent || result.status === "completed" || result.status === "unknown") return result;
+        if (!result.isRepeat || result.status === "completed") return result;
       }
       throw new ProblemError(
         "conflict",

@@ -3,9 +3,16 @@ import { execFile } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as waitForDelay } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { NetworkClient, type OperatorRecord } from "../src/index.js";
+import {
+  type ClientOptions,
+  createKey,
+  NetworkClient,
+  type OperatorRecord,
+  Wallet,
+} from "../src/index.js";
 
 const LAUNCHER = fileURLToPath(new URL("../../bin/tarnwell", import.meta.url));
 
@@ -22,9 +29,10 @@ export class Cluster {
   readonly networkFile = join(this.directory, "network.json");
 
   #nodes: { pid: number }[] = [];
+  #chainPid = Number.NaN;
 
   /** Returns the chain's URL. */
-  async startCluster(): Promise<string> {
+  async startCluster(...extraArguments: string[]): Promise<string> {
     const status = await runTarnwell(
       "cluster",
       "up",
@@ -33,15 +41,15 @@ export class Cluster {
       "--operators=7",
       "--quorum-size=5",
       "--block-interval=2s",
+      ...extraArguments,
     );
     this.#nodes = status.operators;
+    this.#chainPid = status.chain.pid;
     return status.chain.url;
   }
 
   async getOperator(ledger: number): Promise<OperatorRecord> {
-    const route = await NetworkClient.parseNetworkFile(this.readNetworkFile()).chain.fetchRoute(
-      ledger,
-    );
+    const route = await this.createClient().chain.fetchRoute(ledger);
     const current = route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch);
     return route.operators.find(({ id }) => id === current?.operator) as OperatorRecord;
   }
@@ -62,17 +70,46 @@ export class Cluster {
     );
   }
 
+  signalNode(operator: number, signal: NodeJS.Signals): void {
+    const pid = this.#nodes[operator]?.pid;
+    if (!pid) throw new Error(`operator=${operator} is not running`);
+    process.kill(pid, signal);
+  }
+
+  signalChain(signal: NodeJS.Signals): void {
+    process.kill(this.#chainPid, signal);
+  }
+
   /** Returns the killed operator's id. */
   async killOperator(ledger: number): Promise<number> {
     const operator = (await this.getOperator(ledger)).id;
-    const pid = this.#nodes[operator]?.pid;
-    if (!pid) throw new Error(`ledger=${ledger} has no running operator`);
-    process.kill(pid, "SIGKILL");
+    this.signalNode(operator, "SIGKILL");
     return operator;
+  }
+
+  createClient(options?: ClientOptions): NetworkClient {
+    return NetworkClient.parseNetworkFile(this.readNetworkFile(), options);
+  }
+
+  /** Opens a new wallet, and funds it unless amount is 0. */
+  async createWallet(client: NetworkClient, ledger: number, amount = 0n) {
+    const key = createKey(ledger);
+    const wallet = new Wallet(client, key);
+    await wallet.openWallet();
+    if (amount > 0n) await this.fundWallet(wallet.address, amount);
+    return { key, wallet };
   }
 
   async deleteCluster(): Promise<void> {
     await runTarnwell("cluster", "down", "--dir", this.directory);
     rmSync(this.directory, { recursive: true });
   }
+}
+
+export async function waitUntil(
+  isSatisfied: () => Promise<boolean>,
+  timeoutMs = 90_000,
+): Promise<void> {
+  const deadline = AbortSignal.timeout(timeoutMs);
+  while (!(await isSatisfied())) await waitForDelay(200, undefined, { signal: deadline });
 }

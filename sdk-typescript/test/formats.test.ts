@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { hex } from "@scure/base";
 import fc from "fast-check";
 import { encodeBinary } from "../src/binary.js";
 import {
@@ -17,12 +16,13 @@ import {
   parseKeyFile,
 } from "../src/index.js";
 import { parseJsonText } from "../src/json-text.js";
+import { derivePublicKey } from "../src/signatures.js";
 
 fc.configureGlobal({ seed: 1, numRuns: 300 });
 
 const addressParts = fc.record({
   ledger: fc.nat(),
-  key: fc.uint8Array({ minLength: 32, maxLength: 32 }).map(hex.encode),
+  key: fc.uint8Array({ minLength: 32, maxLength: 32 }).map(derivePublicKey),
 });
 
 test("an address round-trips, and a changed character is refused", () => {
@@ -177,6 +177,6 @@ test("a node's URL must be an origin that is no more local than the chain", () =
 test("control characters in a node's problem do not reach the message", () => {
   assert.equal(
     new ProblemError("malformed", "a\u009bb\u202ec\n").message,
-    "malformed: a\\u{9b}b\\u{202e}c\\u{a}",
+    "malformed: a\\u009bb\\u202ec\\u000a",
   );
 });

@@ -10,7 +10,11 @@ import { hashRecord } from "../src/hashing.js";
 import {
   ConflictError,
   createKey,
+  createKeyForWallet,
+  createRequestId,
   FormatError,
+  formatAccountAddress,
+  formatAddress,
   formatKeyFile,
   getKeyAddress,
   NetworkClient,
@@ -22,6 +26,8 @@ import {
   type WalletKey,
   WalletReader,
 } from "../src/index.js";
+import { writeKeyFile } from "../src/node.js";
+import { RequestSigner } from "../src/request-signer.js";
 import { signHash } from "../src/signatures.js";
 import { Cluster, runProgram, runTarnwell } from "./cluster.js";
 
@@ -40,6 +46,10 @@ function signRequest(key: WalletKey, request: Request) {
 
 function formatResult(result: RequestResult): string {
   return "reason" in result ? `${result.status} ${result.reason}` : result.status;
+}
+
+function createProblemResponse(code: string): Response {
+  return Response.json({ code, detail: "" }, { status: 400 });
 }
 
 /** Returns the payer's wallet on a client whose exchanges with ledger 0's operator go to `respond`. */
@@ -102,11 +112,14 @@ test("the examples run on the packed SDK, and the command line accepts their rec
   cpSync(join(sdkDirectory, "examples"), projectDirectory, { recursive: true });
   writeFileSync(join(projectDirectory, "key.json"), formatKeyFile(payerKey), { mode: 0o600 });
 
+  const viewKey = createKeyForWallet(shop.address, "view");
+  await writeKeyFile(join(projectDirectory, "view.json"), viewKey, null);
+  await shop.addViewKey(viewKey);
   const { sequence } = await shop.getHistory();
   const options = { cwd: projectDirectory };
   const merchant = spawn(
     process.execPath,
-    ["accept-payments.mjs", cluster.networkFile, shop.address, `${sequence}`],
+    ["accept-payments.mjs", cluster.networkFile, "view.json", `${sequence}`],
     options,
   );
   try {
@@ -153,9 +166,53 @@ test("a repeated request applies once, and other content under its id is a confl
   );
 });
 
+test("concurrent and later calls with one id make one payment, which the payee finds", async () => {
+  const balance = await shop.getBalance();
+  const payment = { id: createRequestId(), to: shop.address, amount: 11n, memo: "order 1" };
+  const otherProcess = new Wallet(cluster.createClient(), payerKey);
+  const results = await Promise.all([
+    payer.sendPayment(payment),
+    otherProcess.sendPayment(payment),
+  ]);
+  const repeat = await payer.sendPayment(payment);
+  for (const { id, status } of [...results, repeat])
+    assert.deepEqual([id, status], [payment.id, "completed"]);
+  assert.equal(repeat.isRepeat, true);
+  assert.equal(await shop.getBalance(), balance + 11n);
+  await assert.rejects(payer.sendPayment({ ...payment, amount: 12n }), ConflictError);
+  await assert.rejects(payer.preparePayment(payment), /property=id/);
+  await assert.rejects(payer.sendPayment({ ...payment, max_fee: 0n } as never), /property=max_fee/);
+  assert.match((await payer.sendPayment({ to: shop.address, amount: 1n })).id, /^.{14}7/);
+
+  const received = await shop.getStatus(payment.id);
+  assert.ok(received.status === "completed" && received.isIncoming && received.receipt);
+  const { sender, amount, memo, time } = await client.verifyReceipt(received.receipt);
+  assert.deepEqual([sender, amount, memo], [payer.address, 11n, "order 1"]);
+  assert.ok(Math.abs(Date.now() - Number(time)) < 120_000);
+  for (const { result } of [received.receipt.debit, received.receipt.credit])
+    assert.equal(result.kind, "redacted_entry");
+});
+
+test("an id is not signed again while only a minority says that it is unused", async () => {
+  const { operators } = await client.chain.fetchRoute(0);
+  const reachableUrls = operators.slice(0, 2).map(({ apiUrl }) => `${apiUrl}/v1/batch`);
+  const partitionedClient = cluster.createClient({
+    fetch: (url, init) =>
+      `${url}`.endsWith("/v1/batch") && !reachableUrls.includes(`${url}`)
+        ? Promise.resolve(createProblemResponse("not_found"))
+        : fetch(url, init),
+  });
+  const result = await new Wallet(partitionedClient, payerKey).sendPayment(
+    { id: createRequestId(), to: shop.address, amount: 1n },
+    { timeoutMs: 1500, onSigned: () => assert.fail("the id was signed") },
+  );
+  assert.equal(result.status, "unknown");
+});
+
 test("rejected, refunded, expired and local payments have the right status and balance", async () => {
   const balance = await payer.getBalance();
-  const absentWallet = getKeyAddress(createKey(2));
+  const absentKey = createKey(2);
+  const absentWallet = getKeyAddress(absentKey);
   assert.equal(
     formatResult(await payer.sendPayment({ to: shop.address, amount: 2n ** 62n })),
     "rejected insufficient_funds",
@@ -170,9 +227,14 @@ test("rejected, refunded, expired and local payments have the right status and b
     (await payer.sendRequest(signRequest(payerKey, { ...request, expiry: 1n }))).status,
     "expired",
   );
+  // The status is final, also for a process that has only the id.
+  const repeat = { id: request.id, to: shop.address, amount: 5n };
+  const otherProcess = new Wallet(cluster.createClient(), payerKey);
+  assert.equal((await otherProcess.sendPayment(repeat)).status, "expired");
+  assert.equal((await otherProcess.getStatus(request.id)).status, "expired");
   assert.equal(await payer.getBalance(), balance);
   assert.equal((await payer.sendPayment({ to: payer.address, amount: 5n })).status, "completed");
-  await assert.rejects(new WalletReader(client, absentWallet).getBalance(), { code: "not_found" });
+  await assert.rejects(new WalletReader(client, absentKey).getBalance(), { code: "not_found" });
   await assert.rejects(payer.sendPayment({ to: shop.address, amount: 0n }), /amount=0/);
   await assert.rejects(
     payer.sendPayment({ to: shop.address, amount: 1n, memo: "é".repeat(65) }),
@@ -184,13 +246,13 @@ test("the members answer when the operator's answers are false, replayed or miss
   let firstAnswer: string | undefined;
   const faults: Parameters<typeof interceptOperator>[0][] = [
     async (sendRequest) =>
-      new Response((await (await sendRequest()).text()).replaceAll('"balance":"', '"balance":"1')),
+      new Response((await (await sendRequest()).text()).replace(/"(balance|amount)":"/g, "$&1")),
     async (sendRequest) => {
       firstAnswer ??= await (await sendRequest()).text();
       return new Response(firstAnswer);
     },
-    async () =>
-      Response.json({ index: 0, answer: { kind: "problem", code: "not_found", detail: "" } }),
+    async () => createProblemResponse("not_found"),
+    async () => createProblemResponse("unauthorized"),
     () => new Promise(() => {}),
   ];
   for (const fault of faults) {
@@ -202,18 +264,28 @@ test("the members answer when the operator's answers are false, replayed or miss
   }
 });
 
-test("an expiry is proven while the nodes answer only cached reads", async () => {
-  const { request } = await payer.preparePayment({ to: shop.address, amount: 5n });
-  const floodedClient = new NetworkClient(client.network, {
-    fetch: async (url, init) => {
-      const call = `${url}`.endsWith("/v1/batch") && JSON.parse(`${init?.body}`).calls[0].call;
-      return !call || (call.kind === "read" && !call.nonce)
-        ? fetch(url, init)
-        : Response.json({ index: 0, answer: { kind: "problem", code: "overloaded", detail: "" } });
+test("9,000 expired requests are resolved without reading the history", async () => {
+  const { wallet, key } = await cluster.createWallet(client, 3, 10n);
+  const signer = new RequestSigner(key.seed, client.network.networkId);
+  const { request } = await wallet.preparePayment({ to: shop.address, amount: 5n });
+  const outbox = await Promise.all(
+    Array.from({ length: 9000 }, () =>
+      signer.signRequest({ ...request, id: createRequestId(), expiry: 1n }),
+    ),
+  );
+  let readCount = 0;
+  const countingClient = cluster.createClient({
+    fetch: (url, init) => {
+      readCount += Number(`${init?.body}`.includes('"kind":"read"'));
+      return fetch(url, init);
     },
   });
-  const signed = signRequest(payerKey, { ...request, expiry: 1n });
-  assert.equal((await new Wallet(floodedClient, payerKey).sendRequest(signed)).status, "expired");
+  const resumed = new Wallet(countingClient, key);
+  const results = await Promise.all(
+    outbox.map((signed) => resumed.sendRequest(signed, { timeoutMs: 180_000 })),
+  );
+  assert.deepEqual([...new Set(results.map(({ status }) => status))], ["expired"]);
+  assert.equal(readCount, 0);
 });
 
 test("a timeout gives the status unknown, and the same bytes complete later", async () => {
@@ -229,20 +301,20 @@ test("a timeout gives the status unknown, and the same bytes complete later", as
 test("a withdrawal is unknown until the chain pays it, and is paid once", async () => {
   const balance = await payer.getBalance();
   const getAccountBalance = async (key: string) => (await client.chain.fetchAccount(key)).balance;
-  const signed = await payer.prepareWithdrawal({ amount: 40n, account: shop.publicKey });
-  const stopWaiting = new AbortController();
-  const interruptedClient = new NetworkClient(client.network, {
-    fetch: (url, init) => {
-      if (`${url}`.endsWith("/v1/transactions")) stopWaiting.abort();
-      return fetch(url, init);
-    },
-  });
-  const interrupted = await new Wallet(interruptedClient, payerKey).sendRequest(signed, {
-    signal: stopWaiting.signal,
-  });
-  assert.equal(interrupted.status, "unknown");
-  assert.equal(await getAccountBalance(shop.publicKey), 0n);
-
+  const withdrawal = { amount: 40n, account: formatAccountAddress(shop.publicKey) };
+  const signed = await payer.prepareWithdrawal(withdrawal);
+  cluster.signalChain("SIGSTOP");
+  try {
+    assert.equal((await payer.sendRequest(signed, { timeoutMs: 2000 })).status, "unknown");
+    assert.equal(await payer.getBalance(), balance - 40n);
+    assert.equal((await payer.getStatus(signed.request.id, { timeoutMs: 1000 })).status, "unknown");
+  } finally {
+    cluster.signalChain("SIGCONT");
+  }
+  assert.equal(
+    (await payer.withdrawFunds({ ...withdrawal, id: signed.request.id })).status,
+    "completed",
+  );
   assert.equal((await payer.getStatus(signed.request.id)).status, "completed");
   assert.equal((await payer.sendRequest(signed)).status, "completed");
   assert.equal((await payer.withdrawFunds({ amount: 2n })).status, "completed");
@@ -255,31 +327,47 @@ test("a withdrawal is unknown until the chain pays it, and is paid once", async 
     formatResult(await payer.withdrawFunds({ amount: balance })),
     "rejected insufficient_funds",
   );
-  await assert.rejects(payer.withdrawFunds({ amount: 1n, account: shop.address }), FormatError);
+});
+
+test("a destination without a checksum or a usable key is refused", async () => {
+  const accountAddress = formatAccountAddress(shop.publicKey);
+  const mistypedAddress = accountAddress.slice(0, -1) + (accountAddress.endsWith("q") ? "p" : "q");
+  const [zeroKey, offCurveKey] = ["00".repeat(32), `02${"00".repeat(31)}`];
+  for (const destination of [
+    { account: shop.address },
+    { account: shop.publicKey },
+    { account: mistypedAddress },
+    { account: formatAccountAddress(zeroKey) },
+    { rawAccountKey: zeroKey },
+    { rawAccountKey: offCurveKey },
+  ]) {
+    await assert.rejects(payer.withdrawFunds({ amount: 1n, ...destination }), FormatError);
+  }
+  const to = formatAddress({ ledger: 1, key: offCurveKey });
+  await assert.rejects(payer.sendPayment({ to, amount: 1n }), FormatError);
 });
 
 test("a network file with another chain key is refused", async () => {
   const otherClient = new NetworkClient({ ...client.network, chainKey: payer.publicKey });
   await assert.rejects(
-    new WalletReader(otherClient, payer.address).getBalance(),
+    new WalletReader(otherClient, payerKey).getBalance(),
     /not signed by chain_key/,
   );
 });
 
-test("payments and the event stream follow a takeover", async () => {
+test("payments and the event stream continue when the operator is killed", async () => {
   const { sequence, balance } = await shop.getHistory();
   const stream = shop.followHistory({ after: sequence, signal: AbortSignal.timeout(120_000) });
   const first = await payer.sendPayment({ to: shop.address, amount: 1n });
   assert.equal((await stream.next()).value.id, first.id);
   const nextEntry = stream.next();
 
-  const killedOperator = await cluster.killOperator(shop.ledger);
+  await cluster.killOperator(shop.ledger);
   const [incoming, outgoing] = await Promise.all([
     payer.sendPayment({ to: shop.address, amount: 100n }),
     shop.sendPayment({ to: payer.address, amount: 20n }),
   ]);
   assert.deepEqual([incoming.status, outgoing.status], ["completed", "completed"]);
-  assert.notEqual((await cluster.getOperator(shop.ledger)).id, killedOperator);
 
   const entries = [(await nextEntry).value, (await stream.next()).value];
   assert.deepEqual(entries.map(({ id }) => id).sort(), [incoming.id, outgoing.id].sort());

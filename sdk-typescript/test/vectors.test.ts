@@ -19,9 +19,12 @@ const client = readVectors("client");
 
 function createVerifier(epochs: unknown[] = client.epochs): ProofVerifier {
   const records = epochs.map((json) => decodeJson("EpochRecord", json));
-  return new ProofVerifier(client.network_id, async (ledger, epoch) =>
-    records.find((record) => record.ledger === ledger && record.epoch === epoch),
-  );
+  return new ProofVerifier(client.network_id, {
+    findEpoch: async (ledger, epoch) =>
+      records.find((record) => record.ledger === ledger && record.epoch === epoch),
+    getChainHeight: () => 0n,
+    confirmCommit: () => assert.fail("no epoch ended long ago"),
+  });
 }
 
 async function getVerdict(check: Promise<unknown>): Promise<string> {

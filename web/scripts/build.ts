@@ -17,7 +17,7 @@ const { outputFiles } = await build({
   format: "esm",
   target: "es2022",
   banner: {
-    js: "/* Built from web/. Includes MIT-licensed Preact, uPlot, @noble/curves, @noble/hashes and @scure/base. */",
+    js: "/* Built from web/. Includes MIT-licensed Preact, uPlot, Papa Parse, ipaddr.js, uuid, qr, @noble/ciphers, @noble/curves, @noble/hashes and @scure/base. */",
   },
   write: false,
 });

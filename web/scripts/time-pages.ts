@@ -1,6 +1,14 @@
 // Times the explorer and the wallet of a running test network in headless Chromium.
 // Usage: tsx web/scripts/time-pages.ts CHAIN_URL FUNDED_KEY_FILE RECIPIENT_ADDRESS
 import { launchBrowser, openPage, saveScreenshot } from "../test/browser.js";
+import {
+  chooseKeyFile,
+  clickButton,
+  confirmPayment,
+  fillNewPassphrase,
+  reviewPayment,
+  waitForAttempt,
+} from "../test/wallet-driver.js";
 
 const [chainUrl, keyFile, recipient] = process.argv.slice(2);
 if (!chainUrl || !keyFile || !recipient)
@@ -34,14 +42,15 @@ try {
 
   const wallet = await openPage(browser, `${chainUrl}/#wallet`, errors);
   await measureStep("wallet: imported key to verified balance", async () => {
-    await wallet.getByLabel("Key file").setInputFiles(keyFile);
+    await chooseKeyFile(wallet, keyFile);
+    await fillNewPassphrase(wallet.locator("#import"));
+    await clickButton(wallet, "Import wallet");
     await wallet.locator("#balance").getByText(/\d/).waitFor();
   });
-  await wallet.getByLabel("Recipient").fill(recipient);
-  await wallet.getByLabel("Amount").fill("100");
+  await reviewPayment(wallet, recipient, "100");
   await measureStep("wallet: payment to verified receipt", async () => {
-    await wallet.getByRole("button", { name: "Pay", exact: true }).click();
-    await wallet.getByText("Payment of 100: completed").waitFor();
+    await confirmPayment(wallet);
+    await waitForAttempt(wallet, /Completed/);
   });
   await saveScreenshot(wallet, "wallet");
 } finally {

@@ -24,7 +24,12 @@ export function ActionButton({ children, onClick, isPrimary }: Props) {
   }
   return (
     <>
-      <button type="button" class={isPrimary ? "primary" : ""} aria-disabled={state.isBusy} onClick={runAction}>
+      <button
+        type="button"
+        class={isPrimary ? "primary" : ""}
+        aria-disabled={state.isBusy}
+        onClick={runAction}
+      >
         {children}
       </button>
       <span role="status" class={state.isError ? "error" : "muted"}>

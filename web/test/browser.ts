@@ -1,19 +1,29 @@
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
-import { type Browser, chromium, type Page } from "playwright-core";
+import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
 
-export function launchBrowser(): Promise<Browser> {
+export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
   return chromium.launch({
     executablePath:
       process.env.CHROMIUM ??
       execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
+    args: ["--disable-gpu", "--disable-quic", "--disable-sync", ...extraArguments],
   });
 }
 
 /** Opens a page in a new profile. Uncaught errors and CSP violations are appended to `errors`. */
 export async function openPage(browser: Browser, url: string, errors: string[]): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 860 } });
+  const context = await browser.newContext({ viewport: { width: 1280, height: 860 } });
+  return openTab(context, url, errors);
+}
+
+/** Like openPage, in an existing profile. */
+export async function openTab(
+  context: BrowserContext,
+  url: string,
+  errors: string[],
+): Promise<Page> {
+  const page = await context.newPage();
   page.setDefaultTimeout(90_000);
   page.on("pageerror", (error) => errors.push(String(error)));
   page.on(
@@ -28,4 +38,19 @@ export async function openPage(browser: Browser, url: string, errors: string[]):
 export async function saveScreenshot(page: Page, name: string, fullPage = true): Promise<void> {
   const directory = process.env.SCREENSHOT_DIRECTORY;
   if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage });
+}
+
+/** Fails if anything extends past a phone's width, also inside a scrolling element. */
+export async function checkNarrowLayout(page: Page, screenshotName: string): Promise<void> {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.waitForFunction(
+    () =>
+      [...document.querySelectorAll("main *")].every(
+        (element) => element.getBoundingClientRect().right <= innerWidth,
+      ),
+    undefined,
+    { timeout: 10_000 },
+  );
+  await saveScreenshot(page, screenshotName);
+  await page.setViewportSize({ width: 1280, height: 860 });
 }

@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import type { Overview, TakeoverEvent } from "../src/overview.js";
-import { launchBrowser, openPage, saveScreenshot } from "./browser.js";
+import { checkNarrowLayout, launchBrowser, openPage, saveScreenshot } from "./browser.js";
 
 const LEDGER_COUNT = 400;
 const STATIC_FILES: Record<string, [name: string, mediaType: string]> = {
@@ -35,7 +35,8 @@ function createOverview(url: string): Overview {
     summary: { chain_height: "1000000", block_capacity: 50, mempool_size: 112 },
     operators: listIndexes(LEDGER_COUNT).map((id) => ({
       id,
-      api_url: `${url}/nodes/${id}`,
+      // Chromium resolves every name under localhost to loopback.
+      api_url: url.replace("127.0.0.1", `node-${id}.localhost`),
       convicted: id === 77,
     })),
     ledgers: listIndexes(LEDGER_COUNT).map((id) => ({
@@ -45,6 +46,10 @@ function createOverview(url: string): Overview {
       rotating: id % 23 === 7,
       operator: id === 77 ? 140 : id,
       members: [1, 2, 3, 4, 5].map((seat) => (id + seat * 67) % LEDGER_COUNT),
+      health: id === 321 ? "stalled" : id === 5 ? "degraded" : "serving",
+      leader: id === 77 ? 140 : id,
+      voting_member_count: 5,
+      headroom: "500000000000",
       fee: "1",
       stake: "1000000",
       vault_balance: "2000000000000",
@@ -85,9 +90,9 @@ tarnwell_call_duration_seconds_bucket{call="submit",le="+Inf"} ${requestCount}
 }
 
 test("the explorer maps, sorts and filters 400 ledgers", async (context) => {
-  const server = createServer(({ url: path = "" }, response) => {
+  const server = createServer(({ url: path = "", headers }, response) => {
     const file = STATIC_FILES[path];
-    const node = /^\/nodes\/(\d+)\/metrics$/.exec(path)?.[1];
+    const node = path === "/metrics" && /^node-(\d+)/.exec(headers.host ?? "")?.[1];
     if (file) {
       response
         .setHeader("content-type", file[1])
@@ -96,10 +101,8 @@ test("the explorer maps, sorts and filters 400 ledgers", async (context) => {
         );
     } else if (path === "/v1/overview") {
       response.end(JSON.stringify(createOverview(url)));
-    } else if (path === "/health") {
-      response.end('{"chain_height": "1000000"}');
     } else if (node && node !== "5") {
-      response.end(formatMetrics(Number(node)));
+      response.setHeader("access-control-allow-origin", "*").end(formatMetrics(Number(node)));
     } else {
       response.writeHead(503).end();
     }
@@ -117,11 +120,11 @@ test("the explorer maps, sorts and filters 400 ledgers", async (context) => {
     `map rendered after ${Math.round(await page.evaluate(() => performance.now()))} ms`,
   );
   assert.equal(await page.locator("#map .node").count(), LEDGER_COUNT);
-  await page.getByText("398 of 400").waitFor();
+  await page.getByText("399 of 400").waitFor();
   const rows = page.locator("#ledgers tbody tr");
-  assert.deepEqual((await rows.locator("button").allTextContents()).slice(0, 2).sort(), [
-    "321",
-    "5",
+  assert.deepEqual((await rows.locator("button").allTextContents()).slice(0, 2), [
+    "Ledger 321",
+    "Ledger 5",
   ]);
   assert.match(
     await page.locator("#takeovers details[open]").innerText(),
@@ -131,7 +134,7 @@ test("the explorer maps, sorts and filters 400 ledgers", async (context) => {
   const session = await page.context().newCDPSession(page);
   await session.send("Performance.enable");
   const startedAtMs = performance.now();
-  // 399 nodes answer, with 50 requests per second each.
+  // 398 nodes answer, with 50 requests per second each.
   await page.locator(".figures div", { hasText: /Requests per second(19|20)(\.\d)?K/ }).waitFor();
   const busySeconds =
     (await session.send("Performance.getMetrics")).metrics.find(
@@ -142,14 +145,16 @@ test("the explorer maps, sorts and filters 400 ledgers", async (context) => {
   );
   await saveScreenshot(page, "large-network");
 
-  await page.getByLabel("Ledger id or status").fill("250");
+  await page.getByLabel("Ledger number or health").fill("250");
   await page.getByRole("button", { name: "Select ledger 250" }).click();
   assert.equal(await rows.count(), 1);
   await page.locator("#ledger-details").getByText("Ledger 250").waitFor();
   assert.equal(await page.locator("#map .node.member").count(), 5);
 
-  await page.setViewportSize({ width: 390, height: 800 });
-  await page.waitForFunction(() => document.documentElement.scrollWidth <= innerWidth);
-  await saveScreenshot(page, "narrow");
+  await page.reload();
+  await page.locator("#ledger-details").getByText("Ledger 250").waitFor();
+  assert.equal(await rows.count(), 1);
+  await page.getByLabel("Ledger number or health").fill("");
+  await checkNarrowLayout(page, "large-network-narrow");
   assert.deepEqual(errors, []);
 });

@@ -103,7 +103,7 @@ export function LedgerTable({ ledgers, filter, poller, selected, onSelect }: Pro
           <input
             type="search"
             aria-label="Ledger number or health"
-            placeholder="Ledger number or health"
+            placeholder="Number or health"
             defaultValue={filter}
             onInput={(event) =>
               updateView({ filter: event.currentTarget.value }, { replace: true })

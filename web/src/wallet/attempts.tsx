@@ -30,8 +30,6 @@ interface Attempt extends PaymentSummary {
   result?: RequestResult;
   /** Why this attempt sent nothing. */
   failure?: string;
-  /** An earlier attempt had already produced the result. */
-  isRepeat?: boolean;
 }
 
 export type StartAttempt = (
@@ -67,7 +65,9 @@ export function useAttempts(session: Session): Attempts {
   const { wallet, storage, signal, keyFile } = session;
   const [items, setItems] = useState<Attempt[]>([]);
   const updateAttempt = (key: number, change: Partial<Attempt>) =>
-    setItems((current) => current.map((item) => (item.key === key ? { ...item, ...change } : item)));
+    setItems((current) =>
+      current.map((item) => (item.key === key ? { ...item, ...change } : item)),
+    );
 
   function forgetPayment(id: string) {
     storage.removeRecord("payment", id);
@@ -84,7 +84,9 @@ export function useAttempts(session: Session): Attempts {
   function recordFailure({ key, id }: Attempt, error: unknown) {
     const isConflict = error instanceof ConflictError;
     if (isConflict && id) forgetPayment(id);
-    const failure = isConflict ? "It was already made with another amount or memo." : describeError(error);
+    const failure = isConflict
+      ? "It was already made with another amount or memo."
+      : describeError(error);
     updateAttempt(key, { failure });
   }
 
@@ -117,10 +119,13 @@ export function useAttempts(session: Session): Attempts {
       let result = await sendPayment({ timeoutMs: SIGNING_TIMEOUT_MS, signal, onSigned });
       if (result.status === "unknown") {
         if (!signedRequest) throw result.cause;
-        result = await wallet.sendRequest(signedRequest, { timeoutMs: Number.POSITIVE_INFINITY, signal });
+        result = await wallet.sendRequest(signedRequest, {
+          timeoutMs: Number.POSITIVE_INFINITY,
+          signal,
+        });
       }
       if (signedRequest) recordResult(attempt, result);
-      else updateAttempt(attempt.key, { result, isRepeat: true });
+      else updateAttempt(attempt.key, { result });
     } catch (error) {
       if (!signal.aborted) recordFailure(attempt, error);
     }
@@ -143,8 +148,10 @@ export function AttemptList({ attempts: { items, dismissAttempt } }: { attempts:
       )}
       <ul class="list" aria-live="polite">
         {items.map((attempt) => {
-          const { key, to, amount, memo, timeMs, result, failure, isRepeat } = attempt;
-          const [color, text] = failure ? ["stalled", `Not sent. ${failure}`] : describeResult(result);
+          const { key, to, amount, memo, timeMs, result, failure } = attempt;
+          const [color, text] = failure
+            ? ["stalled", `Not sent. ${failure}`]
+            : describeResult(result);
           const receipt = result?.status === "completed" && result.receipt;
           return (
             <li key={key}>
@@ -154,7 +161,7 @@ export function AttemptList({ attempts: { items, dismissAttempt } }: { attempts:
                 <bdi>{memo}</bdi>
               </div>
               <div class={`status ${color}`}>
-                {isRepeat && "This was sent earlier, and was not sent again. "}
+                {result?.isRepeat && "This was sent earlier, and was not sent again. "}
                 {text}
               </div>
               <div class="controls">

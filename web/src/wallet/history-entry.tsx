@@ -29,7 +29,12 @@ export interface EntryActions {
   onRefund: StartAttempt;
 }
 
-export function HistoryEntry({ entry, session, fee, onRefund }: EntryActions & { entry: WalletEntry }) {
+export function HistoryEntry({
+  entry,
+  session,
+  fee,
+  onRefund,
+}: EntryActions & { entry: WalletEntry }) {
   const { wallet, signal } = session;
   const { id, type, counterparty = "", memo, amount } = entry;
   const [isRefunding, setRefunding] = useState(false);
@@ -69,7 +74,9 @@ export function HistoryEntry({ entry, session, fee, onRefund }: EntryActions & {
             <small>{formatDate(entry.timeMillis)}</small>
           </span>
           <span class="number">
-            <b class={change > 0n ? "gain" : ""}>{change !== 0n && `${change > 0n ? "+" : ""}${formatExact(change)}`}</b>
+            <b class={change > 0n ? "gain" : ""}>
+              {change !== 0n && `${change > 0n ? "+" : ""}${formatExact(change)}`}
+            </b>
             <small>balance {formatExact(entry.balance)}</small>
           </span>
         </summary>

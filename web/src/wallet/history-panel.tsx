@@ -17,16 +17,22 @@ interface Query {
 }
 
 function isMatch({ memo, id, counterparty = "", amount }: WalletEntry, text: string): boolean {
-  if (`${amount}` === text || formatExact(amount) === text || memo.toLowerCase().includes(text)) return true;
+  if (`${amount}` === text || formatExact(amount) === text || memo.toLowerCase().includes(text))
+    return true;
   // Short text occurs by chance in most ids and addresses.
   return text.length >= 8 && (id.includes(text) || counterparty.includes(text));
 }
 
-export function HistoryPanel({ newestEntries, ...actions }: EntryActions & { newestEntries: WalletEntry[] }) {
+export function HistoryPanel({
+  newestEntries,
+  ...actions
+}: EntryActions & { newestEntries: WalletEntry[] }) {
   const { wallet, signal } = actions.session;
   /** Entries from before newestEntries that the user has asked for. All lists are oldest first. */
   const [olderEntries, setOlderEntries] = useState<WalletEntry[]>();
   const [search, setSearch] = useState<{ matches: WalletEntry[]; shownCount: number }>();
+  /** As the form's key, it empties the form. */
+  const [resetCount, setResetCount] = useState(0);
   const entries = search?.matches.slice(-search.shownCount) ?? olderEntries ?? newestEntries;
   const firstSequence = entries[0]?.sequence ?? 1n;
 
@@ -46,7 +52,10 @@ export function HistoryPanel({ newestEntries, ...actions }: EntryActions & { new
   }
 
   async function exportStatement() {
-    downloadText("statement.csv", formatStatement(search?.matches ?? (await findEntries({ text: "" }))));
+    downloadText(
+      "statement.csv",
+      formatStatement(search?.matches ?? (await findEntries({ text: "" }))),
+    );
   }
 
   return (
@@ -55,15 +64,21 @@ export function HistoryPanel({ newestEntries, ...actions }: EntryActions & { new
         History <small>select an entry for its id and receipt</small>
       </h2>
       <Form<Query>
+        key={resetCount}
         isInline
         keepsValues
         fields={{
-          text: { label: "Memo, amount, address or id", parse: (text) => text.trim().toLowerCase() },
+          text: {
+            label: "Memo, amount, address or id",
+            parse: (text) => text.trim().toLowerCase(),
+          },
           from: { label: "First day", type: "date", parse: parseDay },
           to: { label: "Last day", type: "date", parse: (text, input) => parseDay(text, input, 1) },
         }}
         submitLabel="Search"
-        onSubmit={async (query) => setSearch({ matches: await findEntries(query), shownCount: PAGE_ENTRIES })}
+        onSubmit={async (query) =>
+          setSearch({ matches: await findEntries(query), shownCount: PAGE_ENTRIES })
+        }
       />
       <p role="status" class="muted">
         {search && `Entries found: ${formatExact(search.matches.length)}`}
@@ -79,6 +94,7 @@ export function HistoryPanel({ newestEntries, ...actions }: EntryActions & { new
             type="button"
             onClick={() => {
               setSearch(undefined);
+              setResetCount(resetCount + 1);
               setOlderEntries(undefined);
             }}
           >
@@ -88,7 +104,9 @@ export function HistoryPanel({ newestEntries, ...actions }: EntryActions & { new
         {(search ? search.matches.length > search.shownCount : firstSequence > 1n) && (
           <ActionButton onClick={showOlderEntries}>Older</ActionButton>
         )}
-        <ActionButton onClick={exportStatement}>Export {search ? "results" : "all"} as CSV</ActionButton>
+        <ActionButton onClick={exportStatement}>
+          Export {search ? "results" : "all"} as CSV
+        </ActionButton>
       </p>
     </section>
   );

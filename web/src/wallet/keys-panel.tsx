@@ -2,7 +2,13 @@ import { decryptKeyFile, type WalletKeys } from "@tarnwell/sdk";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
 import { NEW_PASSPHRASE_FIELDS, PASSPHRASE_FIELD } from "./inputs.js";
-import { createDownloadedKey, requireCompleted, type Session, type UnlockedKey, unlockKey } from "./session.js";
+import {
+  createDownloadedKey,
+  requireCompleted,
+  type Session,
+  type UnlockedKey,
+  unlockKey,
+} from "./session.js";
 
 interface Props {
   session: Session;
@@ -16,7 +22,9 @@ export function KeysPanel({ session, keys: { recoveryKey, viewKeys }, onKey }: P
   async function addKey(role: "view" | "recovery", passphrase: string) {
     const { key } = await createDownloadedKey(wallet.address, role, passphrase);
     storage.requireKeyFile(keyFile);
-    requireCompleted(await wallet[role === "view" ? "addViewKey" : "setRecoveryKey"](key, { signal }));
+    requireCompleted(
+      await wallet[role === "view" ? "addViewKey" : "setRecoveryKey"](key, { signal }),
+    );
   }
 
   async function replaceKey(passphrase: string) {
@@ -34,7 +42,10 @@ export function KeysPanel({ session, keys: { recoveryKey, viewKeys }, onKey }: P
       <h2>Keys</h2>
       <details id="recovery-key">
         <summary>
-          Recovery key <span class={`status ${recoveryKey ? "serving" : "degraded"}`}>{recoveryKey ? "set" : "not set"}</span>
+          Recovery key{" "}
+          <span class={`status ${recoveryKey ? "serving" : "degraded"}`}>
+            {recoveryKey ? "set" : "not set"}
+          </span>
         </summary>
         <p class="muted">
           It replaces a lost or stolen wallet key: import its file on this page. Keep the file
@@ -52,12 +63,18 @@ export function KeysPanel({ session, keys: { recoveryKey, viewKeys }, onKey }: P
         <summary>
           View keys <small>{viewKeys.length} active</small>
         </summary>
-        <p class="muted">A view key lets an accountant or a shop's server see this wallet. It cannot pay.</p>
+        <p class="muted">
+          A view key lets an accountant or a shop's server see this wallet. It cannot pay.
+        </p>
         <ul class="list">
           {viewKeys.map((publicKey) => (
             <li key={publicKey} class="controls">
               <code>{publicKey}</code>
-              <ActionButton onClick={async () => requireCompleted(await wallet.revokeViewKey(publicKey, { signal }))}>
+              <ActionButton
+                onClick={async () =>
+                  requireCompleted(await wallet.revokeViewKey(publicKey, { signal }))
+                }
+              >
                 Revoke
               </ActionButton>
             </li>

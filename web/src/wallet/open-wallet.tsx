@@ -41,7 +41,8 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
               "waiting for the ledger"
             ) : (
               <>
-                checked <Age sinceMs={verifiedAtMs} staleAfterMs={client.network.blockIntervalMs + 3000} />
+                checked{" "}
+                <Age sinceMs={verifiedAtMs} staleAfterMs={client.network.blockIntervalMs + 3000} />
               </>
             )}
           </small>
@@ -53,11 +54,16 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
           </p>
         )}
         {ledger?.health === "stalled" && (
-          <p class="notice">Your ledger is stalled, so payments wait. Your money stays where it is.</p>
+          <p class="notice">
+            Your ledger is stalled, so payments wait. Your money stays where it is.
+          </p>
         )}
         {!canPay && <p class="notice">This is a view key. It shows the wallet, and cannot pay.</p>}
         <h3>
-          Address <small>on <a href={`#explorer?ledger=${wallet.ledger}`}>ledger {wallet.ledger}</a></small>
+          Address{" "}
+          <small>
+            on <a href={`#explorer?ledger=${wallet.ledger}`}>ledger {wallet.ledger}</a>
+          </small>
         </h3>
         <Shareable text={wallet.address} name="address" id="address" />
         {balance === 0n && (
@@ -80,7 +86,12 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
           <AttemptList attempts={attempts} />
         </section>
       )}
-      <HistoryPanel session={session} newestEntries={state.newestEntries} fee={fee} onRefund={attempts.startAttempt} />
+      <HistoryPanel
+        session={session}
+        newestEntries={state.newestEntries}
+        fee={fee}
+        onRefund={attempts.startAttempt}
+      />
       <RequestsPanel session={session} />
       {canPay && <BatchPanel session={session} ledgerCount={ledgers.length} fee={fee} />}
       {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}

@@ -71,7 +71,9 @@ export function PaymentForm({ session: { wallet }, ledgers, fee, initialRecipien
               hint: "An address, or a payment request that starts with tarnwell:",
               initialValue: paymentCount === 0 ? initialRecipient : "",
               parse: (text) =>
-                isPaymentUri(text) ? parseRequest(text, ledgers.length) : parseRecipient(text, ledgers.length).address,
+                isPaymentUri(text)
+                  ? parseRequest(text, ledgers.length)
+                  : parseRecipient(text, ledgers.length).address,
             },
             ...(!hasRequest && {
               amount: AMOUNT_FIELD,
@@ -91,7 +93,12 @@ export function PaymentForm({ session: { wallet }, ledgers, fee, initialRecipien
             setDraft(
               typeof recipient === "string"
                 ? { to: recipient, amount, memo }
-                : { to: recipient.to, amount: recipient.amount, memo: recipient.reference, request: recipient },
+                : {
+                    to: recipient.to,
+                    amount: recipient.amount,
+                    memo: recipient.reference,
+                    request: recipient,
+                  },
             )
           }
         />

@@ -24,10 +24,20 @@ const LIFETIMES_IN_MINUTES: [string, string][] = [
 function describeRequest(result: RequestResult | undefined): [color: string, text: string] {
   if (!result) return ["pending", "Waiting for the payment"];
   if (result.status === "unknown") return ["degraded", describeError(result.cause)];
-  return result.status === "completed" ? ["serving", "Paid"] : ["idle", "Expired without a payment"];
+  return result.status === "completed"
+    ? ["serving", "Paid"]
+    : ["idle", "Expired without a payment"];
 }
 
-function RequestItem({ session, request, onRemove }: { session: Session; request: PaymentRequest; onRemove(): void }) {
+function RequestItem({
+  session,
+  request,
+  onRemove,
+}: {
+  session: Session;
+  request: PaymentRequest;
+  onRemove(): void;
+}) {
   const [result, setResult] = useState<RequestResult>();
   useEffect(() => {
     const controller = new AbortController();
@@ -76,13 +86,22 @@ export function RequestsPanel({ session }: { session: Session }) {
       <Form
         fields={{
           amount: AMOUNT_FIELD,
-          reference: { label: "Reference", hint: "Optional, such as an order number", parse: parseMemo },
+          reference: {
+            label: "Reference",
+            hint: "Optional, such as an order number",
+            parse: parseMemo,
+          },
           minutes: { label: "Valid for", options: LIFETIMES_IN_MINUTES, parse: Number },
         }}
         submitLabel="Create request"
         onSubmit={({ amount, reference, minutes }) => {
           const expiresAt = new Date(Date.now() + minutes * 60_000);
-          const request = createPaymentRequest({ to: wallet.address, amount, reference, expiresAt });
+          const request = createPaymentRequest({
+            to: wallet.address,
+            amount,
+            reference,
+            expiresAt,
+          });
           storage.saveRecord("request", request.id, formatPaymentUri(request));
           setRequests([request, ...requests]);
         }}

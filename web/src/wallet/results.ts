@@ -28,11 +28,17 @@ export function describeResult(result: RequestResult | undefined): [color: strin
     case "rejected":
       return ["stalled", `Not paid. ${describeReason(result.reason)}`];
     case "refunded":
-      return ["stalled", `Not paid; the amount and the fee are back. ${describeReason(result.reason)}`];
+      return [
+        "stalled",
+        `Not paid; the amount and the fee are back. ${describeReason(result.reason)}`,
+      ];
     case "expired":
       return ["stalled", "Not paid. It could not be delivered in time, and never will be."];
     case "unknown":
-      return ["degraded", `Not confirmed yet, so do not send it again. ${describeError(result.cause)}`];
+      return [
+        "degraded",
+        `Not confirmed yet, so do not send it again. ${describeError(result.cause)}`,
+      ];
   }
 }
 

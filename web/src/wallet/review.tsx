@@ -41,8 +41,11 @@ export function Review({ details, amounts, fee, warning, onConfirm, onCancel }: 
       {warning && <p class="notice">{warning}</p>}
       {needsAcceptance && (
         <label class="notice">
-          <input type="checkbox" onChange={(event) => setFeeAccepted(event.currentTarget.checked)} /> The fee is
-          unusually high for this amount. I accept it.
+          <input
+            type="checkbox"
+            onChange={(event) => setFeeAccepted(event.currentTarget.checked)}
+          />{" "}
+          The fee is unusually high for this amount. I accept it.
         </label>
       )}
       <p class="controls">

@@ -33,7 +33,9 @@ export interface UnlockedKey {
 export function requireCompleted(result: RequestResult): void {
   if (result.status === "unknown") throw result.cause;
   if (result.status !== "completed")
-    throw new InputError("reason" in result ? describeReason(result.reason) : "It took too long. Try again.");
+    throw new InputError(
+      "reason" in result ? describeReason(result.reason) : "It took too long. Try again.",
+    );
 }
 
 /** The file is downloaded before the ledger learns of the key, so that the key cannot be lost. */

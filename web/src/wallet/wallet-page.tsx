@@ -56,23 +56,36 @@ export function WalletPage({ overview, client, parameters }: Props) {
   }
 
   function removeKey() {
-    if (!confirm("Without its key file or a recovery key, this wallet's money is lost for good. Remove the key?"))
+    if (
+      !confirm(
+        "Without its key file or a recovery key, this wallet's money is lost for good. Remove the key?",
+      )
+    )
       return;
     storage.replaceKeyFile(keyFile, undefined);
     storage.replaceKeyFile(storage.loadKeyFile("next-key"), undefined, "next-key");
     handleStorageChange();
   }
 
-  if (keyFile === undefined) return <WalletSetup client={client} ledgers={overview.ledgers} onKey={storeKey} />;
+  if (keyFile === undefined)
+    return <WalletSetup client={client} ledgers={overview.ledgers} onKey={storeKey} />;
   const keyControls = (
     <>
-      <ActionButton onClick={() => downloadText("wallet-key.json", keyFile)}>Download key file</ActionButton>
+      <ActionButton onClick={() => downloadText("wallet-key.json", keyFile)}>
+        Download key file
+      </ActionButton>
       <ActionButton onClick={removeKey}>Remove key</ActionButton>
     </>
   );
   if (session?.keyFile === keyFile) {
     return (
-      <OpenWallet key={keyFile} session={session} ledgers={overview.ledgers} parameters={parameters} onKey={setUnlocked}>
+      <OpenWallet
+        key={keyFile}
+        session={session}
+        ledgers={overview.ledgers}
+        parameters={parameters}
+        onKey={setUnlocked}
+      >
         <button type="button" onClick={() => setUnlocked(undefined)}>
           Lock
         </button>
@@ -85,21 +98,38 @@ export function WalletPage({ overview, client, parameters }: Props) {
     <div class="wallet">
       <section>
         <h2>{info?.isEncrypted ? "Unlock your wallet" : "Protect your wallet"}</h2>
-        <p>{info ? <code>{info.address}</code> : "The stored key is damaged. Remove it, and import its key file."}</p>
+        <p>
+          {info ? (
+            <code>{info.address}</code>
+          ) : (
+            "The stored key is damaged. Remove it, and import its key file."
+          )}
+        </p>
         {info?.isEncrypted && (
           <Form
-            fields={{ passphrase: { ...PASSPHRASE_FIELD, hint: "Unfinished payments continue once you unlock." } }}
+            fields={{
+              passphrase: {
+                ...PASSPHRASE_FIELD,
+                hint: "Unfinished payments continue once you unlock.",
+              },
+            }}
             submitLabel="Unlock"
-            onSubmit={async ({ passphrase }) => setUnlocked(await unlockKey(client, storage, keyFile, passphrase))}
+            onSubmit={async ({ passphrase }) =>
+              setUnlocked(await unlockKey(client, storage, keyFile, passphrase))
+            }
           />
         )}
         {info && !info.isEncrypted && (
           <>
-            <p class="notice">This browser stores the key unencrypted. Choose a passphrase to continue.</p>
+            <p class="notice">
+              This browser stores the key unencrypted. Choose a passphrase to continue.
+            </p>
             <Form
               fields={NEW_PASSPHRASE_FIELDS}
               submitLabel="Encrypt key"
-              onSubmit={async ({ newPassphrase }) => storeKey(await encryptKey(parseKeyFile(keyFile), newPassphrase))}
+              onSubmit={async ({ newPassphrase }) =>
+                storeKey(await encryptKey(parseKeyFile(keyFile), newPassphrase))
+              }
             />
           </>
         )}

@@ -55,7 +55,9 @@ function ImportedKeyForm({ keyFile, client, onKey }: Omit<Props, "ledgers"> & { 
     <Form
       fields={{ passphrase: passphraseField }}
       submitLabel="Import wallet"
-      onSubmit={async ({ passphrase }) => onKey({ key: await decryptKeyFile(keyFile, passphrase), keyFile })}
+      onSubmit={async ({ passphrase }) =>
+        onKey({ key: await decryptKeyFile(keyFile, passphrase), keyFile })
+      }
     />
   ) : (
     <Form
@@ -95,9 +97,14 @@ export function WalletSetup({ client, ledgers, onKey }: Props) {
           in this browser, and is never sent anywhere.
         </p>
         <Form
-          fields={{ ledger: { label: "Ledger", options: ledgerOptions, parse: Number }, ...NEW_PASSPHRASE_FIELDS }}
+          fields={{
+            ledger: { label: "Ledger", options: ledgerOptions, parse: Number },
+            ...NEW_PASSPHRASE_FIELDS,
+          }}
           submitLabel="Create wallet"
-          onSubmit={async ({ ledger, newPassphrase }) => onKey(await encryptKey(createKey(ledger), newPassphrase))}
+          onSubmit={async ({ ledger, newPassphrase }) =>
+            onKey(await encryptKey(createKey(ledger), newPassphrase))
+          }
         />
       </section>
       <section id="import">

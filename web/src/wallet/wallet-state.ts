@@ -20,7 +20,12 @@ export function useWalletState({ wallet, signal }: Session): WalletState {
   const [state, setState] = useState<WalletState>({ newestEntries: [] });
   useEffect(() => {
     const recordVerified = (change: Partial<WalletState>) =>
-      setState((current) => ({ ...current, ...change, verifiedAtMs: Date.now(), error: undefined }));
+      setState((current) => ({
+        ...current,
+        ...change,
+        verifiedAtMs: Date.now(),
+        error: undefined,
+      }));
     const recordPage = ({ balance, keys }: HistoryPage) => recordVerified({ balance, keys });
     async function followWallet() {
       try {
@@ -32,10 +37,15 @@ export function useWalletState({ wallet, signal }: Session): WalletState {
         });
         let newestEntries = page.entries;
         recordVerified({ balance: page.balance, keys: page.keys, newestEntries });
-        for await (const entry of wallet.followHistory({ after: page.sequence, signal, onCurrent: recordPage })) {
+        for await (const entry of wallet.followHistory({
+          after: page.sequence,
+          signal,
+          onCurrent: recordPage,
+        })) {
           newestEntries = [...newestEntries, entry].slice(-PAGE_ENTRIES);
           recordVerified({ balance: entry.balance, newestEntries });
-          if (entry.type.includes("key")) recordVerified({ keys: (await wallet.getHistory(options)).keys });
+          if (entry.type.includes("key"))
+            recordVerified({ keys: (await wallet.getHistory(options)).keys });
         }
       } catch (error) {
         if (signal.aborted) return;

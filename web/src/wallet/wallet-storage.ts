@@ -27,7 +27,11 @@ export class WalletStorage {
       throw new InputError("The key was changed or removed in another tab.");
   }
 
-  replaceKeyFile(expectedText: string | undefined, text: string | undefined, slot: KeySlot = "key"): void {
+  replaceKeyFile(
+    expectedText: string | undefined,
+    text: string | undefined,
+    slot: KeySlot = "key",
+  ): void {
     this.requireKeyFile(expectedText, slot);
     if (text === undefined) localStorage.removeItem(this.#prefix + slot);
     else localStorage.setItem(this.#prefix + slot, text);

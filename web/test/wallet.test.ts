@@ -1,0 +1,327 @@
+// Drives the page that a real chain process serves. The tests share one cluster and run in order.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { formatKeyFile, NetworkClient, Wallet } from "@tarnwell/sdk";
+import { readKeyFile } from "@tarnwell/sdk/node";
+import type { Browser, Page } from "playwright-core";
+import { Cluster, runTarnwell } from "../../sdk-typescript/test/cluster.js";
+import { checkNarrowLayout, launchBrowser, openPage, openTab, saveScreenshot } from "./browser.js";
+import {
+  chooseKeyFile,
+  clickButton,
+  confirmPayment,
+  createWallet,
+  fillNewPassphrase,
+  PASSPHRASE,
+  reviewPayment,
+  saveDownload,
+  submitPayment,
+  unlockWallet,
+  waitForAttempt,
+  waitForBalance,
+} from "./wallet-driver.js";
+
+const MARKUP_MEMO = '=<img src=x onerror="alert(1)"> & <b>text</b>';
+
+const cluster = new Cluster();
+const { directory } = cluster;
+const errors: string[] = [];
+let browser: Browser;
+let chainUrl: string;
+let payer: Page;
+let shop: Page;
+let payerAddress: string;
+let shopWallet: Wallet;
+
+function writeFile(name: string, text: string): string {
+  writeFileSync(join(directory, name), text, { mode: 0o600 });
+  return join(directory, name);
+}
+
+function openWalletPage(): Promise<Page> {
+  return openPage(browser, `${chainUrl}/#wallet`, errors);
+}
+
+function readStorage(page: Page): Promise<string> {
+  return page.evaluate(() => Object.values(localStorage).join());
+}
+
+before(async () => {
+  chainUrl = await cluster.startCluster();
+  browser = await launchBrowser();
+  [payer, shop] = await Promise.all([openWalletPage(), openWalletPage()]);
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster.deleteCluster();
+});
+
+test("created and imported keys are stored only encrypted", async () => {
+  const { key, wallet } = await cluster.createWallet(cluster.createClient(), 2);
+  shopWallet = new Wallet(NetworkClient.parseNetworkFile(cluster.readNetworkFile()), key);
+  await chooseKeyFile(shop, cluster.networkFile);
+  await shop.getByText("This is not a wallet's key file.").waitFor();
+  await checkNarrowLayout(shop, "setup-narrow");
+  await chooseKeyFile(shop, writeFile("shop.json", formatKeyFile(key)));
+  await fillNewPassphrase(shop.locator("#import"));
+  await clickButton(shop, "Import wallet");
+  assert.equal(await shop.locator("#address").textContent(), wallet.address);
+  assert.doesNotMatch(await readStorage(shop), new RegExp(Buffer.from(key.seed).toString("hex")));
+
+  payerAddress = await createWallet(payer, 1);
+  await cluster.fundWallet(payerAddress, 5000n);
+  await waitForBalance(payer, "5,000");
+  assert.doesNotMatch(await readStorage(payer), /"seed"/);
+  await payer.reload();
+  await payer.getByLabel("Passphrase").fill("wrong");
+  await clickButton(payer, "Unlock");
+  await payer.getByText("That passphrase is wrong.").waitFor();
+  await unlockWallet(payer);
+});
+
+test("a key that an earlier version stored in clear must be encrypted first", async () => {
+  const client = cluster.createClient();
+  const { key } = await cluster.createWallet(client, 0);
+  const page = await openWalletPage();
+  await page.evaluate(
+    ([item = "", text = ""]) => localStorage.setItem(item, text),
+    [`tarnwell/1/${client.network.networkId}/key`, formatKeyFile(key)],
+  );
+  await page.reload();
+  await fillNewPassphrase(page);
+  await clickButton(page, "Encrypt key");
+  await waitForBalance(page, "0");
+  assert.doesNotMatch(await readStorage(page), /"seed"/);
+  await page.close();
+});
+
+test("each mistake is explained beside its field", async () => {
+  const { address } = shopWallet;
+  const mistypedAddress = address.slice(0, -1) + (address.endsWith("q") ? "p" : "q");
+  for (const [to, amount, label, expectedText] of [
+    [address, "0", "Amount", /at least 1/],
+    [address, "12.50", "Amount", /For 12.50, enter 1250/],
+    [address, "1,000", "Amount", /digits only/],
+    [address, "9".repeat(19), "Amount", /too large/],
+    [address.slice(0, -1), "1", "Recipient", /69 characters, and this has 68/],
+    [mistypedAddress, "1", "Recipient", /typing mistake/],
+  ] as const) {
+    await reviewPayment(payer, to, amount);
+    const field = payer.locator("#pay .field", { has: payer.getByLabel(label) });
+    await field.locator(".error", { hasText: expectedText }).waitFor();
+  }
+});
+
+test("each attempt has its own status, and a rejection survives a reload", async () => {
+  await reviewPayment(payer, shopWallet.address, "9000", "too much");
+  assert.match(
+    await payer.locator(".review").innerText(),
+    /Amount\s+9,000\s+Fee\s+1\s+Total\s+9,001/,
+  );
+  assert.equal(await payer.locator("#pay").getByLabel("Amount").isVisible(), false);
+  await checkNarrowLayout(payer, "review-narrow");
+  await confirmPayment(payer);
+  await waitForAttempt(payer, /9,000 to tw1.*too much.*Not paid. The balance does not cover/);
+  await payer.reload();
+  await unlockWallet(payer);
+  await waitForAttempt(payer, /9,000 to tw1.*too much.*Not paid/);
+
+  await reviewPayment(payer, shopWallet.address, "1200", MARKUP_MEMO);
+  await payer.getByRole("button", { name: "Pay 1,201" }).dblclick();
+  await waitForAttempt(payer, /1,200 to tw1.*Completed/);
+  await waitForBalance(shop, "1,200");
+  assert.equal(await shop.locator("#history .memo").first().textContent(), MARKUP_MEMO);
+  assert.equal(await shop.locator("#history img, #history .memo b").count(), 0);
+  assert.equal(await payer.locator("#attempts li").count(), 2);
+});
+
+test("offline, the balance shows its age, and a payment applies once after a reload", async () => {
+  await payer.context().setOffline(true);
+  await submitPayment(payer, shopWallet.address, "300", "sent offline");
+  await waitForAttempt(payer, /300 to tw1.*sent offline.*In progress/);
+  await payer.locator("#connection").getByText("You are offline.").waitFor();
+  await payer.locator("#balance-age").getByText("may be out of date").waitFor();
+  await saveScreenshot(payer, "wallet-offline");
+  await payer.goto("about:blank");
+  await payer.context().setOffline(false);
+  await payer.goto(`${chainUrl}/#wallet`);
+  await unlockWallet(payer);
+  await waitForAttempt(payer, /300 to tw1.*Completed/);
+  await waitForBalance(payer, "3,498");
+  await waitForBalance(shop, "1,500");
+});
+
+test("an earlier payment has a date, an id, a receipt and a row in the export", async () => {
+  for (const page of [payer, shop]) {
+    const history = page.locator("#history");
+    await history.getByLabel("Memo, amount").fill("ONERROR");
+    await history.getByLabel("First day").fill("2020-01-01");
+    await clickButton(history, "Search");
+    await history.getByText("Entries found: 1").waitFor();
+    await history.locator("summary").click();
+    assert.match(await history.locator("li").innerText(), /\d+ \w+ 20\d\d.*Id\s+[0-9a-f-]{36}/s);
+    const receiptFile = await saveDownload(history, "Download receipt", directory);
+    await runTarnwell("receipt", "verify", "--network", cluster.networkFile, receiptFile);
+    const statement = readFileSync(
+      await saveDownload(history, "Export results as CSV", directory),
+      "utf8",
+    );
+    assert.match(statement, /^sequence,[^\n]*\n[^\n]*,1200,[^\n]*,"'=<img[^\n]*\n$/);
+    await history.getByLabel("Last day").fill("2020-01-02");
+    await clickButton(history, "Search");
+    await history.getByText("Entries found: 0").waitFor();
+    await clickButton(history, "Show the newest");
+  }
+});
+
+test("a request is paid once and refunded once, and the explorer checks its receipt", async () => {
+  const requests = shop.locator("#requests");
+  await requests.getByLabel("Amount").fill("250");
+  await requests.getByLabel("Reference").fill("order 17");
+  await clickButton(requests, "Create request");
+  const uri = await requests.locator("code").innerText();
+  await clickButton(requests, "Copy request");
+  await requests.getByText("Copied.").waitFor();
+  await checkNarrowLayout(shop, "wallet-narrow");
+  for (const expectedText of [
+    /250 to tw1.*order 17Completed/,
+    /sent earlier, and was not sent again/,
+  ]) {
+    await payer.locator("#pay").getByLabel("Recipient").fill(uri);
+    await clickButton(payer, "Review payment");
+    await confirmPayment(payer);
+    await waitForAttempt(payer, expectedText);
+  }
+  await requests.getByText("Paid", { exact: true }).waitFor();
+  await waitForBalance(payer, "3,247");
+  await saveScreenshot(payer, "wallet");
+  const receipt = readFileSync(await saveDownload(requests, "Download receipt", directory), "utf8");
+
+  const credit = shop.locator("#history li", { hasText: /Received from.*order 17/ });
+  await credit.locator("summary").click();
+  for (const expectedText of [/250 to tw1.*Completed/, /sent earlier, and was not sent again/]) {
+    await clickButton(credit, "Refund");
+    await confirmPayment(credit);
+    await waitForAttempt(shop, expectedText);
+  }
+  await waitForBalance(payer, "3,497");
+
+  const explorer = await openPage(browser, chainUrl, errors);
+  const lookup = explorer.locator("#lookup");
+  for (const [text, expectedText] of [
+    [receipt, /receipt is valid.*250.*order 17/],
+    [receipt.replaceAll('"amount":"250"', '"amount":"2500"'), /not valid/],
+    [receipt.slice(0, -9), /not a complete receipt/],
+  ] as const) {
+    await lookup.getByLabel("Ledger number").fill(text);
+    await clickButton(lookup, "Look up");
+    await lookup.filter({ hasText: expectedText }).waitFor();
+  }
+  await lookup.getByLabel("Ledger number").fill(shopWallet.address);
+  await clickButton(lookup, "Look up");
+  await explorer.waitForURL(/#explorer\?ledger=2$/);
+  await explorer.close();
+});
+
+test("a batch file names its bad line, and a repeated batch pays nothing", async () => {
+  const batch = payer.locator("#batch");
+  const reviewFile = async (rows: string) => {
+    await batch
+      .getByLabel("CSV file")
+      .setInputFiles(writeFile("batch.csv", `address,amount,memo\n${rows}`));
+    await batch.getByLabel("Batch name").fill("Payroll January");
+    await clickButton(batch, "Review batch");
+  };
+  const rows = `${shopWallet.address},10,first\n${shopWallet.address},20,second\n`;
+  await reviewFile(`${rows}${shopWallet.address},1,250\n`);
+  await batch.getByText("Line 4: The amount may contain a comma").waitFor();
+  for (const expectedText of ["2 paid now", "2 paid earlier"]) {
+    await reviewFile(rows);
+    await confirmPayment(batch);
+    await batch.getByText(expectedText).waitFor();
+  }
+  await waitForBalance(payer, "3,465");
+});
+
+test("a payment needs no mouse", async () => {
+  await payer.locator("#pay").getByLabel("Recipient").focus();
+  for (const text of [shopWallet.address, "4", "by keyboard"]) {
+    await payer.keyboard.type(text);
+    await payer.keyboard.press("Tab");
+  }
+  await payer.keyboard.press("Enter");
+  await payer.locator(".review:focus").waitFor();
+  await payer.keyboard.press("Tab");
+  await payer.keyboard.press("Enter");
+  await waitForAttempt(payer, /by keyboardCompleted/);
+});
+
+test("a view key shows the wallet until the wallet key is replaced, and a recovery key restores it", async () => {
+  const createKeyFile = async (role: string, panelId: string) => {
+    const panel = payer.locator(panelId);
+    await panel.locator("summary").click();
+    await fillNewPassphrase(panel);
+    const file = await saveDownload(panel, `Create and download ${role} key`, directory);
+    await panel.locator("summary", { hasText: /key set|1 active/ }).waitFor();
+    return file;
+  };
+  const recoveryFile = await createKeyFile("recovery", "#recovery-key");
+  const viewFile = await createKeyFile("view", "#view-keys");
+  await saveScreenshot(payer, "wallet-keys");
+  const viewer = await openWalletPage();
+  await chooseKeyFile(viewer, viewFile);
+  await viewer.getByLabel("The file's passphrase").fill(PASSPHRASE);
+  await clickButton(viewer, "Import wallet");
+  await waitForBalance(viewer, "3,460");
+  assert.equal(await viewer.locator("#pay").count(), 0);
+
+  const replacePanel = payer.locator("#replace-key");
+  await replacePanel.locator("summary").click();
+  await replacePanel.getByLabel("Passphrase").fill(PASSPHRASE);
+  const newKey = await readKeyFile(
+    await saveDownload(replacePanel, "Replace key", directory),
+    PASSPHRASE,
+  );
+  assert.equal(newKey.ledger, 1);
+  await viewer.getByText("This key no longer has access").waitFor();
+  await viewer.close();
+  await payer.locator("#view-keys summary", { hasText: "0 active" }).waitFor();
+
+  const recovering = await openWalletPage();
+  await chooseKeyFile(recovering, recoveryFile);
+  await recovering.getByLabel("The file's passphrase").fill(PASSPHRASE);
+  await fillNewPassphrase(recovering.locator("#import"));
+  await clickButton(recovering, "Recover wallet");
+  await waitForBalance(recovering, "3,460");
+  assert.equal(await recovering.locator("#address").innerText(), payerAddress);
+  await payer.getByText("This key no longer has access").waitFor();
+  await payer.close();
+  payer = recovering;
+});
+
+test("a key that one tab has removed cannot pay in another", async () => {
+  const [secondTab, thirdTab] = [
+    await openTab(payer.context(), payer.url(), errors),
+    await openTab(payer.context(), "about:blank", errors),
+  ];
+  // This tab misses the storage event, as a frozen one would.
+  await thirdTab.addInitScript(
+    'addEventListener("storage", (event) => event.stopImmediatePropagation())',
+  );
+  await thirdTab.goto(payer.url());
+  await unlockWallet(secondTab);
+  await unlockWallet(thirdTab);
+  await reviewPayment(thirdTab, shopWallet.address, "7");
+  await thirdTab.route("**/v1/overview", () => {});
+  const balance = await shopWallet.getBalance();
+  payer.once("dialog", (dialog) => dialog.accept());
+  await clickButton(payer, "Remove key");
+  await secondTab.getByText("Create a wallet").waitFor();
+  await confirmPayment(thirdTab);
+  await thirdTab.getByText(/removed in another tab|Create a wallet/).waitFor();
+  assert.equal(await shopWallet.getBalance(), balance);
+  assert.deepEqual(errors, []);
+});
