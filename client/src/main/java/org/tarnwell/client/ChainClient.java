@@ -3,6 +3,8 @@ package org.tarnwell.client;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -16,8 +18,8 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.chain.AccountOrder;
-import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -26,7 +28,6 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Json;
-import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.VerificationException;
 
 /**
@@ -37,6 +38,7 @@ public final class ChainClient {
   private final NetworkDescriptor network;
   private final Transport transport;
   private final WireFormat format;
+  private final int expiryBlocks;
   private final Verifier verifier;
   private final Scheduler scheduler;
   private final Timing timing;
@@ -54,6 +56,7 @@ public final class ChainClient {
     this.network = network;
     this.transport = transport;
     this.format = options.format();
+    this.expiryBlocks = options.expiryBlocks();
     this.routeFiles =
         options.routeDirectory() == null ? null : new RouteFiles(options.routeDirectory());
     this.verifier = verifier;
@@ -93,6 +96,22 @@ public final class ChainClient {
     return getFact("/v1/accounts/" + key, ChainFact.Account.class, fact -> fact.key().equals(key));
   }
 
+  public CompletableFuture<ChainFact.OrderStatus> getOrderStatus(PublicKey account, UUID id) {
+    return getFact(
+        "/v1/accounts/" + account + "/orders/" + id,
+        ChainFact.OrderStatus.class,
+        fact -> fact.account().equals(account) && fact.id().equals(id));
+  }
+
+  /** Returns every ledger's summary, which is NOT verified. */
+  CompletableFuture<List<LedgerSummary>> listLedgers() {
+    return sendRequest(
+        "/v1/overview",
+        WireFormat.JSON,
+        null,
+        body -> LedgerSummary.parseOverview(body.decodeAll(Object.class)));
+  }
+
   public CompletableFuture<ChainFact.Payout> getPayout(int ledger, Hash entryHash) {
     return getFact(
         "/v1/ledgers/" + ledger + "/payouts/" + entryHash,
@@ -109,6 +128,7 @@ public final class ChainClient {
     String path = "/v1/blocks?from=" + fromHeight + (waitForBlock ? "&wait=true" : "");
     return sendRequest(
         path,
+        format,
         null,
         body -> {
           BlockPage page = body.decodeAll(BlockPage.class);
@@ -125,54 +145,83 @@ public final class ChainClient {
   /** Completes when the chain has queued transaction, which does not prove that it will apply. */
   public CompletableFuture<Transaction> submitTransaction(Transaction transaction) {
     return sendRequest(
-        "/v1/transactions", format.encodeValue(Transaction.class, transaction), _ -> transaction);
+        "/v1/transactions",
+        format,
+        format.encodeValue(Transaction.class, transaction),
+        _ -> transaction);
+  }
+
+  /** As {@link #sendOrder(UUID, Signer, AccountOrder.Instruction, Duration)}, under a new id. */
+  public CompletableFuture<Long> sendOrder(
+      Signer account, AccountOrder.Instruction instruction, Duration timeout) {
+    return sendOrder(RequestIds.createId(), account, instruction, timeout);
   }
 
   /**
-   * Signs an order with the account's next nonce, submits it until a block contains it, and returns
-   * that block's height. After a TIMEOUT the order may still apply; the message names its nonce.
+   * Applies instruction once per account and id, and returns the height of its block. After a
+   * TIMEOUT the order may still apply: repeat it with the same id. Fails with CONFLICT if the id
+   * was used for another instruction.
    */
   public CompletableFuture<Long> sendOrder(
-      Signer account, AccountOrder.Instruction instruction, Duration timeout) {
+      UUID id, Signer account, AccountOrder.Instruction instruction, Duration timeout) {
     long deadlineNs = Timing.computeDeadlineNs(timeout);
-    return scheduler.runBlocking(() -> applyOrder(account, instruction, deadlineNs));
+    return scheduler.runBlocking(
+        () -> {
+          try {
+            return applyOrder(id, account, instruction, deadlineNs);
+          } catch (ClientException exception) {
+            throw exception.getCode() == ProblemCode.TIMEOUT
+                ? new ClientException(
+                    ProblemCode.TIMEOUT,
+                    "the order may still apply; repeat it only with id="
+                        + id
+                        + " ("
+                        + exception.getMessage()
+                        + ")")
+                : exception;
+          }
+        });
   }
 
-  long applyOrder(Signer signer, AccountOrder.Instruction instruction, long deadlineNs)
+  long applyOrder(UUID id, Signer signer, AccountOrder.Instruction instruction, long deadlineNs)
       throws InterruptedException {
-    ChainFact.Account account = retryQuery(() -> getAccount(signer.getPublicKey()), deadlineNs);
-    AccountOrder order = new AccountOrder(account.key(), account.nonce(), instruction);
-    Transaction transaction = new Transaction.Order(order, signer.signRecord(order));
-    try {
-      return waitForOrder(order, transaction, account.chainHeight() + 1, deadlineNs);
-    } catch (ClientException exception) {
-      if (exception.getCode() != ProblemCode.TIMEOUT) {
-        throw exception;
-      }
-      throw new ClientException(
-          ProblemCode.TIMEOUT,
-          "order with nonce=%d of account=%s may still apply; check the account's nonce before repeating it (%s)"
-              .formatted(order.nonce(), order.account(), exception.getMessage()));
-    }
-  }
-
-  /** Submits a verified WITHDRAWAL proof until the chain states that it is paid. */
-  void collectPayout(ResultProof withdrawal, long deadlineNs) throws InterruptedException {
-    int ledger = withdrawal.header().getHeader().ledger();
-    Hash entryHash = withdrawal.result().computeHash();
+    OrderRequest order = null;
     ClientException refusal = null;
+    boolean wasQueued = false;
     long submittedAtHeight = -1;
     while (true) {
-      ChainFact.Payout payout = retryQuery(() -> getPayout(ledger, entryHash), deadlineNs);
-      if (payout.paid()) {
-        return;
+      ChainFact.OrderStatus status =
+          retryQuery(() -> getOrderStatus(signer.getPublicKey(), id), deadlineNs);
+      if (status.appliedAt() > 0) {
+        if (!instruction.equals(status.instruction())) {
+          throw new ClientException(
+              ProblemCode.CONFLICT,
+              "id=" + id + " was already used for a different order; choose a new id");
+        }
+        return status.appliedAt();
       }
-      if (payout.chainHeight() > submittedAtHeight) {
-        submittedAtHeight = payout.chainHeight();
-        refusal = offerTransaction(new Transaction.Withdrawal(withdrawal), deadlineNs);
+      if (refusal != null) {
+        throw wasQueued
+            ? new ClientException(
+                refusal.getCode(), refusal.getMessage() + "; repeat the order only with id=" + id)
+            : refusal;
       }
-      sleepBeforeRetry(
-          deadlineNs, refusal == null ? "the payout is pending" : "" + refusal.getMessage());
+      if (status.chainHeight() > submittedAtHeight) {
+        // A restart of the chain loses its mempool.
+        wasQueued = submittedAtHeight >= 0;
+        submittedAtHeight = status.chainHeight();
+        if (order == null || order.expiry() <= submittedAtHeight) {
+          order =
+              new OrderRequest(
+                  signer.getPublicKey(), id, submittedAtHeight + expiryBlocks, instruction);
+        }
+        refusal =
+            offerTransaction(
+                new Transaction.SubmitOrder(order, signer.signRecord(order)), deadlineNs);
+      }
+      if (refusal == null) {
+        sleepBeforeRetry(deadlineNs, "it is in no block up to height=" + status.chainHeight());
+      }
     }
   }
 
@@ -203,58 +252,8 @@ public final class ChainClient {
     }
   }
 
-  /**
-   * Reads blocks, because the account's nonce does not say which of two concurrent orders consumed
-   * it.
-   */
-  private long waitForOrder(
-      AccountOrder order, Transaction transaction, long firstHeight, long deadlineNs)
-      throws InterruptedException {
-    long nextHeight = firstHeight;
-    long submittedAtHeight = -1;
-    while (true) {
-      ClientException refusal = null;
-      if (submittedAtHeight < nextHeight) {
-        // A restart of the chain loses its mempool.
-        submittedAtHeight = nextHeight;
-        refusal = offerTransaction(transaction, deadlineNs);
-      }
-      BlockPage page;
-      do {
-        long fromHeight = nextHeight;
-        page = retryQuery(() -> getBlocks(fromHeight, false), deadlineNs);
-        for (SignedBlock signed : page.blocks()) {
-          if (containsOrder(signed.block(), order)) {
-            return signed.block().height();
-          }
-          nextHeight++;
-        }
-      } while (!page.blocks().isEmpty() && nextHeight <= page.tipHeight());
-      if (refusal != null) {
-        throw refusal;
-      }
-      sleepBeforeRetry(deadlineNs, "it is in no block below height=" + nextHeight);
-    }
-  }
-
-  private static boolean containsOrder(Block block, AccountOrder order) {
-    for (Transaction transaction : block.transactions()) {
-      if (transaction instanceof Transaction.Order(AccountOrder included, _)
-          && included.account().equals(order.account())
-          && included.nonce() == order.nonce()) {
-        if (!included.equals(order)) {
-          throw new ClientException(
-              ProblemCode.CONFLICT,
-              "another order consumed nonce=" + order.nonce() + " of account=" + order.account());
-        }
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns null once transaction is queued, or the chain's refusal. */
-  private @Nullable ClientException offerTransaction(Transaction transaction, long deadlineNs)
+  @Nullable ClientException offerTransaction(Transaction transaction, long deadlineNs)
       throws InterruptedException {
     try {
       retryQuery(() -> submitTransaction(transaction), deadlineNs);
@@ -264,7 +263,7 @@ public final class ChainClient {
     }
   }
 
-  private void sleepBeforeRetry(long deadlineNs, String state) throws InterruptedException {
+  void sleepBeforeRetry(long deadlineNs, String state) throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(
         Math.min(timing.getPollIntervalNs(), deadlineNs - System.nanoTime()));
     if (System.nanoTime() - deadlineNs >= 0) {
@@ -276,6 +275,7 @@ public final class ChainClient {
       String path, Class<T> type, Predicate<T> isRequested) {
     return sendRequest(
         path,
+        format,
         null,
         body -> {
           SignedFact signed = body.decodeAll(SignedFact.class);
@@ -300,7 +300,10 @@ public final class ChainClient {
   }
 
   private <T> CompletableFuture<T> sendRequest(
-      String path, byte @Nullable [] requestBody, Function<ResponseBuffer, T> parser) {
+      String path,
+      WireFormat format,
+      byte @Nullable [] requestBody,
+      Function<ResponseBuffer, T> parser) {
     CompletableFuture<T> future = scheduler.createFuture();
     URI uri = NodeBatcher.resolveUri(network.chainUrl(), path);
     transport.sendExchange(

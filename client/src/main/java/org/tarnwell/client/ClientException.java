@@ -11,6 +11,12 @@ public class ClientException extends RuntimeException {
     this.code = code;
   }
 
+  /** Returns whether failure, as a future reports it, is a ClientException with code. */
+  static boolean hasCode(Throwable failure, ProblemCode code) {
+    return Scheduler.unwrapFailure(failure) instanceof ClientException exception
+        && exception.code == code;
+  }
+
   public ProblemCode getCode() {
     return code;
   }

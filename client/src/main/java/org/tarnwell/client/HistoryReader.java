@@ -1,8 +1,11 @@
 package org.tarnwell.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -11,14 +14,12 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
-import org.tarnwell.protocol.verification.VerificationException;
 
 /** Verified reads of wallets. Methods that do not return a future block a virtual thread. */
 final class HistoryReader {
-  private static final int FIRST_SCAN_PAGE_ENTRIES = 64;
+  private static final int LATEST_PAGE_ENTRIES = 64;
 
   private final LedgerCaller caller;
   private final ProofVerifier proofs;
@@ -39,28 +40,6 @@ final class HistoryReader {
     return startRead(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
   }
 
-  /**
-   * Returns the newest entries as of any header with chainHeight > expiry. The read is cached, so
-   * members answer it even while a censor keeps their escalation slots full.
-   */
-  CompletableFuture<WalletView> readAfterExpiry(WalletReader wallet, long expiry, long deadlineNs) {
-    Call.Read read =
-        new Call.Read(wallet.address().key(), null, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES);
-    return startRead(
-        wallet,
-        read,
-        deadlineNs,
-        answer -> {
-          WalletView view = verifyRead(wallet, read, answer);
-          if (view.header().chainHeight() <= expiry) {
-            throw new ClientException(
-                ProblemCode.UNAVAILABLE,
-                "chainHeight=" + view.header().chainHeight() + " is not past expiry=" + expiry);
-          }
-          return view;
-        });
-  }
-
   private CompletableFuture<WalletView> startRead(
       WalletReader wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler) {
     return caller.startCall(
@@ -76,39 +55,145 @@ final class HistoryReader {
 
   WalletView readLatest(WalletReader wallet, long deadlineNs) throws InterruptedException {
     return Scheduler.awaitResult(
-        readPage(wallet, true, Call.Read.LATEST, FIRST_SCAN_PAGE_ENTRIES, deadlineNs));
+        readPage(wallet, true, Call.Read.LATEST, LATEST_PAGE_ENTRIES, deadlineNs));
   }
 
-  /** Returns whether the whole history as of latest has an entry for the wallet's request id. */
-  boolean containsRequest(WalletReader wallet, UUID id, WalletView latest, long deadlineNs)
+  /**
+   * Returns the first entry of latest's history that has at least timeMillis and matches, or null.
+   */
+  Result.@Nullable WalletEntry findEarliest(
+      WalletReader wallet,
+      WalletView latest,
+      long timeMillis,
+      long deadlineNs,
+      Predicate<Result.WalletEntry> matcher)
       throws InterruptedException {
-    List<Result.WalletEntry> entries = latest.entries();
-    while (entries.stream()
-        .noneMatch(entry -> OutcomeChecks.isOutcomeOf(wallet.address(), id, entry))) {
-      if (entries.isEmpty() || entries.getFirst().sequence() == 1) {
-        return false;
+    long cursor = findCursor(wallet, latest, deadlineNs, entry -> entry.timeMillis() >= timeMillis);
+    while (cursor < latest.state().sequence()) {
+      List<Result.WalletEntry> entries =
+          readEntries(wallet, latest, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlineNs);
+      for (Result.WalletEntry entry : entries) {
+        if (entry.timeMillis() >= timeMillis && matcher.test(entry)) {
+          return entry;
+        }
       }
-      Result.WalletEntry oldest = entries.getFirst();
-      int limit = (int) Math.min(Limits.MAX_HISTORY_PAGE_ENTRIES, oldest.sequence() - 1);
-      Call.Read read =
-          new Call.Read(wallet.address().key(), null, oldest.sequence() - 1 - limit, limit);
-      entries =
-          Scheduler.awaitResult(
-              caller.startCall(
-                  wallet.address().ledger(),
-                  read,
-                  wallet.credentials(),
-                  deadlineNs,
-                  answer -> {
-                    // A cached page may be valid but older than latest; the link proves that none
-                    // is skipped.
-                    List<Result.WalletEntry> page = verifyRead(wallet, read, answer).entries();
-                    VerificationException.requireEqual("entry count", limit, page.size());
-                    PageChecks.verifySuccessor(page.getLast(), oldest);
-                    return page;
-                  }));
+      cursor += entries.size();
     }
-    return true;
+    return null;
+  }
+
+  /**
+   * Implements {@link Wallet#readHistory}. Each page gets a new deadline, since consumer may block.
+   */
+  long readRange(
+      WalletReader wallet,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      LongSupplier deadlinesNs,
+      Consumer<Result.WalletEntry> consumer)
+      throws InterruptedException {
+    Predicate<Result.WalletEntry> isAfterStart =
+        entry ->
+            from == null
+                || (entry.timeMillis() > 0
+                    && !Instant.ofEpochMilli(entry.timeMillis()).isBefore(from));
+    WalletView latest = readLatest(wallet, deadlinesNs.getAsLong());
+    long cursor =
+        from == null ? 0 : findCursor(wallet, latest, deadlinesNs.getAsLong(), isAfterStart);
+    long entryCount = 0;
+    while (cursor < latest.state().sequence()) {
+      for (Result.WalletEntry entry :
+          readEntries(
+              wallet, latest, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlinesNs.getAsLong())) {
+        if (to != null && !Instant.ofEpochMilli(entry.timeMillis()).isBefore(to)) {
+          return entryCount;
+        }
+        if (isAfterStart.test(entry)) {
+          consumer.accept(entry);
+          entryCount++;
+        }
+        cursor++;
+      }
+    }
+    return entryCount;
+  }
+
+  /**
+   * Returns a cursor shortly before the first entry that isReached, by binary search of the history
+   * as of latest. isReached must hold for every entry after such a one.
+   */
+  long findCursor(
+      WalletReader wallet,
+      WalletView latest,
+      long deadlineNs,
+      Predicate<Result.WalletEntry> isReached)
+      throws InterruptedException {
+    for (Result.WalletEntry entry : latest.entries().reversed()) {
+      if (!isReached.test(entry)) {
+        return entry.sequence();
+      }
+    }
+    long low = 0;
+    long high = latest.state().sequence() - latest.entries().size();
+    while (high - low > LATEST_PAGE_ENTRIES) {
+      long middle = (low + high) / 2;
+      if (isReached.test(readEntries(wallet, latest, middle - 1, 1, deadlineNs).getFirst())) {
+        high = middle;
+      } else {
+        low = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the next entries past after, up to limit and to the end of latest's history. */
+  private List<Result.WalletEntry> readEntries(
+      WalletReader wallet, WalletView latest, long after, int limit, long deadlineNs)
+      throws InterruptedException {
+    int count = (int) Math.min(limit, latest.state().sequence() - after);
+    long offset = after - (latest.state().sequence() - latest.entries().size());
+    if (offset >= 0) {
+      return latest.entries().subList((int) offset, (int) offset + count);
+    }
+    Call.Read read = new Call.Read(wallet.address().key(), null, after, count);
+    return Scheduler.awaitResult(
+            startRead(
+                wallet,
+                read,
+                deadlineNs,
+                answer -> {
+                  WalletView page = verifyRead(wallet, read, answer);
+                  if (page.entries().size() < count) {
+                    throw new ClientException(
+                        ProblemCode.UNAVAILABLE,
+                        "the cached page ends before sequence=" + (after + count));
+                  }
+                  return page;
+                }))
+        .entries();
+  }
+
+  /** Implements {@link NetworkClient#followHistory}. */
+  CompletableFuture<?> followHistory(
+      WalletReader wallet, long after, Consumer<Result.WalletEntry> consumer) {
+    if (after < 0) {
+      throw new IllegalArgumentException("after=" + after + " must not be negative");
+    }
+    return caller
+        .getScheduler()
+        .runBlocking(
+            () ->
+                followUntil(
+                    wallet,
+                    after,
+                    Timing.computeEndlessDeadlineNs(),
+                    entry -> {
+                      if (Thread.currentThread().isInterrupted()) {
+                        return true;
+                      }
+                      consumer.accept(entry);
+                      return false;
+                    }));
   }
 
   /**
@@ -142,18 +227,21 @@ final class HistoryReader {
       throws InterruptedException {
     Call.Watch watch = new Call.Watch(wallet.address().key(), after);
     long watchDeadlineNs = Math.min(deadlineNs, System.nanoTime() + caller.getTiming().blockNs());
+    AnswerHandler<WalletView> handler =
+        answer -> {
+          Answer.WalletPage page = AnswerHandler.requireType(Answer.WalletPage.class, answer);
+          PageChecks.verifyWatch(proofs, wallet.address().ledger(), watch, page);
+          return createView(page, after, false);
+        };
     try {
+      // The read that follows checks the claim of a revoked key with the members.
       return Scheduler.awaitResult(
           caller.startCall(
               wallet.address().ledger(),
               watch,
               wallet.credentials(),
               watchDeadlineNs,
-              answer -> {
-                Answer.WalletPage page = AnswerHandler.requireType(Answer.WalletPage.class, answer);
-                PageChecks.verifyWatch(proofs, wallet.address().ledger(), watch, page);
-                return createView(page, after, false);
-              }));
+              handler.withDisposition(AnswerHandler.Disposition.FAIL, ProblemCode.UNAUTHORIZED)));
     } catch (ClientException exception) {
       return null;
     }

@@ -8,9 +8,8 @@ import org.tarnwell.client.LedgerRoute.Node;
 import org.tarnwell.client.SubmissionWindow.Feedback;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
-import org.tarnwell.protocol.api.Credential;
-import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.UnknownEpochException;
 import org.tarnwell.protocol.verification.VerificationException;
 
@@ -24,8 +23,6 @@ import org.tarnwell.protocol.verification.VerificationException;
 final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   /** Bounds the attempts that a cycle of redirects or failures causes between two pauses. */
   private static final int MAX_IMMEDIATE_RETRIES = 4;
-
-  private static final int MAX_DETAIL_LENGTH = 300;
 
   private final LedgerCaller caller;
   private final LedgerDirectory directory;
@@ -164,7 +161,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     LedgerRoute route = directory.findRoute();
     if (route == null) {
       setTimer(deadlineNs);
-      directory.refreshRoute().whenComplete((_, failure) -> onFirstRoute(failure));
+      directory.getRoute().whenComplete((_, failure) -> onFirstRoute(failure));
       return;
     }
     for (Target target : selectTargets(route, nowNs)) {
@@ -174,14 +171,10 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   private void sendAttempt(LedgerRoute route, Target target) {
     long sendNs = System.nanoTime();
-    Credential credential =
-        credentials.findCredential(
-            target.node.id(),
-            Math.max(caller.getClock().getVerifiedHeight(), route.fact().chainHeight()));
     caller.sendAttempt(
         target.node.url(),
         new NodeBatcher.Attempt(
-            new LedgerCall(directory.getLedger(), target.isEscalation, call, credential),
+            caller.createCall(route, target.node, target.isEscalation, call, credentials),
             result,
             answer -> onAnswer(target, sendNs, answer, true)));
   }
@@ -293,22 +286,52 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
         leaders.recordProgress(target.node, Math.min(System.nanoTime() - sendNs, timing.blockNs()));
         releasePermit(Feedback.ANSWERED);
       }
-      result.complete(value);
-    } catch (VerificationException exception) {
+      CompletableFuture<?> confirmation = caller.confirmHeaders(listHeaders(answer));
+      if (confirmation == null) {
+        result.complete(value);
+        return;
+      }
+      confirmation.whenComplete(
+          (_, failure) -> {
+            if (failure == null) {
+              result.complete(value);
+            } else {
+              onUnusableAnswer(target, answer, Scheduler.unwrapFailure(failure));
+            }
+          });
+    } catch (RuntimeException exception) {
       if (exception instanceof UnknownEpochException unknown && mayResolveEpoch) {
         directory
             .resolveEpoch(unknown.getEpoch())
             .whenComplete((_, _) -> onAnswer(target, sendNs, answer, false));
-        return;
+      } else {
+        onUnusableAnswer(target, answer, exception);
       }
-      caller.getListener().onInvalidAnswer(target.node.url(), call, answer, exception);
-      recordFailure(
-          target, "invalid answer: " + exception.getMessage(), Retry.BACK_OFF_AND_ESCALATE);
-    } catch (ClientException exception) {
-      recordFailure(target, "" + exception.getMessage(), Retry.BACK_OFF);
-    } catch (RuntimeException exception) {
-      result.completeExceptionally(exception);
     }
+  }
+
+  private void onUnusableAnswer(Target target, Answer answer, Throwable failure) {
+    if (failure instanceof VerificationException invalid) {
+      caller.getListener().onInvalidAnswer(target.node.url(), call, answer, invalid);
+      recordFailure(target, "invalid answer: " + invalid.getMessage(), Retry.BACK_OFF_AND_ESCALATE);
+    } else if (failure instanceof ClientException) {
+      recordFailure(target, "" + failure.getMessage(), Retry.BACK_OFF);
+    } else {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  /** A local credit is under the header of its debit. */
+  private static List<HeaderProof> listHeaders(Answer answer) {
+    return switch (answer) {
+      case Answer.Outcome outcome -> List.of(outcome.proof().header());
+      case Answer.WalletPage page ->
+          page.anchor() == null
+              ? List.of(page.header())
+              : List.of(page.header(), page.anchor().header());
+      case Answer.Head head -> List.of(new HeaderProof(List.of(), head.certificate()));
+      default -> List.of();
+    };
   }
 
   /** A leader that has lost its quorum still answers the other calls. */
@@ -322,10 +345,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     AnswerHandler.Disposition disposition = handler.classifyProblem(problem);
     boolean needsConfirmation = disposition == AnswerHandler.Disposition.FAIL_IF_CONFIRMED;
     ProblemCode code = problem.code();
-    String description =
-        code
-            + " "
-            + problem.detail().substring(0, Math.min(problem.detail().length(), MAX_DETAIL_LENGTH));
+    String description = Texts.describeProblem(problem);
     if (disposition == AnswerHandler.Disposition.FAIL
         || (needsConfirmation && addConfirmation(target))) {
       result.completeExceptionally(

@@ -1,16 +1,25 @@
 package org.tarnwell.client;
 
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Address;
 
 /** Owns the directories, batchers and caches that all calls of one client share. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -23,6 +32,7 @@ final class LedgerCaller {
   private final ChainClock clock;
   private final NodeUrlPolicy urlPolicy;
   private final ProofVerifier proofs;
+  private final MemberPoller memberPoller;
   private final Map<Integer, LedgerDirectory> directories = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> clockRenewals = new ConcurrentHashMap<>();
   private final Map<String, NodeBatcher> directBatchers = new ConcurrentHashMap<>();
@@ -49,6 +59,7 @@ final class LedgerCaller {
     this.timing = timing;
     this.clock = clock;
     this.urlPolicy = urlPolicy;
+    this.memberPoller = new MemberPoller(this, verifier);
     this.proofs =
         new ProofVerifier((ledger, epoch) -> getDirectory(ledger).findEpoch(epoch), verifier);
   }
@@ -85,6 +96,55 @@ final class LedgerCaller {
       getHead(ledger, System.nanoTime() + timing.blockNs())
           .whenComplete((_, _) -> clockRenewals.remove(ledger));
     }
+  }
+
+  Answer.Outcome verifyOutcome(Address wallet, UUID id, Answer answer) {
+    Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
+    OutcomeChecks.verifyOutcome(proofs, wallet, id, outcome);
+    recordCertificate(outcome.proof().header().certificate());
+    return outcome;
+  }
+
+  /**
+   * Has the current members confirm each of headers that only former members signed. Returns null
+   * if there is none. The future fails with {@link VerificationException} for a refuted header, and
+   * with a retryable {@link ClientException} if the members do not decide.
+   */
+  @Nullable CompletableFuture<?> confirmHeaders(List<HeaderProof> headers) {
+    CompletableFuture<?> all = null;
+    for (HeaderProof header : headers) {
+      if (proofs.needsConfirmation(header, clock.getVerifiedHeight())) {
+        UpdateId update = header.getHeader().computeId();
+        CompletableFuture<?> confirmation =
+            memberPoller
+                .confirmCommit(update)
+                .thenAccept(
+                    isCommitted -> {
+                      if (!isCommitted) {
+                        throw new VerificationException(
+                            "the members of ledger=%d have committed another update at height=%d"
+                                .formatted(update.ledger(), update.height()));
+                      }
+                    });
+        all = all == null ? confirmation : CompletableFuture.allOf(all, confirmation);
+      }
+    }
+    return all;
+  }
+
+  /** Addresses call to node, with its credential. */
+  LedgerCall createCall(
+      LedgerRoute route,
+      LedgerRoute.Node node,
+      boolean escalate,
+      Call call,
+      CredentialSource credentials) {
+    long chainHeight = Math.max(clock.getVerifiedHeight(), route.fact().chainHeight());
+    return new LedgerCall(
+        route.fact().ledger().id(),
+        escalate,
+        call,
+        credentials.findCredential(node.id(), chainHeight));
   }
 
   /** Takes note of a verified certificate. */
@@ -124,6 +184,10 @@ final class LedgerCaller {
         ? directory
         : directories.computeIfAbsent(
             ledger, id -> new LedgerDirectory(id, chain, scheduler, timing));
+  }
+
+  MemberPoller getMemberPoller() {
+    return memberPoller;
   }
 
   ChainClient getChain() {

@@ -152,6 +152,16 @@ final class LedgerDirectory {
             });
   }
 
+  /** Returns the cached route, or else the result of the query in flight or of a new one. */
+  synchronized CompletableFuture<LedgerRoute> getRoute() {
+    // A query stores its route before it ends. The next one would wait a poll interval.
+    CompletableFuture<LedgerRoute> query = routeQuery;
+    LedgerRoute cached = route;
+    return cached != null
+        ? CompletableFuture.completedFuture(cached)
+        : query != null ? query : refreshRoute();
+  }
+
   CompletableFuture<LedgerRoute> refreshRoute() {
     CompletableFuture<LedgerRoute> query = routeQuery;
     if (query != null) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.JdkTransport;
@@ -28,6 +29,7 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.Result;
@@ -86,7 +88,7 @@ public final class NetworkClient implements AutoCloseable {
             new NodeUrlPolicy(network.chainUrl()));
     this.proofs = caller.getProofs();
     this.history = new HistoryReader(caller, proofs, clock);
-    this.requests = new RequestTracker(caller, history, proofs, verifier, clock, this::getReader);
+    this.requests = new RequestTracker(caller, history, verifier);
   }
 
   public static NetworkClient openNetwork(Path networkFile) throws IOException {
@@ -107,15 +109,35 @@ public final class NetworkClient implements AutoCloseable {
     return chain;
   }
 
-  /** Returns the wallet of a key file that names its ledger. Contacts nobody. */
+  /** Returns the wallet of an unencrypted key file that names its ledger. Contacts nobody. */
   public Wallet loadWallet(Path keyFile) throws IOException {
-    KeyFile key = KeyFiles.readKeyFile(keyFile);
-    Integer ledger = key.ledger();
-    if (ledger == null) {
+    return loadWallet(keyFile, KeyFiles.readKeyFile(keyFile));
+  }
+
+  /** As {@link #loadWallet(Path)}; calls passphrase if the file is encrypted. */
+  public Wallet loadWallet(Path keyFile, Supplier<char[]> passphrase) throws IOException {
+    return loadWallet(keyFile, KeyFiles.readKeyFile(keyFile, passphrase));
+  }
+
+  /**
+   * Returns the wallet of key, which was read from keyFile. Requests sent by id are kept beside it,
+   * in keyFile.pending, until they have an outcome, unless that directory cannot be written.
+   */
+  public Wallet loadWallet(Path keyFile, KeyFile key) {
+    Address address = key.getAddress();
+    if (address == null) {
       throw new IllegalArgumentException(
           keyFile + " names no ledger, so it is not a wallet's key file");
     }
-    return getWallet(ledger, key.createSigner(network.networkId()));
+    Path directory = keyFile.toAbsolutePath().resolveSibling(keyFile.getFileName() + ".pending");
+    boolean isWritable =
+        Files.isWritable(Files.exists(directory) ? directory : directory.resolveSibling("."));
+    return createWallet(
+        address,
+        key.createSigner(network.networkId()),
+        isWritable && key.role() == KeyFile.Role.SIGNING
+            ? new PendingRequests(directory, network.networkId(), address)
+            : null);
   }
 
   public Wallet getWallet(int ledger, byte[] seed) {
@@ -131,10 +153,14 @@ public final class NetworkClient implements AutoCloseable {
    * reads address with that key, until {@link #removeWallet}.
    */
   public Wallet getWallet(Address address, Signer signer) {
+    return createWallet(address, signer, null);
+  }
+
+  private Wallet createWallet(Address address, Signer signer, @Nullable PendingRequests pending) {
     requireNetwork(signer);
-    WalletReader reader = new WalletReader(address, new ReadKey(signer, address.ledger()));
+    WalletReader reader = new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
     readers.put(address, reader);
-    return new Wallet(this, reader, signer);
+    return new Wallet(this, reader, signer, pending);
   }
 
   /** Forgets the key that reads address. Its {@link Wallet} objects keep their own. */
@@ -154,6 +180,7 @@ public final class NetworkClient implements AutoCloseable {
     return reader != null
         ? reader
         : new WalletReader(
+            caller,
             address,
             viewKey == null ? CredentialSource.NONE : new ReadKey(viewKey, address.ledger()));
   }
@@ -163,6 +190,12 @@ public final class NetworkClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "signer has networkId=" + signer.getNetworkId() + "; expected " + network.networkId());
     }
+  }
+
+  /** Returns every ledger's fee, health and headroom in one query. They are NOT verified. */
+  public CompletableFuture<List<LedgerSummary>> listLedgers() {
+    long deadlineNs = computeDeadlineNs();
+    return scheduler.runBlocking(() -> chain.retryQuery(chain::listLedgers, deadlineNs));
   }
 
   /** Caches every ledger's route, so that no payment needs the chain. Returns the ledger count. */
@@ -191,8 +224,7 @@ public final class NetworkClient implements AutoCloseable {
       return CompletableFuture.completedFuture(route.fact());
     }
     long deadlineNs = computeDeadlineNs();
-    return scheduler.runBlocking(
-        () -> chain.retryQuery(directory::refreshRoute, deadlineNs).fact());
+    return scheduler.runBlocking(() -> chain.retryQuery(directory::getRoute, deadlineNs).fact());
   }
 
   /**
@@ -200,6 +232,10 @@ public final class NetworkClient implements AutoCloseable {
    * or the ledger.
    */
   public CompletableFuture<Long> chooseExpiry(int ledger) {
+    return chooseExpiry(ledger, computeDeadlineNs());
+  }
+
+  CompletableFuture<Long> chooseExpiry(int ledger, long deadlineNs) {
     if (clock.isFresh()) {
       return CompletableFuture.completedFuture(clock.estimateHeight() + options.expiryBlocks());
     }
@@ -209,7 +245,7 @@ public final class NetworkClient implements AutoCloseable {
             _ ->
                 clock.isFresh()
                     ? CompletableFuture.completedFuture(true)
-                    : getHead(ledger).thenApply(_ -> true))
+                    : caller.getHead(ledger, deadlineNs).thenApply(_ -> true))
         .thenApply(_ -> clock.getVerifiedHeight() + options.expiryBlocks());
   }
 
@@ -222,42 +258,54 @@ public final class NetworkClient implements AutoCloseable {
    * Repeating it is safe. Fails with {@link ConflictException} if the id had other content.
    */
   public CompletableFuture<RequestResult> sendRequest(SignedRequest request, Duration timeout) {
-    return requests.sendRequest(request, Timing.computeDeadlineNs(timeout));
+    return requests.sendRequest(
+        getReader(request.request().wallet()), request, false, Timing.computeDeadlineNs(timeout));
   }
 
   /**
    * As {@link #sendRequest}, for an id that may have been signed before with another expiry. The
-   * request leaves this process only if the verified history has no entry for the id.
+   * request leaves this process only if a majority of the members states that the id has no
+   * outcome.
    */
   public CompletableFuture<RequestResult> sendIfAbsent(SignedRequest request) {
-    return requests.sendIfAbsent(request, computeDeadlineNs());
+    return requests.sendIfAbsent(
+        getReader(request.request().wallet()), request, computeDeadlineNs());
   }
 
-  /** Returns the status of (wallet, id); UNKNOWN if the verified history has no entry for it. */
+  /**
+   * Returns the status of wallet's request with id, or else of a payment to it; UNKNOWN if neither
+   * exists.
+   */
   public CompletableFuture<RequestResult> getStatus(Address wallet, UUID id) {
-    return requests.getStatus(wallet, id, null, computeDeadlineNs());
+    return requests.getStatus(getReader(wallet), id, computeDeadlineNs());
   }
 
   /** As {@link #getStatus(Address, UUID)}, but can also prove an expiry or a conflict. */
   public CompletableFuture<RequestResult> getStatus(Request request) {
-    return requests.getStatus(request.wallet(), request.id(), request, computeDeadlineNs());
+    return requests.getStatus(getReader(request.wallet()), request, computeDeadlineNs());
   }
 
   /**
    * Asks for the saved result of (wallet, id) in one call. A result is verified; an empty answer is
-   * only the node's word. {@link #getStatus(Address, UUID)} proves absence, by reading the history.
+   * only the node's word. {@link #getStatus(Address, UUID)} proves absence, by asking the members.
    */
   public CompletableFuture<Optional<Result>> findOutcome(Address wallet, UUID id) {
-    return requests.findOutcome(wallet, id, computeDeadlineNs());
+    return requests
+        .askLeader(getReader(wallet), id, computeDeadlineNs())
+        .thenApply(outcome -> outcome.map(found -> found.proof().result()));
   }
 
   /** Reads linearizably. Fails with NOT_FOUND if the wallet is not open. */
   public CompletableFuture<WalletView> getBalance(Address wallet) {
-    return getHistory(wallet, Call.Read.LATEST, 0);
+    return readBalance(getReader(wallet));
+  }
+
+  CompletableFuture<WalletView> readBalance(WalletReader wallet) {
+    return history.readPage(wallet, true, Call.Read.LATEST, 0, computeDeadlineNs());
   }
 
   /**
-   * Reads the operator's newest saved state, which may be stale: see {@link WalletView#ageBlocks}.
+   * Reads the leader's newest saved state, which may be stale: see {@link WalletView#ageBlocks}.
    */
   public CompletableFuture<WalletView> getCachedBalance(Address wallet) {
     return history.readPage(getReader(wallet), false, Call.Read.LATEST, 0, computeDeadlineNs());
@@ -277,28 +325,13 @@ public final class NetworkClient implements AutoCloseable {
    */
   public CompletableFuture<?> followHistory(
       Address wallet, long after, Consumer<Result.WalletEntry> consumer) {
-    if (after < 0) {
-      throw new IllegalArgumentException("after=" + after + " must not be negative");
-    }
-    long deadlineNs = Timing.computeDeadlineNs(java.time.temporal.ChronoUnit.FOREVER.getDuration());
-    return scheduler.runBlocking(
-        () ->
-            history.followUntil(
-                getReader(wallet),
-                after,
-                deadlineNs,
-                entry -> {
-                  if (Thread.currentThread().isInterrupted()) {
-                    return true;
-                  }
-                  consumer.accept(entry);
-                  return false;
-                }));
+    return history.followHistory(getReader(wallet), after, consumer);
   }
 
   /**
    * Verifies a receipt against epochs read from the chain now. Fails with {@link
-   * VerificationException} if it is invalid, and with {@link ClientException} if the chain is down.
+   * VerificationException} if it is invalid, and with {@link ClientException} if the chain is down,
+   * or the members that must confirm an old receipt are.
    */
   public CompletableFuture<Receipt> verifyReceipt(Receipt receipt) {
     long deadlineNs = computeDeadlineNs();
@@ -317,6 +350,13 @@ public final class NetworkClient implements AutoCloseable {
             }
           }
           OutcomeChecks.verifyReceipt(proofs, receipt);
+          List<HeaderProof> headers = List.of(receipt.debit().header(), receipt.credit().header());
+          chain.retryQuery(
+              () ->
+                  Objects.requireNonNullElse(
+                          caller.confirmHeaders(headers), CompletableFuture.completedFuture(true))
+                      .thenApply(_ -> true),
+              deadlineNs);
           return receipt;
         });
   }
@@ -336,6 +376,7 @@ public final class NetworkClient implements AutoCloseable {
           case Call.Read read -> read.wallet();
           case Call.Watch watch -> watch.wallet();
           case Call.GetOutcome get -> get.wallet();
+          case Call.GetIncoming get -> get.wallet();
           default -> null;
         };
     CredentialSource credentials =
@@ -372,6 +413,18 @@ public final class NetworkClient implements AutoCloseable {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  ClientOptions getOptions() {
+    return options;
+  }
+
+  Timing getTiming() {
+    return caller.getTiming();
+  }
+
+  RequestTracker getRequestTracker() {
+    return requests;
   }
 
   HistoryReader getHistoryReader() {

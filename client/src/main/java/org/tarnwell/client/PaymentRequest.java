@@ -133,7 +133,7 @@ public record PaymentRequest(
     return setLastByte(id, attempt);
   }
 
-  private static UUID setLastByte(UUID id, int value) {
+  static UUID setLastByte(UUID id, int value) {
     return new UUID(id.getMostSignificantBits(), (id.getLeastSignificantBits() & ~0xffL) | value);
   }
 }

@@ -13,43 +13,61 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param outcome the result on the sender's ledger: its entry or a Rejection
  * @param decision the result on the recipient's ledger: the CREDIT entry or a Refusal
  * @param detail why the status is UNKNOWN or EXPIRED; otherwise empty
+ * @param incoming whether the wallet that asked received this payment, and did not send it
  */
 public record RequestResult(
     UUID id,
     Status status,
     @Nullable ResultProof outcome,
     @Nullable ResultProof decision,
-    String detail) {
+    String detail,
+    boolean incoming) {
   /** Every status but UNKNOWN is final. */
   public enum Status {
+    /** The request applied; a transfer is credited, and a withdrawal is paid. */
     COMPLETED,
     REJECTED,
     REFUNDED,
-    /** The request did not apply and never will, so the payment may be signed anew. */
+    /** The request did not apply and never will. To pay, use a new id. */
     EXPIRED,
-    /** The request may still apply. Send the same signed request again, or get its status. */
+    /** The request may still apply. Repeat it with the same id, or get its status. */
     UNKNOWN
+  }
+
+  /** Creates the result of the wallet's own request. */
+  public RequestResult(
+      UUID id,
+      Status status,
+      @Nullable ResultProof outcome,
+      @Nullable ResultProof decision,
+      String detail) {
+    this(id, status, outcome, decision, detail, false);
   }
 
   /** Returns the receipt of a completed transfer. */
   public @Nullable Receipt getReceipt() {
     return status == Status.COMPLETED && outcome != null && decision != null
-        ? new Receipt(Receipt.VERSION, outcome, decision)
+        ? new Receipt(Receipt.VERSION, outcome.redact(), decision.redact())
         : null;
   }
 
   /** Returns why the request was rejected or refunded. */
   public @Nullable Reason getReason() {
     if (outcome != null && outcome.result() instanceof Result.Rejection rejection) {
-      return rejection.reason();
+      return status == Status.EXPIRED ? null : rejection.reason();
     }
     return decision != null && decision.result() instanceof Result.Refusal refusal
         ? refusal.reason()
         : null;
   }
 
-  /** Returns the sender's history entry, if the request applied. */
-  public Result.@Nullable WalletEntry getEntry() {
-    return outcome != null && outcome.result() instanceof Result.WalletEntry entry ? entry : null;
+  /** Returns the sender's entry, if the request applied. */
+  public Result.@Nullable Posting getEntry() {
+    return outcome != null && outcome.result() instanceof Result.Posting entry ? entry : null;
+  }
+
+  /** Returns the recipient's entry of a completed transfer. */
+  public Result.@Nullable Posting getCredit() {
+    return decision != null && decision.result() instanceof Result.Posting entry ? entry : null;
   }
 }

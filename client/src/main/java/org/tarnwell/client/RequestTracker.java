@@ -1,12 +1,15 @@
 package org.tarnwell.client;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.AnswerHandler.Disposition;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
@@ -15,42 +18,39 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
-import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
-/** Drives requests to a final, verified status. */
+/** Drives signed requests to a final, verified status. A timeout gives the status UNKNOWN. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestTracker {
   private final LedgerCaller caller;
   private final HistoryReader history;
-  private final ProofVerifier proofs;
+  private final PayoutCollector payouts;
   private final Verifier verifier;
-  private final ChainClock clock;
   private final Scheduler scheduler;
-  private final Function<Address, WalletReader> readers;
 
-  RequestTracker(
-      LedgerCaller caller,
-      HistoryReader history,
-      ProofVerifier proofs,
-      Verifier verifier,
-      ChainClock clock,
-      Function<Address, WalletReader> readers) {
-    this.readers = readers;
+  RequestTracker(LedgerCaller caller, HistoryReader history, Verifier verifier) {
     this.caller = caller;
     this.history = history;
-    this.proofs = proofs;
+    this.payouts = new PayoutCollector(caller);
     this.verifier = verifier;
-    this.clock = clock;
     this.scheduler = caller.getScheduler();
   }
 
-  CompletableFuture<RequestResult> sendRequest(SignedRequest signed, long deadlineNs) {
+  /**
+   * Sends signed, whose id has no other signature.
+   *
+   * @param failsIfRationed whether RATIONED ends the request, whose id can then be given more work
+   */
+  CompletableFuture<RequestResult> sendRequest(
+      WalletReader wallet, SignedRequest signed, boolean failsIfRationed, long deadlineNs) {
     Request request = signed.request();
-    Submission submission = new Submission(signed, deadlineNs);
+    Submission submission = new Submission(wallet, signed, failsIfRationed, deadlineNs);
     CompletableFuture<Answer.Outcome> saved =
         caller.startCall(
             request.wallet().ledger(),
@@ -58,246 +58,338 @@ final class RequestTracker {
             CredentialSource.NONE,
             deadlineNs,
             submission);
-    submission.expiryProof.whenComplete((_, _) -> saved.cancel(false));
-    saved.whenComplete((_, _) -> submission.finished.complete(true));
-    return saved
-        .handle(
-            (outcome, failure) -> {
-              if (failure == null) {
-                requireSameContent(request, outcome);
-                return finishRequest(request.wallet(), request.id(), outcome, deadlineNs);
-              }
-              return submission.expiryProof.isDone()
-                  ? submission.expiryProof
-                  : CompletableFuture.completedFuture(createUnknown(request.id(), null, failure));
-            })
-        .thenCompose(Function.identity());
-  }
-
-  /** Looks up (wallet, id) without submitting. Only a known request can be proven expired. */
-  CompletableFuture<RequestResult> getStatus(
-      Address wallet, UUID id, @Nullable Request request, long deadlineNs) {
-    return lookUpRequest(
-        wallet,
-        id,
-        request,
-        deadlineNs,
-        latest -> CompletableFuture.completedFuture(createAbsent(id, request, latest)));
+    Scheduler.forwardResult(saved.thenApply(Optional::of), submission.outcome);
+    submission.outcome.whenComplete((_, _) -> Scheduler.abandonFuture(saved));
+    return submission
+        .outcome
+        .thenCompose(
+            outcome ->
+                outcome.isPresent()
+                    ? finishRequest(wallet, request, outcome.get(), deadlineNs)
+                    : CompletableFuture.completedFuture(createExpired(request)))
+        .exceptionally(failure -> createUnknown(request.id(), null, failure));
   }
 
   /**
-   * Sends signed only if the verified history lacks its id. Members forget an id some time after
-   * its expiry, so a dishonest operator could apply a later signature of the same id a second time.
+   * Sends signed only if its id has no outcome. A ledger remembers an id for MAX_EXPIRY_BLOCKS, so
+   * whatever is saved after the proven absence is still remembered when signed expires.
    */
-  CompletableFuture<RequestResult> sendIfAbsent(SignedRequest signed, long deadlineNs) {
+  CompletableFuture<RequestResult> sendIfAbsent(
+      WalletReader wallet, SignedRequest signed, long deadlineNs) {
     Request request = signed.request();
-    return lookUpRequest(
-            request.wallet(),
-            request.id(),
-            request,
-            deadlineNs,
-            _ -> sendRequest(signed, deadlineNs))
-        .exceptionallyCompose(
-            failure ->
-                Scheduler.unwrapFailure(failure) instanceof ClientException exception
-                        && exception.getCode() == ProblemCode.NOT_FOUND
-                    ? sendRequest(signed, deadlineNs) // A wallet that is not open has no history.
-                    : CompletableFuture.failedFuture(failure));
+    return wallet
+        .outcomes()
+        .findOutcome(request.id(), request.expiry() - Limits.MAX_EXPIRY_BLOCKS, deadlineNs)
+        .thenCompose(
+            outcome ->
+                outcome.isPresent()
+                    ? finishRequest(wallet, request, outcome.get(), deadlineNs)
+                    : sendRequest(wallet, signed, false, deadlineNs))
+        .exceptionally(failure -> createUnknown(request.id(), null, failure));
   }
 
-  CompletableFuture<Optional<Result>> findOutcome(Address wallet, UUID id, long deadlineNs) {
-    AnswerHandler<Optional<Result>> handler =
-        answer -> Optional.of(verifyOutcome(wallet, id, answer).proof().result());
-    return caller
-        .startCall(
-            wallet.ledger(),
-            new Call.GetOutcome(wallet.key(), id),
-            readers.apply(wallet).credentials(),
-            deadlineNs,
-            handler.withDisposition(AnswerHandler.Disposition.FAIL, ProblemCode.NOT_FOUND))
-        .exceptionallyCompose(
-            failure ->
-                Scheduler.unwrapFailure(failure) instanceof ClientException exception
-                        && exception.getCode() == ProblemCode.NOT_FOUND
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  private CompletableFuture<RequestResult> lookUpRequest(
-      Address wallet,
-      UUID id,
-      @Nullable Request request,
-      long deadlineNs,
-      Function<WalletView, CompletableFuture<RequestResult>> onAbsent) {
+  /** Looks up request without submitting it, and proves its expiry if that is past. */
+  CompletableFuture<RequestResult> getStatus(
+      WalletReader wallet, Request request, long deadlineNs) {
     return scheduler
         .runBlocking(
             () -> {
-              Call call = new Call.GetOutcome(wallet.key(), id);
-              AnswerHandler<Answer.Outcome> handler = answer -> verifyOutcome(wallet, id, answer);
-              Answer.Outcome outcome;
-              try {
+              Optional<Answer.Outcome> outcome =
+                  Scheduler.awaitResult(askLeader(wallet, request.id(), deadlineNs));
+              boolean isPastExpiry = false;
+              if (outcome.isEmpty()) {
+                long chainHeight =
+                    Scheduler.awaitResult(caller.getHead(wallet.address().ledger(), deadlineNs))
+                        .header()
+                        .chainHeight();
+                isPastExpiry =
+                    Math.max(chainHeight, caller.getClock().getVerifiedHeight() - 2)
+                        > request.expiry();
                 outcome =
                     Scheduler.awaitResult(
-                        caller.startCall(
-                            wallet.ledger(),
-                            call,
-                            readers.apply(wallet).credentials(),
-                            deadlineNs,
-                            handler.withDisposition(
-                                AnswerHandler.Disposition.FAIL, ProblemCode.NOT_FOUND)));
-              } catch (ClientException exception) {
-                if (exception.getCode() != ProblemCode.NOT_FOUND) {
-                  throw exception;
-                }
-                WalletView latest = history.readLatest(readers.apply(wallet), deadlineNs);
-                if (!history.containsRequest(readers.apply(wallet), id, latest, deadlineNs)) {
-                  return Scheduler.awaitResult(onAbsent.apply(latest));
-                }
-                outcome =
-                    Scheduler.awaitResult(
-                        caller.startCall(
-                            wallet.ledger(),
-                            call,
-                            readers.apply(wallet).credentials(),
-                            deadlineNs,
-                            handler));
+                        wallet
+                            .outcomes()
+                            .findOutcome(
+                                request.id(), isPastExpiry ? request.expiry() + 1 : 0, deadlineNs));
               }
-              if (request != null) {
-                requireSameContent(request, outcome);
+              if (outcome.isPresent()) {
+                return Scheduler.awaitResult(
+                    finishRequest(wallet, request, outcome.get(), deadlineNs));
               }
-              return Scheduler.awaitResult(finishRequest(wallet, id, outcome, deadlineNs));
+              return isPastExpiry ? createExpired(request) : createAbsent(request.id());
+            })
+        .exceptionally(failure -> createUnknown(request.id(), null, failure));
+  }
+
+  /** Looks up the wallet's own request with id, and failing that a payment to the wallet. */
+  CompletableFuture<RequestResult> getStatus(WalletReader wallet, UUID id, long deadlineNs) {
+    return scheduler
+        .runBlocking(
+            () -> {
+              Optional<Answer.Outcome> outcome =
+                  Scheduler.awaitResult(askLeader(wallet, id, deadlineNs));
+              if (outcome.isEmpty()) {
+                outcome = Scheduler.awaitResult(wallet.outcomes().findOutcome(id, 0, deadlineNs));
+              }
+              if (outcome.isPresent()) {
+                return Scheduler.awaitResult(finishOutcome(wallet, id, outcome.get(), deadlineNs));
+              }
+              Result.Posting credit = findCredit(wallet, id, deadlineNs);
+              return credit == null
+                  ? createAbsent(id)
+                  : Scheduler.awaitResult(proveCredit(wallet, credit, deadlineNs));
             })
         .exceptionally(failure -> createUnknown(id, null, failure));
   }
 
-  private CompletableFuture<RequestResult> finishRequest(
-      Address wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
+  /** Returns the verified outcome, or nothing on one node's word. */
+  CompletableFuture<Optional<Answer.Outcome>> askLeader(
+      WalletReader wallet, UUID id, long deadlineNs) {
+    Address address = wallet.address();
+    AnswerHandler<Answer.Outcome> handler = answer -> caller.verifyOutcome(address, id, answer);
+    return mapNotFound(
+        caller.startCall(
+            address.ledger(),
+            new Call.GetOutcome(address.key(), id),
+            wallet.credentials(),
+            deadlineNs,
+            handler
+                .withDisposition(Disposition.FAIL, ProblemCode.NOT_FOUND)
+                .withDisposition(Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAUTHORIZED)));
+  }
+
+  /** Returns the wallet's earliest CREDIT with id, or null if a majority of members knows none. */
+  Result.@Nullable Posting findCredit(WalletReader wallet, UUID id, long deadlineNs)
+      throws InterruptedException {
+    Call.GetIncoming call =
+        new Call.GetIncoming(wallet.address().key(), id, EntryType.CREDIT, null);
+    return Scheduler.awaitResult(
+            mapNotFound(
+                fetchIncoming(
+                    wallet, call, deadlineNs, ProblemCode.NOT_FOUND, ProblemCode.UNAUTHORIZED)))
+        .orElse(null);
+  }
+
+  /** Fetches the receipt of a verified CREDIT of wallet. */
+  CompletableFuture<RequestResult> proveCredit(
+      WalletReader wallet, Result.Posting credit, long deadlineNs) {
+    Address payer = Objects.requireNonNull(credit.counterparty());
+    Credential token = Credential.Payment.findCredential(wallet.address().ledger(), credit);
+    return caller
+        .startCall(
+            payer.ledger(),
+            new Call.GetOutcome(payer.key(), credit.id()),
+            (_, _) -> token,
+            deadlineNs,
+            answer -> {
+              Answer.Outcome outcome = caller.verifyOutcome(payer, credit.id(), answer);
+              if (!Objects.equals(
+                  token,
+                  Credential.Payment.findCredential(payer.ledger(), outcome.proof().result()))) {
+                throw new VerificationException("the debit does not match the credit");
+              }
+              return outcome;
+            })
+        .thenCompose(
+            debit ->
+                finishOutcome(
+                    new WalletReader(caller, payer, CredentialSource.NONE),
+                    credit.id(),
+                    debit,
+                    deadlineNs))
+        .exceptionally(failure -> createUnknown(credit.id(), null, failure))
+        .thenApply(
+            result ->
+                new RequestResult(
+                    result.id(),
+                    result.status(),
+                    result.outcome(),
+                    result.decision(),
+                    result.detail(),
+                    true));
+  }
+
+  /** As {@link #finishOutcome}; throws {@link ConflictException} if request has other content. */
+  CompletableFuture<RequestResult> finishRequest(
+      WalletReader wallet, Request request, Answer.Outcome outcome, long deadlineNs) {
+    requireSameContent(request, outcome.proof());
+    return finishOutcome(wallet, request.id(), outcome, deadlineNs);
+  }
+
+  /** Follows a verified outcome to its credit, refund or payout. */
+  CompletableFuture<RequestResult> finishOutcome(
+      WalletReader wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
     ResultProof proof = outcome.proof();
-    if (!(proof.result() instanceof Result.WalletEntry entry)) {
+    if (!(proof.result() instanceof Result.Posting entry)) {
       return CompletableFuture.completedFuture(
-          new RequestResult(id, Status.REJECTED, proof, null, ""));
+          proof.result() instanceof Result.Rejection rejection
+                  && rejection.request().action() instanceof Action.Cancel
+              ? new RequestResult(
+                  id, Status.EXPIRED, proof, null, "the request expired, and its id is used up")
+              : new RequestResult(id, Status.REJECTED, proof, null, ""));
+    }
+    RequestResult completed = new RequestResult(id, Status.COMPLETED, proof, outcome.credit(), "");
+    if (entry.type() == EntryType.WITHDRAWAL) {
+      return payouts
+          .collectPayout(wallet, id, proof, deadlineNs)
+          .thenApply(_ -> completed)
+          .exceptionally(failure -> createUnknown(id, proof, failure));
     }
     if (entry.type() != EntryType.DEBIT || outcome.credit() != null) {
-      return CompletableFuture.completedFuture(
-          new RequestResult(id, Status.COMPLETED, proof, outcome.credit(), ""));
+      return CompletableFuture.completedFuture(completed);
     }
-    Call call = new Call.GetCredit(wallet.ledger(), entry.channelSequence());
+    int source = wallet.address().ledger();
+    Credential token = Credential.Payment.findCredential(source, entry);
     return caller
         .startCall(
             OutcomeChecks.getRecipient(entry).ledger(),
-            call,
-            (_, _) -> Credential.Payment.findCredential(wallet.ledger(), entry),
+            new Call.GetCredit(source, entry.channelSequence()),
+            (_, _) -> token,
             deadlineNs,
             answer -> {
               ResultProof decision =
                   AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
-              OutcomeChecks.verifyDecision(proofs, proof, decision);
+              OutcomeChecks.verifyDecision(caller.getProofs(), proof, decision);
               caller.recordCertificate(decision.header().certificate());
               return decision;
             })
         .thenCompose(
             decision ->
                 decision.result() instanceof Result.Refusal
-                    ? scheduler.runBlocking(
-                        () -> waitForRefund(wallet, entry, proof, decision, deadlineNs))
+                    ? waitForRefund(wallet, entry, deadlineNs)
+                        .thenApply(_ -> new RequestResult(id, Status.REFUNDED, proof, decision, ""))
                     : CompletableFuture.completedFuture(
                         new RequestResult(id, Status.COMPLETED, proof, decision, "")))
         .exceptionally(failure -> createUnknown(id, proof, failure));
   }
 
-  /** Reports a refund only once it is in the balance, so that the caller can spend it. */
-  private RequestResult waitForRefund(
-      Address wallet,
-      Result.WalletEntry debit,
-      ResultProof proof,
-      ResultProof refusal,
-      long deadlineNs)
-      throws InterruptedException {
-    history.followUntil(
-        readers.apply(wallet),
-        debit.sequence(),
-        deadlineNs,
-        entry -> entry.type() == EntryType.REFUND && entry.id().equals(debit.id()));
-    return new RequestResult(debit.id(), Status.REFUNDED, proof, refusal, "");
-  }
-
-  private Answer.Outcome verifyOutcome(Address wallet, UUID id, Answer answer) {
-    Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
-    OutcomeChecks.verifyOutcome(proofs, wallet, id, outcome);
-    caller.recordCertificate(outcome.proof().header().certificate());
-    return outcome;
-  }
-
-  private static void requireSameContent(Request request, Answer.Outcome outcome) {
-    if (!OutcomeChecks.hasSameContent(request, outcome.proof().result())) {
-      throw new ConflictException(request.id(), outcome.proof());
+  /**
+   * Completes once the refund is in the balance, so that the caller can spend it. Without a key
+   * that reads the wallet, the refusal has to do.
+   */
+  private CompletableFuture<Optional<Result.Posting>> waitForRefund(
+      WalletReader wallet, Result.Posting debit, long deadlineNs) {
+    CompletableFuture<Result.Posting> refund;
+    if (debit instanceof Result.WalletEntry entry && entry.salt() == null) {
+      // Nodes do not index the refunds of format 1.
+      refund =
+          scheduler.runBlocking(
+              () ->
+                  history.followUntil(
+                      wallet,
+                      entry.sequence(),
+                      deadlineNs,
+                      later -> later.type() == EntryType.REFUND && later.id().equals(debit.id())));
+    } else {
+      Call.GetIncoming call =
+          new Call.GetIncoming(debit.wallet(), debit.id(), EntryType.REFUND, debit.counterparty());
+      refund = fetchIncoming(wallet, call, deadlineNs, ProblemCode.UNAUTHORIZED);
     }
+    return mapFailure(refund, ProblemCode.UNAUTHORIZED);
   }
 
-  private static RequestResult createAbsent(UUID id, @Nullable Request request, WalletView latest) {
-    long chainHeight = latest.header().chainHeight();
-    Status status =
-        request != null && chainHeight > request.expiry() ? Status.EXPIRED : Status.UNKNOWN;
-    return new RequestResult(
-        id,
-        status,
-        null,
-        null,
-        "the verified history as of chainHeight=" + chainHeight + " has no entry for the id");
+  private CompletableFuture<Result.Posting> fetchIncoming(
+      WalletReader wallet, Call.GetIncoming call, long deadlineNs, ProblemCode... finalCodes) {
+    int ledger = wallet.address().ledger();
+    AnswerHandler<Result.Posting> handler =
+        answer ->
+            OutcomeChecks.verifyIncoming(
+                caller.getProofs(),
+                ledger,
+                call,
+                AnswerHandler.requireType(Answer.Outcome.class, answer).proof());
+    return caller.startCall(
+        ledger,
+        call,
+        wallet.credentials(),
+        deadlineNs,
+        handler.withDisposition(Disposition.FAIL_IF_CONFIRMED, finalCodes));
+  }
+
+  static void requireSameContent(Request request, ResultProof outcome) {
+    if (!OutcomeChecks.hasSameContent(request, outcome.result())) {
+      throw new ConflictException(request.id(), outcome);
+    }
   }
 
   /** Maps a timeout to UNKNOWN, and rethrows every other failure. */
   static RequestResult createUnknown(UUID id, @Nullable ResultProof outcome, Throwable failure) {
     Throwable cause = Scheduler.unwrapFailure(failure);
-    if (cause instanceof ClientException exception && exception.getCode() == ProblemCode.TIMEOUT) {
-      return new RequestResult(id, Status.UNKNOWN, outcome, null, "" + exception.getMessage());
+    if (ClientException.hasCode(cause, ProblemCode.TIMEOUT)) {
+      return new RequestResult(id, Status.UNKNOWN, outcome, null, "" + cause.getMessage());
     }
-    throw new java.util.concurrent.CompletionException(cause);
+    throw new CompletionException(cause);
+  }
+
+  private static <T> CompletableFuture<Optional<T>> mapNotFound(CompletableFuture<T> future) {
+    return mapFailure(future, ProblemCode.NOT_FOUND);
+  }
+
+  private static <T> CompletableFuture<Optional<T>> mapFailure(
+      CompletableFuture<T> future, ProblemCode code) {
+    return future
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                ClientException.hasCode(failure, code)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static RequestResult createAbsent(UUID id) {
+    return new RequestResult(id, Status.UNKNOWN, null, null, "the ledger has no entry for the id");
+  }
+
+  private static RequestResult createExpired(Request request) {
+    return new RequestResult(
+        request.id(),
+        Status.EXPIRED,
+        null,
+        null,
+        "the ledger passed expiry=" + request.expiry() + " and has no entry for the id");
   }
 
   /** Handles the answers to Submit, which carries on while a claim of expiry is being checked. */
   private final class Submission implements AnswerHandler<Answer.Outcome> {
+    private final WalletReader wallet;
     private final SignedRequest signed;
-    private final Request request;
+    private final boolean failsIfRationed;
     private final long deadlineNs;
-    private final AtomicBoolean checkingExpiry = new AtomicBoolean();
-    private final CompletableFuture<RequestResult> expiryProof = new CompletableFuture<>();
-    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    private final AtomicBoolean isCheckingExpiry = new AtomicBoolean();
 
-    Submission(SignedRequest signed, long deadlineNs) {
+    /** Empty if the request has expired. */
+    private final CompletableFuture<Optional<Answer.Outcome>> outcome = new CompletableFuture<>();
+
+    Submission(
+        WalletReader wallet, SignedRequest signed, boolean failsIfRationed, long deadlineNs) {
+      this.wallet = wallet;
       this.signed = signed;
-      this.request = signed.request();
+      this.failsIfRationed = failsIfRationed;
       this.deadlineNs = deadlineNs;
     }
 
     @Override
     public Answer.Outcome verifyAnswer(Answer answer) {
-      return verifyOutcome(request.wallet(), request.id(), answer);
+      return caller.verifyOutcome(wallet.address(), signed.request().id(), answer);
     }
 
     @Override
     public Disposition classifyProblem(Answer.Problem problem) {
-      if (problem.code() == ProblemCode.BAD_SIGNATURE
-          && !verifier.verifySignature(signed.createCheck())) {
+      ProblemCode code = problem.code();
+      if ((code == ProblemCode.BAD_SIGNATURE && !verifier.verifySignature(signed.createCheck()))
+          || (code == ProblemCode.RATIONED && failsIfRationed)) {
         return Disposition.FAIL;
       }
+      Request request = signed.request();
       boolean mayBeExpired =
-          problem.code() == ProblemCode.EXPIRED || clock.getVerifiedHeight() > request.expiry();
-      if (mayBeExpired && checkingExpiry.compareAndSet(false, true)) {
-        CompletableFuture<WalletView> read =
-            history.readAfterExpiry(readers.apply(request.wallet()), request.expiry(), deadlineNs);
-        finished.thenRun(() -> read.cancel(false));
-        read.thenCompose(latest -> scheduler.runBlocking(() -> scanHistory(latest)))
-            .whenComplete((_, failure) -> checkingExpiry.set(failure == null));
+          code == ProblemCode.EXPIRED || caller.getClock().getVerifiedHeight() > request.expiry();
+      if (mayBeExpired && isCheckingExpiry.compareAndSet(false, true)) {
+        CompletableFuture<Optional<Answer.Outcome>> check =
+            wallet.outcomes().findOutcome(request.id(), request.expiry() + 1, deadlineNs);
+        check.thenAccept(outcome::complete);
+        outcome.whenComplete((_, _) -> Scheduler.abandonFuture(check));
       }
-      return Disposition.RETRY;
-    }
-
-    /** Returns whether the request expired. If it has an entry, Submit will fetch its proof. */
-    private boolean scanHistory(WalletView latest) throws InterruptedException {
-      return !history.containsRequest(
-              readers.apply(request.wallet()), request.id(), latest, deadlineNs)
-          && expiryProof.complete(createAbsent(request.id(), request, latest));
+      return code == ProblemCode.UNAUTHORIZED ? Disposition.FAIL_IF_CONFIRMED : Disposition.RETRY;
     }
   }
 }

@@ -102,6 +102,25 @@ final class Scheduler {
     }
   }
 
+  /** Completes target as source completes. */
+  static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
+    source.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            target.complete(value);
+          } else {
+            target.completeExceptionally(failure);
+          }
+        });
+  }
+
+  /** Ends the work behind a future whose result is no longer needed. */
+  static void abandonFuture(CompletableFuture<?> future) {
+    if (!future.isDone()) {
+      future.cancel(false);
+    }
+  }
+
   /** Removes the wrapper that dependent futures put around a failure. */
   static Throwable unwrapFailure(Throwable failure) {
     Throwable cause = failure.getCause();

@@ -15,6 +15,11 @@ record Timing(long blockNs) {
     return Math.max(blockNs / 20, 20 * MILLISECOND_NS);
   }
 
+  /** Returns the pause between two polls of the members for one statement. */
+  long getStatementPollIntervalNs() {
+    return Math.min(getPollIntervalNs(), 250 * MILLISECOND_NS);
+  }
+
   /** Returns an HTTP timeout that is longer than a node holds a call. */
   Duration getExchangeTimeout() {
     return Duration.ofNanos(Math.max(blockNs * 3 / 2, 3000 * MILLISECOND_NS));
@@ -43,6 +48,10 @@ record Timing(long blockNs) {
 
   static long addJitter(long delayNs) {
     return java.util.concurrent.ThreadLocalRandom.current().nextLong(delayNs / 2, delayNs + 1);
+  }
+
+  static long computeEndlessDeadlineNs() {
+    return computeDeadlineNs(Duration.ofNanos(Long.MAX_VALUE));
   }
 
   static long computeDeadlineNs(Duration timeout) {

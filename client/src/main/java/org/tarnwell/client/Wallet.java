@@ -1,37 +1,64 @@
 package org.tarnwell.client;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
-/** A key on a ledger. Thread-safe. See {@link NetworkClient}. */
+/**
+ * An address and one of its keys. Thread-safe. With a view key only the reads work, and the other
+ * methods fail with UNAUTHORIZED. See {@link NetworkClient}.
+ */
 public final class Wallet {
+  /** Without {@link #withMaxFee}, a fee may be this much or a hundredth of the amount. */
+  private static final long USUAL_FEE_LIMIT = 100;
+
   private final NetworkClient client;
-  private final Address address;
   private final WalletReader reader;
   private final Signer signer;
-  private final RequestSigner requestSigner;
+  private final RequestSender sender;
+  private final PaymentWatcher watcher;
+  private final @Nullable Long maxFee;
 
-  Wallet(NetworkClient client, WalletReader reader, Signer signer) {
-    this.reader = reader;
+  Wallet(
+      NetworkClient client, WalletReader reader, Signer signer, @Nullable PendingRequests pending) {
     this.client = client;
-    this.address = reader.address();
+    this.reader = reader;
     this.signer = signer;
-    requestSigner = new RequestSigner(signer, client.getScheduler());
+    this.sender = new RequestSender(client, reader, signer, pending);
+    this.watcher = new PaymentWatcher(client, reader);
+    this.maxFee = null;
+  }
+
+  private Wallet(Wallet original, long maxFee) {
+    this.client = original.client;
+    this.reader = original.reader;
+    this.signer = original.signer;
+    this.sender = original.sender;
+    this.watcher = original.watcher;
+    this.maxFee = maxFee;
   }
 
   public Address getAddress() {
-    return address;
+    return reader.address();
   }
 
   /** Returns the signer, whose key also names a chain account. */
@@ -39,143 +66,353 @@ public final class Wallet {
     return signer;
   }
 
+  /** Returns what this wallet's ledger charges for a payment. */
+  public CompletableFuture<Long> getFee() {
+    return client.getRoute(getAddress().ledger()).thenApply(route -> route.ledger().fee());
+  }
+
+  /**
+   * Returns this wallet with another limit on the fee of a payment. The default is 100 or a
+   * hundredth of the amount, whichever is more. A higher fee gives {@link UnusualFeeException}.
+   */
+  public Wallet withMaxFee(long maxFee) {
+    if (maxFee < 0) {
+      throw new IllegalArgumentException("maxFee=" + maxFee + " must not be negative");
+    }
+    return new Wallet(this, maxFee);
+  }
+
   /** Signs a request with a chosen expiry. Sends nothing. */
   public SignedRequest signRequest(UUID id, long expiry, Action action) {
-    Request request = new Request(address, id, expiry, action);
-    return new SignedRequest(request, signer.signRecord(request));
+    return SignedRequest.signRequest(signer, new Request(getAddress(), id, expiry, action));
   }
 
   /** Signs a request for {@link NetworkClient#sendRequest}. Persist it first to survive a crash. */
   public CompletableFuture<SignedRequest> prepareRequest(UUID id, Action action) {
-    return client
-        .chooseExpiry(address.ledger())
-        .thenCompose(expiry -> requestSigner.signRequest(new Request(address, id, expiry, action)));
+    return sender.signAction(id, action, Long.MAX_VALUE, client.computeDeadlineNs());
   }
 
   /** Signs a transfer whose maxFee is the ledger's fee. */
   public CompletableFuture<SignedRequest> preparePayment(
       UUID id, Address recipient, long amount, String memo) {
-    return client
-        .getRoute(address.ledger())
-        .thenCompose(
-            route ->
-                prepareRequest(
-                    id, new Action.Transfer(recipient, amount, route.ledger().fee(), memo)));
+    return getFee()
+        .thenCompose(fee -> prepareRequest(id, createTransfer(recipient, amount, fee, memo)));
   }
 
   /** Signs and sends an action under an id that was never signed before. */
   public CompletableFuture<RequestResult> submitAction(UUID id, Action action) {
-    return prepareRequest(id, action).thenCompose(client::sendRequest);
+    return sender.sendNew(id, action, false, client.computeDeadlineNs());
+  }
+
+  /**
+   * Applies action once per id: a repeat, at any time and from any process, returns the first
+   * outcome, or fails with CONFLICT if it has other content.
+   */
+  public CompletableFuture<RequestResult> submitOnce(UUID id, Action action) {
+    return sender.sendOnce(id, action, Long.MAX_VALUE, client.computeDeadlineNs());
   }
 
   /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
   public CompletableFuture<RequestResult> openWallet() {
-    return submitAction(RequestIds.createId(), new Action.Open());
+    return sender.sendRationed(new Action.Open(), client.computeDeadlineNs());
   }
 
   /** Pays under a new id. */
   public CompletableFuture<RequestResult> sendPayment(Address recipient, long amount, String memo) {
-    return preparePayment(RequestIds.createId(), recipient, amount, memo)
-        .thenCompose(client::sendRequest);
+    UUID id = RequestIds.createId();
+    long deadlineNs = client.computeDeadlineNs();
+    return sendTransfer(
+        id,
+        new Payment(recipient, amount, memo),
+        transfer -> sender.sendNew(id, transfer, false, deadlineNs));
+  }
+
+  /** Pays once per id, as {@link #submitOnce}. */
+  public CompletableFuture<RequestResult> sendPayment(
+      UUID id, Address recipient, long amount, String memo) {
+    long deadlineNs = client.computeDeadlineNs();
+    return sendTransfer(
+        id,
+        new Payment(recipient, amount, memo),
+        transfer -> sender.sendOnce(id, transfer, Long.MAX_VALUE, deadlineNs));
   }
 
   /**
-   * Pays once per id: a repeat returns the first outcome, or fails with {@link ConflictException}.
+   * Pays each row once, however often and late the batch is repeated with the same batchId, and
+   * returns the results in the order of the rows. Nothing is sent if a row is invalid ({@link
+   * InvalidRowException}) or the balance does not cover the unpaid rows. The timeout applies to
+   * each row from its submission.
+   *
+   * @param onResult gets each row's index and result as it ends, on one thread, and may block
    */
-  public CompletableFuture<RequestResult> sendPayment(
-      UUID id, Address recipient, long amount, String memo) {
-    return preparePayment(id, recipient, amount, memo).thenCompose(client::sendIfAbsent);
+  public CompletableFuture<List<RequestResult>> sendBatch(
+      UUID batchId, List<Payment> rows, BiConsumer<Integer, RequestResult> onResult) {
+    List<Payment> payments = List.copyOf(rows);
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              long fee = Scheduler.awaitResult(getFee());
+              return new BatchSender(client, reader, signer)
+                  .sendBatch(
+                      batchId,
+                      payments,
+                      row -> createTransfer(row.recipient(), row.amount(), fee, row.memo()),
+                      onResult);
+            });
   }
 
-  public CompletableFuture<RequestResult> getStatus(UUID id) {
-    return client.getStatus(address, id);
+  /**
+   * Pays request at most once from this wallet. A repeat returns the completed payment, or tries
+   * again after a failed one. Fails with EXPIRED if the request is unpaid and past its expiry.
+   */
+  public CompletableFuture<RequestResult> payRequest(PaymentRequest request) {
+    long deadlineNs = client.computeDeadlineNs();
+    return sendTransfer(
+        request.id(),
+        new Payment(request.recipient(), request.amount(), request.reference()),
+        transfer ->
+            sender.sendNextAttempt(
+                request::getPaymentId, transfer, () -> countRemainingBlocks(request), deadlineNs));
   }
 
-  public CompletableFuture<WalletView> getBalance() {
-    return client.getBalance(address);
+  /** As {@link #waitForPayment(PaymentRequest, Duration)}, with the client's timeout. */
+  public CompletableFuture<RequestResult> waitForPayment(PaymentRequest request) {
+    return waitForPayment(request, client.getOptions().timeout());
   }
 
-  public CompletableFuture<WalletView> getCachedBalance() {
-    return client.getCachedBalance(address);
+  /**
+   * Returns COMPLETED with the receipt once request is paid, even if that was before this call;
+   * EXPIRED if it is unpaid one block after its expiry; or UNKNOWN after timeout.
+   */
+  public CompletableFuture<RequestResult> waitForPayment(PaymentRequest request, Duration timeout) {
+    if (!request.recipient().equals(getAddress())) {
+      throw new IllegalArgumentException(
+          "the request has recipient=" + request.recipient() + "; expected " + getAddress());
+    }
+    return watcher.waitForPayment(request, Timing.computeDeadlineNs(timeout));
   }
 
-  public CompletableFuture<WalletView> getHistory(long after, int limit) {
-    return client.getHistory(address, after, limit);
-  }
-
-  public CompletableFuture<?> followHistory(long after, Consumer<Result.WalletEntry> consumer) {
-    return client.followHistory(address, after, consumer);
-  }
-
-  /** Moves amount from a chain account into this open wallet, and returns the DEPOSIT entry. */
-  public CompletableFuture<Result.WalletEntry> depositFunds(Signer account, long amount) {
+  /**
+   * Refunds in full the earliest payment to this wallet with paymentId, or fails with NOT_FOUND.
+   */
+  public CompletableFuture<RequestResult> refundPayment(UUID paymentId) {
     long deadlineNs = client.computeDeadlineNs();
     return client
         .getScheduler()
         .runBlocking(
             () -> {
-              long after = Scheduler.awaitResult(getBalance()).cursor();
-              long blockHeight =
-                  client
-                      .getChain()
-                      .applyOrder(account, new AccountOrder.Deposit(address, amount), deadlineNs);
-              try {
-                return client
-                    .getHistoryReader()
-                    .followUntil(
-                        reader,
-                        after,
-                        deadlineNs,
-                        entry ->
-                            entry.type() == EntryType.DEPOSIT
-                                && entry.chainHeight() >= blockHeight
-                                && entry.amount() == amount
-                                && entry.counterparty() != null
-                                && entry.counterparty().key().equals(account.getPublicKey()));
-              } catch (ClientException exception) {
+              Result.Posting credit =
+                  client.getRequestTracker().findCredit(reader, paymentId, deadlineNs);
+              if (credit == null) {
                 throw new ClientException(
-                    exception.getCode(),
-                    "the deposit is in block="
-                        + blockHeight
-                        + " and will be credited; do not repeat it ("
-                        + exception.getMessage()
-                        + ")");
+                    ProblemCode.NOT_FOUND,
+                    "wallet=" + getAddress() + " has received no payment with id=" + paymentId);
+              }
+              return credit;
+            })
+        .thenCompose(credit -> refundPayment(credit, credit.amount()));
+  }
+
+  /**
+   * Pays amount of a verified credit back, once per credit: a repeat returns the completed refund,
+   * or tries again after a failed one. Its memo is "refund " and the credit's id.
+   */
+  public CompletableFuture<RequestResult> refundPayment(Result.Posting credit, long amount) {
+    if (credit.type() != EntryType.CREDIT
+        || !credit.wallet().equals(getAddress().key())
+        || amount > credit.amount()) {
+      throw new IllegalArgumentException(
+          "the entry must be a CREDIT of wallet=" + getAddress() + " of at least amount=" + amount);
+    }
+    Address payer = Objects.requireNonNull(credit.counterparty());
+    long deadlineNs = client.computeDeadlineNs();
+    return sendTransfer(
+        RequestIds.deriveRefundId(credit.id(), payer, 0),
+        new Payment(payer, amount, "refund " + credit.id()),
+        transfer ->
+            sender.sendNextAttempt(
+                attempt -> RequestIds.deriveRefundId(credit.id(), payer, attempt),
+                transfer,
+                () -> Long.MAX_VALUE,
+                deadlineNs));
+  }
+
+  /** Lets key read this wallet, until it is revoked or the signing key changes. */
+  public CompletableFuture<RequestResult> addViewKey(PublicKey key) {
+    return changeKey(new Action.AddViewKey(Ed25519.requireValidKey(key)));
+  }
+
+  public CompletableFuture<RequestResult> revokeViewKey(PublicKey key) {
+    return changeKey(new Action.RemoveViewKey(key));
+  }
+
+  /**
+   * Names the key that can replace the signing key. After that only the recovery key can call this.
+   */
+  public CompletableFuture<RequestResult> setRecoveryKey(PublicKey key) {
+    return changeKey(new Action.SetRecoveryKey(Ed25519.requireValidKey(key)));
+  }
+
+  /**
+   * Replaces the signing key and revokes all view keys; the address stays. The signing key or the
+   * recovery key may call it. Store the new key first, and keep the old one until COMPLETED.
+   */
+  public CompletableFuture<RequestResult> rotateKey(PublicKey key) {
+    return changeKey(new Action.SetSigningKey(Ed25519.requireValidKey(key)));
+  }
+
+  /**
+   * Returns the status of this wallet's request with id, or else of a payment to it, which is
+   * marked {@link RequestResult#incoming}. A wallet from a key file also proves an expiry.
+   */
+  public CompletableFuture<RequestResult> getStatus(UUID id) {
+    return sender.getStatus(id, client.computeDeadlineNs());
+  }
+
+  /** See {@link NetworkClient#getBalance}. */
+  public CompletableFuture<WalletView> getBalance() {
+    return client.readBalance(reader);
+  }
+
+  /** See {@link NetworkClient#getCachedBalance}. */
+  public CompletableFuture<WalletView> getCachedBalance() {
+    return client
+        .getHistoryReader()
+        .readPage(reader, false, Call.Read.LATEST, 0, client.computeDeadlineNs());
+  }
+
+  /** See {@link NetworkClient#getHistory}. */
+  public CompletableFuture<WalletView> getHistory(long after, int limit) {
+    return client
+        .getHistoryReader()
+        .readPage(reader, true, after, limit, client.computeDeadlineNs());
+  }
+
+  /** See {@link NetworkClient#followHistory}. */
+  public CompletableFuture<?> followHistory(long after, Consumer<Result.WalletEntry> consumer) {
+    return client.getHistoryReader().followHistory(reader, after, consumer);
+  }
+
+  /**
+   * Passes the entries with from &lt;= time &lt; to to consumer, in order, on a thread of its own,
+   * and returns their number. An entry of format 1 has no time, and precedes every from.
+   */
+  public CompletableFuture<Long> readHistory(
+      @Nullable Instant from, @Nullable Instant to, Consumer<Result.WalletEntry> consumer) {
+    return client
+        .getScheduler()
+        .runBlocking(
+            () ->
+                client
+                    .getHistoryReader()
+                    .readRange(reader, from, to, client::computeDeadlineNs, consumer));
+  }
+
+  /** Deposits under a new id, which the message of a TIMEOUT names. */
+  public CompletableFuture<Result.WalletEntry> depositFunds(Signer account, long amount) {
+    return depositFunds(RequestIds.createId(), account, amount);
+  }
+
+  /**
+   * Moves amount from a chain account into this open wallet, once per account and id, and returns
+   * the DEPOSIT entry. After a TIMEOUT, repeat the call with the same id.
+   */
+  public CompletableFuture<Result.WalletEntry> depositFunds(UUID id, Signer account, long amount) {
+    long deadlineNs = client.computeDeadlineNs();
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              HistoryReader history = client.getHistoryReader();
+              try {
+                WalletView latest = history.readLatest(reader, deadlineNs);
+                long height =
+                    client
+                        .getChain()
+                        .applyOrder(
+                            id,
+                            account,
+                            new AccountOrder.Deposit(getAddress(), amount),
+                            deadlineNs);
+                return history.followUntil(
+                    reader,
+                    history.findCursor(
+                        reader, latest, deadlineNs, entry -> entry.chainHeight() >= height),
+                    deadlineNs,
+                    entry ->
+                        entry.type() == EntryType.DEPOSIT
+                            && entry.id().equals(id)
+                            && Objects.requireNonNull(entry.counterparty())
+                                .key()
+                                .equals(account.getPublicKey()));
+              } catch (ClientException exception) {
+                throw exception.getCode() == ProblemCode.TIMEOUT
+                    ? new ClientException(
+                        ProblemCode.TIMEOUT,
+                        "the deposit may still be credited; repeat it only with id="
+                            + id
+                            + " ("
+                            + exception.getMessage()
+                            + ")")
+                    : exception;
               }
             });
   }
 
   /**
-   * Moves amount to a chain account. COMPLETED means that the chain has paid. After UNKNOWN, repeat
-   * the call with the same id, or call {@link #resumeWithdrawal}.
+   * Moves amount to a chain account, as {@link #submitOnce}. COMPLETED means that the chain has
+   * paid. Take account from {@link org.tarnwell.protocol.wallet.AccountAddress#parseAddress}.
    */
   public CompletableFuture<RequestResult> withdrawFunds(UUID id, PublicKey account, long amount) {
-    long deadlineNs = client.computeDeadlineNs();
-    return prepareRequest(id, new Action.Withdraw(account, amount))
-        .thenCompose(client::sendIfAbsent)
-        .thenCompose(result -> collectPayout(result, deadlineNs));
+    return submitOnce(id, new Action.Withdraw(Ed25519.requireValidKey(account), amount));
   }
 
-  /** Collects the payout of an earlier withdrawal. */
+  /** As {@link #getStatus}, but fails with CONFLICT if id is that of another kind of entry. */
   public CompletableFuture<RequestResult> resumeWithdrawal(UUID id) {
-    long deadlineNs = client.computeDeadlineNs();
-    return getStatus(id).thenCompose(result -> collectPayout(result, deadlineNs));
+    return getStatus(id)
+        .thenApply(
+            result -> {
+              Result.Posting entry = result.getEntry();
+              if (entry != null && entry.type() != EntryType.WITHDRAWAL) {
+                throw new ConflictException(id, Objects.requireNonNull(result.outcome()));
+              }
+              return result;
+            });
   }
 
-  private CompletableFuture<RequestResult> collectPayout(RequestResult result, long deadlineNs) {
-    ResultProof proof = result.outcome();
-    if (proof == null || !(proof.result() instanceof Result.WalletEntry entry)) {
-      return CompletableFuture.completedFuture(result);
+  private CompletableFuture<RequestResult> changeKey(Action.KeyChange change) {
+    return sender.sendRationed(change, client.computeDeadlineNs());
+  }
+
+  private CompletableFuture<RequestResult> sendTransfer(
+      UUID id, Payment payment, Function<Action, CompletableFuture<RequestResult>> send) {
+    return getFee()
+        .thenCompose(
+            fee ->
+                send.apply(
+                    createTransfer(payment.recipient(), payment.amount(), fee, payment.memo())))
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  private Action.Transfer createTransfer(Address recipient, long amount, long fee, String memo) {
+    Action.Transfer transfer = new Action.Transfer(recipient, amount, fee, memo);
+    long limit = maxFee == null ? Math.max(USUAL_FEE_LIMIT, amount / 100) : maxFee;
+    if (fee > limit) {
+      throw new UnusualFeeException(fee, limit, amount);
     }
-    if (entry.type() != EntryType.WITHDRAWAL) {
-      throw new ConflictException(result.id(), proof);
+    return transfer;
+  }
+
+  private long countRemainingBlocks(PaymentRequest request) {
+    Instant expiry = request.expiry();
+    if (expiry == null) {
+      return Long.MAX_VALUE;
     }
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              client.getChain().collectPayout(proof, deadlineNs);
-              return result;
-            })
-        .exceptionally(failure -> RequestTracker.createUnknown(result.id(), proof, failure));
+    long remainingMs = expiry.toEpochMilli() - System.currentTimeMillis();
+    if (remainingMs < 0) {
+      throw new ClientException(ProblemCode.EXPIRED, "the payment request expired at " + expiry);
+    }
+    return remainingMs / client.getNetwork().blockIntervalMs() + 1;
   }
 }

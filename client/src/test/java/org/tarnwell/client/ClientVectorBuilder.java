@@ -73,7 +73,12 @@ final class ClientVectorBuilder {
             remoteRequest.action(),
             new Action.Withdraw(NEIGHBOR.key(), Long.MAX_VALUE),
             new Action.Enroll(NEIGHBOR.key(), 0),
-            new Action.ReleaseLiquidity(1))) {
+            new Action.ReleaseLiquidity(1),
+            new Action.SetSigningKey(NEIGHBOR.key()),
+            new Action.SetRecoveryKey(NEIGHBOR.key()),
+            new Action.AddViewKey(NEIGHBOR.key()),
+            new Action.RemoveViewKey(NEIGHBOR.key()),
+            new Action.Cancel())) {
       Request request = new Request(SENDER, ID, 130, action);
       cases.add(
           new RequestCase(
@@ -98,7 +103,13 @@ final class ClientVectorBuilder {
   private List<OutcomeCase> listOutcomes() {
     Request overdraft = createTransfer(new UUID(5, 6), RECIPIENT, Long.MAX_VALUE - 1, "");
     Answer.Outcome rejection = source.applyTransfer(overdraft, destination);
+    Request cancel = new Request(SENDER, new UUID(7, 8), 130, new Action.Cancel());
     return List.of(
+        new OutcomeCase(
+            "cancellation of any content",
+            createTransfer(cancel.id(), RECIPIENT, 1, ""),
+            source.saveOutcome(cancel.id(), new Result.Rejection(cancel, Reason.EXPIRED)),
+            "valid"),
         new OutcomeCase("cross-ledger debit", remoteRequest, remote, "valid"),
         new OutcomeCase("local transfer", localRequest, local, "valid"),
         new OutcomeCase("rejection", overdraft, rejection, "valid"),
@@ -165,6 +176,18 @@ final class ClientVectorBuilder {
                     credit,
                     new HeaderProof(List.of(header, child.getHeader()), grandchild.certificate()))),
             true));
+    FakeLedger oldLedger = new FakeLedger(0);
+    oldLedger.timeMillis = 0;
+    Answer.Outcome old = oldLedger.applyTransfer(localRequest, oldLedger);
+    receipts.add(
+        new ReceiptCase("format 1", null, new Receipt(1, old.proof(), old.credit()), true));
+    ResultProof unredacted = saveCredit(RECIPIENT, SENDER, ID, 1500, 1, MEMO);
+    receipts.add(
+        new ReceiptCase(
+            "credit that is not redacted", null, new Receipt(1, debit, unredacted), true));
+    addInvalidCredit(
+        "commitment of another entry",
+        new ResultProof(unredacted.result().redact(), credit.path(), credit.header()));
     EpochRecord epoch = destination.epochs.get(1);
     receipts.add(
         new ReceiptCase(

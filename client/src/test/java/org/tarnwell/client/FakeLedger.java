@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Ed25519;
@@ -46,9 +47,17 @@ final class FakeLedger {
   final Map<Integer, EpochRecord> epochs = new ConcurrentHashMap<>();
   final Map<UUID, Answer.Outcome> outcomes = new ConcurrentHashMap<>();
   final Map<Long, Answer.Outcome> decisions = new ConcurrentHashMap<>();
+  volatile boolean isRefusing;
   volatile int currentEpoch;
   volatile long chainHeight = 100;
+
+  /** 0 makes the entries and headers of format 1. */
+  volatile long timeMillis = 1_800_000_000_000L;
+
+  volatile long fee = 1;
+
   private final Map<PublicKey, List<ResultProof>> histories = new HashMap<>();
+  private final List<UpdateId> updateIds = new ArrayList<>();
   private Header head;
   private long channelSequence;
 
@@ -110,7 +119,7 @@ final class FakeLedger {
         end);
   }
 
-  /** Applies a transfer once; destination refuses it if its memo is "refuse". */
+  /** Applies a transfer once; destination refuses it if its memo is "refuse" or it is refusing. */
   synchronized Answer.Outcome applyTransfer(Request request, FakeLedger destination) {
     if (outcomes.containsKey(request.id())) {
       return outcomes.get(request.id());
@@ -143,11 +152,12 @@ final class FakeLedger {
             ? saveResults(new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS))
             : destination == this ? saveResults(debit, credit) : saveResults(debit);
     if (destination != this && amount <= OPENING_BALANCE) {
-      boolean isRefused = transfer.memo().equals("refuse");
+      boolean isRefused = transfer.memo().equals("refuse") || destination.isRefusing;
       Result decision =
           isRefused ? new Result.Refusal(id, sequence, Reason.UNKNOWN_RECIPIENT) : credit;
       destination.decisions.put(
-          sequence, new Answer.Outcome(destination.saveResults(decision).getFirst(), null));
+          sequence,
+          new Answer.Outcome(destination.saveResults(decision).getFirst().redact(), null));
       if (isRefused) {
         saveResults(
             createEntry(
@@ -162,7 +172,8 @@ final class FakeLedger {
     }
     outcomes.put(
         request.id(),
-        new Answer.Outcome(saved.getFirst(), saved.size() > 1 ? saved.getLast() : null));
+        new Answer.Outcome(
+            saved.getFirst().redact(), saved.size() > 1 ? saved.getLast().redact() : null));
     return outcomes.get(request.id());
   }
 
@@ -189,8 +200,8 @@ final class FakeLedger {
       long sequence,
       String memo) {
     WalletState state = getState(wallet);
-    long fee = type == EntryType.DEBIT || type == EntryType.REFUND ? 1 : 0;
-    long balance = state.balance() + (type.isOutflow() ? -1 : 1) * (amount + fee);
+    long entryFee = type == EntryType.DEBIT || type == EntryType.REFUND ? fee : 0;
+    long balance = state.balance() + (type.isOutflow() ? -1 : 1) * (amount + entryFee);
     return new Result.WalletEntry(
         wallet,
         state.sequence() + 1,
@@ -198,12 +209,49 @@ final class FakeLedger {
         chainHeight,
         type,
         amount,
-        fee,
+        entryFee,
         balance,
         requestId,
         counterparty,
         sequence,
-        memo);
+        memo,
+        timeMillis,
+        timeMillis == 0 ? null : new UUID(id, state.sequence()));
+  }
+
+  synchronized Answer.Outcome saveOutcome(UUID requestId, Result result) {
+    return outcomes.computeIfAbsent(
+        requestId, _ -> new Answer.Outcome(saveResults(result).getFirst().redact(), null));
+  }
+
+  synchronized Answer.Outcome findIncoming(Call.GetIncoming call) {
+    return getHistory(call.wallet()).stream()
+        .filter(
+            proof ->
+                proof.result() instanceof Result.WalletEntry entry
+                    && entry.type() == call.type()
+                    && entry.id().equals(call.id()))
+        .map(proof -> new Answer.Outcome(proof.redact(), null))
+        .findFirst()
+        .orElse(null);
+  }
+
+  synchronized Answer signAbsence(int node, Call.GetAbsence call, long statedHeight) {
+    return signStatement(
+        node,
+        new Statement.Absence(
+            new Address(id, call.wallet()),
+            statedHeight,
+            call.ids().stream().filter(requestId -> !outcomes.containsKey(requestId)).toList()));
+  }
+
+  synchronized Answer signCommit(int node, long height) {
+    return signStatement(node, new Statement.Commit(updateIds.get((int) height - 1)));
+  }
+
+  static Answer signStatement(int node, Statement statement) {
+    return new Answer.SignedStatement(
+        statement, new NodeSignature(node, NODES.get(node).signRecord((Record) statement)));
   }
 
   synchronized List<ResultProof> saveResults(Result... results) {
@@ -255,7 +303,9 @@ final class FakeLedger {
             stateRoot,
             readsRoot,
             new Totals(0, 0, 0, 0, 0, 0, 0),
-            0);
+            0,
+            timeMillis);
+    updateIds.add(head.computeId());
     List<Integer> signers =
         epochs.get(currentEpoch).members().stream().limit(2).map(Seat::operator).toList();
     return signHeader(head, Attestation.Kind.COSIGN, signers);
@@ -276,7 +326,7 @@ final class FakeLedger {
       return new WalletState(wallet, OPENING_BALANCE, 0, Hash.ZERO);
     }
     Result.WalletEntry last = (Result.WalletEntry) history.getLast().result();
-    return new WalletState(wallet, last.balance(), last.sequence(), last.computeHash());
+    return new WalletState(wallet, last.balance(), last.sequence(), last.computeLinkHash());
   }
 
   private List<ResultProof> getHistory(PublicKey wallet) {

@@ -12,7 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -36,9 +38,11 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -60,6 +64,11 @@ final class FakeNetwork implements AutoCloseable {
   final AtomicInteger routeQueryCount = new AtomicInteger();
   volatile Signer factSigner = CHAIN;
   volatile boolean chainDown;
+
+  /** Whether the chain states that every withdrawal is paid; a submitted proof sets it. */
+  volatile boolean isPaid;
+
+  volatile boolean ignoresWithdrawals;
 
   /** The node that answers each ledger's direct calls; the others redirect to it. */
   final Map<Integer, Integer> leaders = new ConcurrentHashMap<>(Map.of(0, 0, 1, 1));
@@ -100,7 +109,14 @@ final class FakeNetwork implements AutoCloseable {
     return new Answer.Problem(ProblemCode.NOT_OPERATOR, "scripted", getNodeUrl(leader));
   }
 
-  private Answer answerByRole(int node, LedgerCall call) {
+  Answer answerByRole(int node, LedgerCall call) {
+    FakeLedger ledger = ledgers.get(call.ledger());
+    if (call.call() instanceof Call.GetAbsence get) {
+      return ledger.signAbsence(node, get, ledger.chainHeight);
+    }
+    if (call.call() instanceof Call.GetCommit get) {
+      return ledger.signCommit(node, get.height());
+    }
     int leader = leaders.get(call.ledger());
     return node == leader || call.escalate() ? answerHonestly(call) : createRedirect(leader);
   }
@@ -119,27 +135,32 @@ final class FakeNetwork implements AutoCloseable {
         if (ledger.chainHeight > request.expiry() && !ledger.outcomes.containsKey(request.id())) {
           yield createProblem(ProblemCode.EXPIRED);
         }
-        if (request.action() instanceof Action.Withdraw(PublicKey account, long amount)) {
-          yield ledger.outcomes.computeIfAbsent(
-              request.id(),
-              id ->
-                  new Answer.Outcome(
-                      ledger
-                          .saveResults(
-                              ledger.createEntry(
-                                  request.wallet().key(),
-                                  EntryType.WITHDRAWAL,
-                                  amount,
-                                  id,
-                                  new Address(ledger.id, account),
-                                  0,
-                                  ""))
-                          .getFirst(),
-                      null));
-        }
-        yield ledger.applyTransfer(
-            request, ledgers.get(((Action.Transfer) request.action()).recipient().ledger()));
+        UUID id = request.id();
+        PublicKey wallet = request.wallet().key();
+        yield switch (request.action()) {
+          case Action.Transfer transfer ->
+              ledger.applyTransfer(request, ledgers.get(transfer.recipient().ledger()));
+          case Action.Withdraw(PublicKey account, long amount) ->
+              ledger.saveOutcome(
+                  id,
+                  ledger.createEntry(
+                      wallet,
+                      EntryType.WITHDRAWAL,
+                      amount,
+                      id,
+                      new Address(ledger.id, account),
+                      0,
+                      ""));
+          case Action.Cancel _ ->
+              ledger.saveOutcome(id, new Result.Rejection(request, Reason.EXPIRED));
+          default ->
+              ledger.saveOutcome(
+                  id, ledger.createEntry(wallet, EntryType.OPEN, 0, id, null, 0, ""));
+        };
       }
+      case Call.GetIncoming get ->
+          Objects.requireNonNullElse(
+              ledger.findIncoming(get), createProblem(ProblemCode.NOT_FOUND));
       case Call.GetOutcome get ->
           ledger.outcomes.containsKey(get.id())
               ? ledger.outcomes.get(get.id())
@@ -152,7 +173,7 @@ final class FakeNetwork implements AutoCloseable {
               : createProblem(ProblemCode.TIMEOUT);
       case Call.GetHead _ ->
           new Answer.Head(ledger.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO).certificate());
-      case Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _, Call.GetIncoming _ ->
+      case Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
           new Answer.UpdatePage(List.of());
     };
   }
@@ -212,6 +233,7 @@ final class FakeNetwork implements AutoCloseable {
     } else if (path[2].equals("transactions")) {
       body = exchange.getRequestBody().readAllBytes();
       receivedTransactions.add(format.decodeValue(Transaction.class, body, 0, body.length));
+      isPaid |= !ignoresWithdrawals;
     } else if (findFact(path) instanceof ChainFact fact) {
       body =
           format.encodeValue(
@@ -235,8 +257,7 @@ final class FakeNetwork implements AutoCloseable {
     }
     FakeLedger ledger = ledgers.get(Integer.parseInt(path[3]));
     if (path.length > 4 && path[4].equals("payouts")) {
-      return new ChainFact.Payout(
-          height, ledger.id, Hash.parseHex(path[5]), !receivedTransactions.isEmpty());
+      return new ChainFact.Payout(height, ledger.id, Hash.parseHex(path[5]), isPaid);
     }
     if (path.length > 4) {
       EpochRecord epoch = ledger.epochs.get(Integer.parseInt(path[5]));
@@ -247,7 +268,7 @@ final class FakeNetwork implements AutoCloseable {
     return new ChainFact.Route(
         height,
         new LedgerRecord(
-            ledger.id, 1, 0, 3, 1, epoch, 0, epoch + 1, 0, new Vault(0, 0, 0, 0, 0), null),
+            ledger.id, ledger.fee, 0, 3, 1, epoch, 0, epoch + 1, 0, new Vault(0, 0, 0, 0, 0), null),
         List.of(ledger.epochs.get(epoch)),
         IntStream.range(0, 6)
             .mapToObj(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.client.FakeNetwork.createProblem;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,16 +23,19 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestKey;
+import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 class NetworkClientTest extends NetworkFixture {
@@ -103,7 +109,7 @@ class NetworkClientTest extends NetworkFixture {
     network.behaviors.put(2, _ -> new Answer.Outcome(earlier.outcome(), null));
     RequestResult result = client.sendRequest(signPayment(130)).join();
     assertThat(result.status()).isEqualTo(Status.COMPLETED);
-    assertThat(((Result.WalletEntry) result.decision().result()).id()).isEqualTo(ID);
+    assertThat(result.getCredit().id()).isEqualTo(ID);
   }
 
   @Test
@@ -190,6 +196,118 @@ class NetworkClientTest extends NetworkFixture {
   }
 
   @Test
+  void proofOfALongEndedEpochNeedsTheCurrentMembers() {
+    RequestResult genuine = client.sendRequest(signPayment(130)).join();
+    source.appendCredits(SENDER.getPublicKey(), 1);
+    // The former members sign another history.
+    FakeLedger fork = new FakeLedger(0);
+    Answer.Outcome forged =
+        fork.applyTransfer(
+            wallet
+                .signRequest(
+                    ID, 130, new Action.Transfer(new Address(0, RECIPIENT.key()), 900, 1, ""))
+                .request(),
+            fork);
+    network.leaders.put(0, 5);
+    source.startEpoch(5, List.of(1, 3, 4));
+    source.chainHeight = 131;
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
+    network.behaviors.put(5, _ -> forged);
+
+    assertThat(wallet.getStatus(ID).join()).isEqualTo(genuine);
+    assertThat(client.verifyReceipt(genuine.getReceipt()).join()).isNotNull();
+    assertThatThrownBy(client.verifyReceipt(new Receipt(1, forged.proof(), forged.credit()))::join)
+        .hasMessageContaining("another update");
+  }
+
+  @Test
+  void waitsForARefundOfFormat1() {
+    source.timeMillis = 0;
+    network.behaviors.put(
+        0,
+        call ->
+            call.call() instanceof Call.GetIncoming
+                ? createProblem(ProblemCode.NOT_FOUND)
+                : network.answerHonestly(call));
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "refuse").join().status())
+        .isEqualTo(Status.REFUNDED);
+    assertThat(network.receivedCalls).noneMatch(call -> call.call() instanceof Call.GetIncoming);
+  }
+
+  @Test
+  void unusualFeeNeedsAnExplicitLimit() {
+    source.fee = 900_000;
+    assertThatThrownBy(wallet.sendPayment(RECIPIENT, 1, "")::join)
+        .hasCauseInstanceOf(UnusualFeeException.class);
+    assertThatThrownBy(wallet.preparePayment(ID, RECIPIENT, 1, "")::join)
+        .hasCauseInstanceOf(UnusualFeeException.class);
+    assertThatThrownBy(
+            wallet.sendBatch(ID, List.of(new Payment(RECIPIENT, 1, "")), (_, _) -> {})::join)
+        .hasCauseInstanceOf(UnusualFeeException.class);
+    assertThatThrownBy(wallet.withMaxFee(899_999).sendPayment(ID, RECIPIENT, 1, "")::join)
+        .hasCauseInstanceOf(UnusualFeeException.class);
+    assertThat(listSubmissions()).isEmpty();
+    assertThat(wallet.withMaxFee(900_000).sendPayment(RECIPIENT, 1, "").join().getEntry().fee())
+        .isEqualTo(900_000);
+  }
+
+  @Test
+  void addsWorkToARationedOpening() {
+    network.behaviors.put(
+        0,
+        call -> {
+          Request request = ((Call.Submit) call.call()).request().request();
+          return RequestWork.countBits(
+                      new RequestKey(SENDER.getPublicKey(), request.id()).computeFingerprint())
+                  >= 16
+              ? network.answerHonestly(call)
+              : createProblem(ProblemCode.RATIONED);
+        });
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    assertThat(wallet.openWallet().join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void renewsACredentialFromAStaleRoute() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    client.prefetchRoutes().join();
+    network.chainDown = true;
+    source.chainHeight = 10_000;
+    network.behaviors.put(
+        0,
+        call ->
+            call.credential() instanceof Credential.Reader reader
+                    && reader.expiry() < source.chainHeight
+                ? createProblem(ProblemCode.EXPIRED)
+                : network.answerHonestly(call));
+    assertThat(wallet.getBalance().join().getBalance()).isEqualTo(FakeLedger.OPENING_BALANCE);
+  }
+
+  @Test
+  void findsATimeRangeByBinarySearch() {
+    long startMs = source.timeMillis;
+    for (int second = 0; second < 300; second++) {
+      source.timeMillis = startMs + 1000L * second;
+      source.appendCredits(SENDER.getPublicKey(), 10);
+    }
+    for (int second : List.of(0, 1, 137, 293, 298)) {
+      network.receivedCalls.clear();
+      List<Long> sequences = new ArrayList<>();
+      Instant from = Instant.ofEpochMilli(startMs).plusSeconds(second);
+      assertThat(
+              wallet
+                  .readHistory(from, from.plusSeconds(2), entry -> sequences.add(entry.sequence()))
+                  .join())
+          .isEqualTo(20);
+      assertThat(sequences)
+          .isEqualTo(LongStream.rangeClosed(10L * second + 1, 10L * second + 20).boxed().toList());
+      assertThat(network.receivedCalls.stream().map(LedgerCall::call).distinct())
+          .hasSizeLessThanOrEqualTo(9);
+    }
+    assertThat(wallet.readHistory(null, null, _ -> {}).join()).isEqualTo(3000);
+  }
+
+  @Test
   void paysWhileTheChainIsDown() throws InterruptedException {
     openClient(20, ClientOptions.DEFAULTS);
     client.prefetchRoutes().join();
@@ -200,66 +318,6 @@ class NetworkClientTest extends NetworkFixture {
         .isNotEmpty()
         .allMatch(
             signed -> signed.request().expiry() <= source.chainHeight + Limits.MAX_EXPIRY_BLOCKS);
-  }
-
-  @Test
-  void expiryNeedsAHeaderPastIt() {
-    IntStream.range(0, 5)
-        .forEach(
-            node ->
-                network.behaviors.put(
-                    node,
-                    call ->
-                        call.call() instanceof Call.Submit
-                            ? createProblem(ProblemCode.EXPIRED)
-                            : network.answerHonestly(call)));
-    SignedRequest request = signPayment(100);
-    assertThat(client.sendRequest(request, Duration.ofSeconds(1)).join().status())
-        .isEqualTo(Status.UNKNOWN);
-    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.UNKNOWN);
-    source.chainHeight = 101;
-    // Anyone can send the wallet a credit with the same id.
-    source.saveResults(
-        source.createEntry(SENDER.getPublicKey(), EntryType.CREDIT, 5, ID, RECIPIENT, 1, ""));
-    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.EXPIRED);
-    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.EXPIRED);
-  }
-
-  @Test
-  void provesExpiryWhileACensorKeepsTheEscalationSlotsFull() {
-    Answer stale =
-        source.readPage(new Call.Read(SENDER.getPublicKey(), null, Call.Read.LATEST, 64));
-    source.chainHeight = 101;
-    network.behaviors.put(
-        0, call -> isCachedRead(call) ? stale : createProblem(ProblemCode.OVERLOADED));
-    for (int member = 2; member <= 4; member++) {
-      network.behaviors.put(
-          member,
-          call ->
-              isCachedRead(call)
-                  ? network.answerHonestly(call)
-                  : createProblem(ProblemCode.OVERLOADED));
-    }
-    assertThat(client.sendRequest(signPayment(100)).join().status()).isEqualTo(Status.EXPIRED);
-  }
-
-  @Test
-  void falseExpiryOfAnOldEntryCompletes() {
-    SignedRequest request = signPayment(100);
-    source.applyTransfer(request.request(), network.ledgers.get(1));
-    source.appendCredits(SENDER.getPublicKey(), 1200);
-    source.chainHeight = 101;
-    network.behaviors.put(
-        0,
-        call ->
-            call.call() instanceof Call.Read
-                ? network.answerHonestly(call)
-                : createProblem(
-                    call.call() instanceof Call.Submit
-                        ? ProblemCode.EXPIRED
-                        : ProblemCode.NOT_FOUND));
-    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.COMPLETED);
-    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test
@@ -314,15 +372,6 @@ class NetworkClientTest extends NetworkFixture {
       }
     }
     assertThat(stream.cancel(false)).isTrue();
-  }
-
-  @Test
-  void withdrawalSubmitsItsProofAndResumes() {
-    RequestResult result = wallet.withdrawFunds(ID, RECIPIENT.key(), 9).join();
-    assertThat(result.status()).isEqualTo(Status.COMPLETED);
-    assertThat(wallet.resumeWithdrawal(ID).join()).isEqualTo(result);
-    assertThat(network.receivedTransactions)
-        .containsExactly(new Transaction.Withdrawal(result.outcome()));
   }
 
   @Test
@@ -411,9 +460,5 @@ class NetworkClientTest extends NetworkFixture {
             .map(request -> client.sendRequest(request, timeout))
             .toList();
     return results.stream().map(result -> result.join().status()).toList();
-  }
-
-  private static boolean isCachedRead(LedgerCall call) {
-    return call.call() instanceof Call.Read read && read.nonce() == null;
   }
 }

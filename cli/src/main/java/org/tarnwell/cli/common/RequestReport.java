@@ -24,7 +24,7 @@ public record RequestReport(
   private static final int EXIT_UNKNOWN = 4;
 
   public static RequestReport createReport(RequestResult result) {
-    Result.WalletEntry entry = result.getEntry();
+    Result.Posting entry = result.getEntry();
     return new RequestReport(
         result.id(),
         result.status(),

@@ -1,0 +1,38 @@
+package org.tarnwell.client;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.encoding.MalformedException;
+
+/**
+ * What helps to choose a ledger, as the chain reports it. It is not signed.
+ *
+ * @param headroom how much more the ledger can receive before it must add liquidity
+ */
+public record LedgerSummary(int id, int operator, long fee, Health health, long headroom) {
+  /** Reads the fields that it needs of the chain's overview, which has many more. */
+  static List<LedgerSummary> parseOverview(Object overview) {
+    if (!(getField(overview, "ledgers") instanceof List<?> ledgers)) {
+      throw new MalformedException("ledgers is not a list");
+    }
+    return ledgers.stream()
+        .map(
+            ledger ->
+                new LedgerSummary(
+                    Integer.parseInt(getField(ledger, "id").toString()),
+                    Integer.parseInt(getField(ledger, "operator").toString()),
+                    Long.parseLong(getField(ledger, "fee").toString()),
+                    Health.valueOf(getField(ledger, "health").toString().toUpperCase(Locale.ROOT)),
+                    Long.parseLong(getField(ledger, "headroom").toString())))
+        .toList();
+  }
+
+  private static Object getField(Object object, String name) {
+    if (object instanceof Map<?, ?> fields && fields.get(name) instanceof Object value) {
+      return value;
+    }
+    throw new MalformedException("the overview lacks field=" + name);
+  }
+}

@@ -1,0 +1,153 @@
+package org.tarnwell.client;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.api.Statement;
+import org.tarnwell.protocol.verification.StatementTally;
+import org.tarnwell.protocol.wallet.Address;
+
+/**
+ * Proves either the outcome of one wallet's id or its absence, at a cost that does not depend on
+ * the history's length. Concurrent queries share a poll of the members. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class OutcomeFinder {
+  private static final long WINDOW_NS = 2_000_000;
+
+  private final LedgerCaller caller;
+  private final Address wallet;
+  private final CredentialSource credentials;
+  private final Coalescer<Query> queries;
+  private volatile String lastFailure = "no answer";
+
+  private record Query(
+      UUID id,
+      long minChainHeight,
+      long deadlineNs,
+      CompletableFuture<Optional<Answer.Outcome>> result,
+      AtomicInteger omissionCount,
+      AtomicBoolean isFetching) {}
+
+  OutcomeFinder(LedgerCaller caller, Address wallet, CredentialSource credentials) {
+    this.caller = caller;
+    this.wallet = wallet;
+    this.credentials = credentials;
+    this.queries = new Coalescer<>(caller.getScheduler(), WINDOW_NS, this::startPolls);
+  }
+
+  /** Returns the saved outcome, or nothing if no update below minChainHeight has one. */
+  CompletableFuture<Optional<Answer.Outcome>> findOutcome(
+      UUID id, long minChainHeight, long deadlineNs) {
+    CompletableFuture<Optional<Answer.Outcome>> result = caller.getScheduler().createFuture();
+    CoarseTimers.Timer timer =
+        caller
+            .getScheduler()
+            .getCoarseTimers()
+            .scheduleAt(
+                deadlineNs,
+                () ->
+                    result.completeExceptionally(
+                        new ClientException(
+                            ProblemCode.TIMEOUT,
+                            "timed out waiting for the members of ledger="
+                                + wallet.ledger()
+                                + ": "
+                                + lastFailure)));
+    result.whenComplete((_, _) -> timer.cancelTimer());
+    queries.addItem(
+        new Query(
+            id, minChainHeight, deadlineNs, result, new AtomicInteger(), new AtomicBoolean()));
+    return result;
+  }
+
+  private void startPolls(List<Query> group) {
+    for (int start = 0; start < group.size(); start += Limits.MAX_BATCH_CALLS) {
+      startPoll(group.subList(start, Math.min(group.size(), start + Limits.MAX_BATCH_CALLS)));
+    }
+  }
+
+  private void startPoll(List<Query> group) {
+    List<Query> open = group.stream().filter(query -> !query.result.isDone()).toList();
+    if (open.isEmpty()) {
+      return;
+    }
+    open.forEach(query -> query.omissionCount.set(0));
+    Call call = new Call.GetAbsence(wallet.key(), open.stream().map(Query::id).toList());
+    caller
+        .getMemberPoller()
+        .pollMembers(
+            wallet.ledger(),
+            call,
+            credentials,
+            (tally, statement) -> onStatement(open, tally, statement))
+        .thenAccept(failure -> onPollEnd(open, failure));
+  }
+
+  private void onStatement(List<Query> open, StatementTally tally, Statement statement) {
+    if (!(statement instanceof Statement.Absence absence)) {
+      return;
+    }
+    Set<UUID> absentIds = new HashSet<>(absence.ids());
+    LedgerRoute route = caller.getDirectory(wallet.ledger()).findRoute();
+    int majority = route == null ? 1 : route.getCurrentEpoch().getThresholds().majority();
+    for (Query query : open) {
+      if (query.result.isDone()) {
+        continue;
+      }
+      if (tally.isAbsent(wallet, query.id, query.minChainHeight)) {
+        query.result.complete(Optional.empty());
+      } else if (!absentIds.contains(query.id)
+          && query.omissionCount.incrementAndGet() >= majority) {
+        fetchOutcome(query);
+      }
+    }
+  }
+
+  private void onPollEnd(List<Query> open, ClientException failure) {
+    lastFailure = "" + failure.getMessage();
+    boolean isUndecided = false;
+    for (Query query : open) {
+      if (!failure.getCode().isRetryable()) {
+        query.result.completeExceptionally(failure);
+      } else if (!query.result.isDone()) {
+        isUndecided |= !query.isFetching.get();
+        // A minority may be lying, so the polls go on beside the fetch.
+        if (query.omissionCount.get() > 0) {
+          fetchOutcome(query);
+        }
+      }
+    }
+    if (isUndecided) {
+      caller.getDirectory(wallet.ledger()).refreshRoute();
+    }
+    if (open.stream().anyMatch(query -> !query.result.isDone())) {
+      caller
+          .getScheduler()
+          .scheduleTask(caller.getTiming().getStatementPollIntervalNs(), () -> startPoll(open));
+    }
+  }
+
+  private void fetchOutcome(Query query) {
+    if (query.isFetching.compareAndSet(false, true)) {
+      CompletableFuture<Answer.Outcome> fetch =
+          caller.startCall(
+              wallet.ledger(),
+              new Call.GetOutcome(wallet.key(), query.id),
+              credentials,
+              query.deadlineNs,
+              answer -> caller.verifyOutcome(wallet, query.id, answer));
+      fetch.thenAccept(outcome -> query.result.complete(Optional.of(outcome)));
+      query.result.whenComplete((_, _) -> Scheduler.abandonFuture(fetch));
+    }
+  }
+}

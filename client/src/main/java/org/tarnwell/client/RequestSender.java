@@ -1,0 +1,240 @@
+package org.tarnwell.client;
+
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestWork;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** Signs one wallet's actions, and applies each id at most once (docs/client.md). Thread-safe. */
+final class RequestSender {
+  private static final int FIRST_WORK_BITS = 16;
+  private static final int WORK_STEP_BITS = 4;
+  private static final int MAX_WORK_BITS = 24;
+
+  private final NetworkClient client;
+  private final RequestTracker tracker;
+  private final WalletReader wallet;
+  private final RequestSigner signer;
+  private final @Nullable PendingRequests pending;
+
+  RequestSender(
+      NetworkClient client, WalletReader wallet, Signer signer, @Nullable PendingRequests pending) {
+    this.client = client;
+    this.tracker = client.getRequestTracker();
+    this.wallet = wallet;
+    this.signer = new RequestSigner(signer, client.getScheduler());
+    this.pending = pending;
+  }
+
+  /** Sends action under an id that was never signed before. */
+  CompletableFuture<RequestResult> sendNew(
+      UUID id, Action action, boolean failsIfRationed, long deadlineNs) {
+    return signAction(id, action, Long.MAX_VALUE, deadlineNs)
+        .thenCompose(
+            signed ->
+                tracker
+                    .sendRequest(wallet, signed, failsIfRationed, deadlineNs)
+                    .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs)))
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /** Sends an action that moves no money under a new id, with the work that its ledger demands. */
+  CompletableFuture<RequestResult> sendRationed(Action action, long deadlineNs) {
+    return sendWithWork(RequestIds.createId(), action, FIRST_WORK_BITS, deadlineNs);
+  }
+
+  private CompletableFuture<RequestResult> sendWithWork(
+      UUID id, Action action, int nextBitCount, long deadlineNs) {
+    return sendNew(id, action, nextBitCount <= MAX_WORK_BITS, deadlineNs)
+        .exceptionallyCompose(
+            failure ->
+                ClientException.hasCode(failure, ProblemCode.RATIONED)
+                    ? client
+                        .getScheduler()
+                        .runBlocking(
+                            () ->
+                                RequestWork.findId(
+                                    wallet.address().key(), RequestIds.createId(), nextBitCount))
+                        .thenCompose(
+                            nextId ->
+                                sendWithWork(
+                                    nextId, action, nextBitCount + WORK_STEP_BITS, deadlineNs))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns the outcome of id, which is that of action if id has none yet. */
+  CompletableFuture<RequestResult> sendOnce(
+      UUID id, Action action, long maxLifetimeBlocks, long deadlineNs) {
+    PendingRequests store = pending;
+    CompletableFuture<RequestResult> result =
+        store == null
+            ? signAction(id, action, maxLifetimeBlocks, deadlineNs)
+                .thenCompose(signed -> sendSigned(signed, deadlineNs))
+            : client
+                .getScheduler()
+                .runBlocking(() -> sendStored(store, id, action, maxLifetimeBlocks, deadlineNs));
+    return result.exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /**
+   * Sends action under the first of ids that has not finally failed, so that it applies once and a
+   * failure can be repeated.
+   *
+   * @param maxLifetimeBlocks is asked before anything is signed, and may throw
+   */
+  CompletableFuture<RequestResult> sendNextAttempt(
+      IntFunction<UUID> ids, Action action, LongSupplier maxLifetimeBlocks, long deadlineNs) {
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              for (int attempt = 0; attempt < PaymentRequest.MAX_ATTEMPTS; attempt++) {
+                UUID id = ids.apply(attempt);
+                Optional<Answer.Outcome> outcome =
+                    Scheduler.awaitResult(wallet.outcomes().findOutcome(id, 0, deadlineNs));
+                if (outcome.isEmpty()) {
+                  return Scheduler.awaitResult(
+                      sendOnce(id, action, maxLifetimeBlocks.getAsLong(), deadlineNs));
+                }
+                RequestResult result =
+                    Scheduler.awaitResult(
+                        tracker.finishOutcome(wallet, id, outcome.get(), deadlineNs));
+                if (result.status() == Status.COMPLETED || result.status() == Status.UNKNOWN) {
+                  RequestTracker.requireSameContent(
+                      createRequest(id, 0, action), outcome.get().proof());
+                  return result;
+                }
+              }
+              throw new ClientException(
+                  ProblemCode.CONFLICT,
+                  "all "
+                      + PaymentRequest.MAX_ATTEMPTS
+                      + " attempts of id="
+                      + ids.apply(0)
+                      + " have failed");
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(ids.apply(0), null, failure));
+  }
+
+  CompletableFuture<RequestResult> getStatus(UUID id, long deadlineNs) {
+    PendingRequests store = pending;
+    if (store == null) {
+      return tracker.getStatus(wallet, id, deadlineNs);
+    }
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              SignedRequest stored = store.findRequest(id);
+              if (stored != null) {
+                Request request = stored.request();
+                try {
+                  return awaitStored(
+                      store,
+                      id,
+                      tracker
+                          .getStatus(wallet, request, deadlineNs)
+                          .thenCompose(result -> cancelIfExpired(request, result, deadlineNs)));
+                } catch (ConflictException _) {
+                  // The id's outcome is that of an earlier request.
+                }
+              }
+              return Scheduler.awaitResult(tracker.getStatus(wallet, id, deadlineNs));
+            });
+  }
+
+  private RequestResult sendStored(
+      PendingRequests store, UUID id, Action action, long maxLifetimeBlocks, long deadlineNs)
+      throws InterruptedException {
+    SignedRequest signed = store.findRequest(id);
+    if (signed == null) {
+      signed = Scheduler.awaitResult(signAction(id, action, maxLifetimeBlocks, deadlineNs));
+      store.storeRequest(signed);
+    }
+    Request request = createRequest(id, 0, action);
+    if (OutcomeChecks.hasSameContent(
+        request, new Result.Rejection(signed.request(), Reason.EXPIRED))) {
+      return awaitStored(store, id, sendSigned(signed, deadlineNs));
+    }
+    // The stored request may be the mistaken repeat, and this one the original.
+    Answer.Outcome outcome =
+        Scheduler.awaitResult(wallet.outcomes().findOutcome(id, 0, deadlineNs))
+            .orElseThrow(
+                () ->
+                    new ClientException(
+                        ProblemCode.CONFLICT,
+                        "id="
+                            + id
+                            + " has a pending request with different content; choose a new id"));
+    store.deleteRequest(id);
+    return Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome, deadlineNs));
+  }
+
+  /** Waits for the result of a stored request, and deletes that once its id has an outcome. */
+  private static RequestResult awaitStored(
+      PendingRequests store, UUID id, CompletableFuture<RequestResult> future)
+      throws InterruptedException {
+    try {
+      RequestResult result = Scheduler.awaitResult(future);
+      if (result.outcome() != null) {
+        store.deleteRequest(id);
+      }
+      return result;
+    } catch (ConflictException exception) {
+      store.deleteRequest(id);
+      throw exception;
+    }
+  }
+
+  private CompletableFuture<RequestResult> sendSigned(SignedRequest signed, long deadlineNs) {
+    return tracker
+        .sendIfAbsent(wallet, signed, deadlineNs)
+        .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs));
+  }
+
+  /** Uses up the id of an expired request, so that EXPIRED is also the answer to every repeat. */
+  private CompletableFuture<RequestResult> cancelIfExpired(
+      Request request, RequestResult result, long deadlineNs) {
+    if (result.status() != Status.EXPIRED || result.outcome() != null) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return signAction(request.id(), new Action.Cancel(), Long.MAX_VALUE, deadlineNs)
+        .thenCompose(cancel -> tracker.sendIfAbsent(wallet, cancel, deadlineNs))
+        .thenCompose(
+            cancelled -> {
+              ResultProof outcome = cancelled.outcome();
+              if (outcome != null) {
+                RequestTracker.requireSameContent(request, outcome);
+              }
+              return cancelIfExpired(request, cancelled, deadlineNs);
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
+  }
+
+  CompletableFuture<SignedRequest> signAction(
+      UUID id, Action action, long maxLifetimeBlocks, long deadlineNs) {
+    long excessBlocks = Math.max(0, client.getOptions().expiryBlocks() - maxLifetimeBlocks);
+    return client
+        .chooseExpiry(wallet.address().ledger(), deadlineNs)
+        .thenCompose(
+            expiry -> signer.signRequest(createRequest(id, expiry - excessBlocks, action)));
+  }
+
+  private Request createRequest(UUID id, long expiry, Action action) {
+    return new Request(wallet.address(), id, expiry, action);
+  }
+}

@@ -1,0 +1,125 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+class BatchTest extends NetworkFixture {
+  private static final Payment ROW = new Payment(RECIPIENT, 5, "salary");
+
+  @Test
+  void interruptedBatchPaysEachRowOnceADayLater() {
+    List<Payment> rows =
+        IntStream.range(0, 600)
+            .mapToObj(index -> new Payment(new Address(index % 2, RECIPIENT.key()), 5, "salary"))
+            .toList();
+    for (int node : List.of(0, 2, 3, 4)) {
+      network.behaviors.put(
+          node,
+          call ->
+              call.call() instanceof Call.Submit submit
+                      && submit.request().request().expiry() < 1000
+                      && source.outcomes.size() >= 250
+                  ? null
+                  : network.answerByRole(node, call));
+    }
+    CompletableFuture<?> interrupted = wallet.sendBatch(ID, rows, (_, _) -> {});
+    waitUntil(() -> source.outcomes.size() >= 250);
+    source.chainHeight += 8640;
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    assertThat(interrupted).isCompletedExceptionally();
+    List<UUID> paidIds = List.copyOf(source.outcomes.keySet());
+
+    List<Integer> reportedIndexes = new ArrayList<>();
+    List<RequestResult> results =
+        wallet.sendBatch(ID, rows.reversed(), (index, _) -> reportedIndexes.add(index)).join();
+    assertThat(results).allMatch(result -> result.getReceipt() != null);
+    assertThat(results)
+        .extracting(result -> result.getEntry().counterparty())
+        .isEqualTo(rows.reversed().stream().map(Payment::recipient).toList());
+    assertThat(reportedIndexes).hasSize(600).doesNotHaveDuplicates();
+    assertThat(source.getState(SENDER.getPublicKey()).balance())
+        .isEqualTo(FakeLedger.OPENING_BALANCE - 600 * 6);
+    List<SignedRequest> resent =
+        listSubmissions().filter(signed -> signed.request().expiry() > 1000).toList();
+    assertThat(resent).noneMatch(signed -> paidIds.contains(signed.request().id()));
+    assertThat(resent.stream().map(SignedRequest::signature).distinct()).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void invalidRowIsNamedAndNothingIsSent() {
+    wallet.sendPayment(ID, RECIPIENT, 1, "").join();
+    network.receivedCalls.clear();
+    UUID batchId = new UUID(3, 3);
+    for (Payment invalid :
+        List.of(
+            new Payment(RECIPIENT, 0, ""),
+            new Payment(RECIPIENT, 1, "x".repeat(129)),
+            new Payment(new Address(7, RECIPIENT.key()), 1, ""),
+            new Payment(RECIPIENT, 2, "", ID),
+            new Payment(RECIPIENT, 5, "salary", RequestIds.deriveRowId(batchId, RECIPIENT, 0)))) {
+      assertThatThrownBy(wallet.sendBatch(batchId, List.of(ROW, invalid, ROW), (_, _) -> {})::join)
+          .cause()
+          .isInstanceOfSatisfying(
+              InvalidRowException.class,
+              exception -> assertThat(exception.getRowIndex()).isEqualTo(1));
+    }
+    assertThat(listSubmissions()).allMatch(signed -> signed.request().id().equals(ID));
+  }
+
+  @Test
+  void balanceMustCoverOnlyTheUnpaidRows() {
+    Payment half = new Payment(RECIPIENT, FakeLedger.OPENING_BALANCE / 2 - 1, "");
+    assertFailsWith(
+        wallet.sendBatch(ID, List.of(half, half, ROW), (_, _) -> {}),
+        ProblemCode.INVALID_TRANSACTION);
+    assertThat(listSubmissions()).isEmpty();
+    for (int run = 0; run < 2; run++) {
+      assertThat(wallet.sendBatch(ID, List.of(half, half), (_, _) -> {}).join())
+          .extracting(RequestResult::status)
+          .containsOnly(Status.COMPLETED);
+    }
+    assertThat(source.getState(SENDER.getPublicKey()).balance()).isZero();
+  }
+
+  @Test
+  void rowThatExpiresDuringAnOutageIsSignedAgain() {
+    network.behaviors.put(
+        0,
+        call -> {
+          if (call.call() instanceof Call.Submit) {
+            source.chainHeight = 500;
+          }
+          return network.answerHonestly(call);
+        });
+    assertThat(wallet.sendBatch(ID, List.of(ROW), (_, _) -> {}).join().getFirst().status())
+        .isEqualTo(Status.COMPLETED);
+    assertThat(listSubmissions().distinct()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void concurrentPaymentsShareValidSignatures() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    client.prefetchRoutes().join();
+    List<CompletableFuture<RequestResult>> results =
+        IntStream.range(0, 500).mapToObj(_ -> wallet.sendPayment(RECIPIENT, 1, "")).toList();
+    assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
+    Verifier verifier = new Verifier(Ed25519.SCHEME, FakeLedger.NETWORK_ID);
+    assertThat(listSubmissions())
+        .allMatch(signed -> verifier.verifySignature(signed.createCheck()));
+    assertThat(listSubmissions().map(SignedRequest::signature).distinct()).hasSizeLessThan(250);
+  }
+}
