@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
@@ -129,5 +132,75 @@ final class ChannelTest {
     books.restoreTotals(new Totals(100, 20, 120, 0, Long.MAX_VALUE - 50, 0, 0), 10);
     assertThat(books.canSend(20)).isTrue();
     assertThat(books.canSend(21)).isFalse();
+  }
+
+  @Test
+  void neverStampsACreditBeforeItsDebit() {
+    source.clockMillis = destination.clockMillis + 1;
+    Result.WalletEntry debit =
+        (Result.WalletEntry)
+            source.applyEntries(source.createTransfer(0, recipient, 10)).getFirst();
+    assertThat(destination.offerEntry(source.createDelivery(destination)))
+        .isEqualTo(Admission.DEFERRED);
+
+    destination.clockMillis++;
+    Result.WalletEntry credit =
+        (Result.WalletEntry)
+            destination.applyEntries(source.createDelivery(destination)).getFirst();
+    assertThat(credit.timeMillis()).isEqualTo(debit.timeMillis()).isEqualTo(source.clockMillis);
+
+    destination.clockMillis -= 500;
+    destination.applyEntries();
+    assertThat(destination.operator.getHead().timeMillis()).isEqualTo(credit.timeMillis());
+  }
+
+  @Test
+  void leavesACreditThatLacksHeadroomForALaterUpdate() {
+    source.applyEntries(
+        source.createTransfer(0, recipient, 700),
+        source.createTransfer(0, recipient, 5000),
+        source.createTransfer(0, recipient, 600));
+    Entry.Delivery whole = source.createDelivery(destination);
+    // Settling cannot make room for 5000, so only the third credit waits.
+    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 0)).isEqualTo(2);
+    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 3)).isEqualTo(3);
+
+    List<ChannelMessage> ready = whole.messages().subList(0, 2);
+    Hash later = Hashing.hashRecord(whole.messages().getLast());
+    assertThat(destination.offerEntry(new Entry.Delivery(ready, whole.proof(), List.of(Hash.ZERO))))
+        .isEqualTo(Admission.INVALID);
+    assertThat(
+            destination.offerEntry(new Entry.Delivery(ready, whole.proof(), List.of(later, later))))
+        .isEqualTo(Admission.INVALID);
+    destination.applyEntries(new Entry.Delivery(ready, whole.proof(), List.of(later)));
+    assertThat(destination.getBalance(recipient)).isEqualTo(700);
+
+    destination.restoreMember();
+    source.applyEntries(destination.createDelivery(source));
+    chain.advanceBlocks(1);
+    chain.anchorHeader(source.operator.getHead());
+    chain.anchorHeader(destination.operator.getHead());
+    destination.applyEntries(source.createDelivery(destination, whole.proof()));
+    assertThat(destination.getBalance(recipient)).isEqualTo(1300);
+  }
+
+  @Test
+  void keepsTheHeadroomThatRecentCreditsUsed() {
+    sendAndDeliver(recipient, 300);
+    destination.applyEntries(new Entry.Acknowledge(0));
+    source.applyEntries(destination.createDelivery(source));
+    chain.advanceBlocks(1);
+    chain.anchorHeader(source.operator.getHead());
+    chain.anchorHeader(destination.operator.getHead());
+    Action release = new Action.ReleaseLiquidity(900);
+    Entry.Submission early = destination.createRequest(destination.getOperatorAddress(), release);
+    assertThat(destination.applyEntries(early))
+        .contains(new Result.Rejection(early.request().request(), Reason.NO_HEADROOM));
+    assertThat(destination.operator.getRequiredHeadroom(chain)).isEqualTo(598);
+
+    destination.restoreMember();
+    chain.advanceBlocks(300);
+    destination.applyEntries(destination.createRequest(destination.getOperatorAddress(), release));
+    assertThat(destination.operator.getTotals().getHeadroom()).isEqualTo(100);
   }
 }

@@ -2,11 +2,14 @@ package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
@@ -19,6 +22,8 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Ledger 0 has a dishonest majority, so it can prove any message to ledger 1. */
 final class HostileSourceTest {
@@ -121,5 +126,91 @@ final class HostileSourceTest {
     assertThat(victim.offerEntry(new Entry.Delivery(delivery.messages(), proof)))
         .isEqualTo(Admission.INVALID);
     assertThat(victim.offerEntry(delivery)).isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
+  void unacknowledgedRefundsDoNotBlockPayments() {
+    ChannelMessage.Credit credit = createCredit(99, 1, "");
+    victim.applyEntries(
+        forgeDelivery(
+            IntStream.rangeClosed(1, Limits.MAX_CHANNEL_BACKLOG)
+                .mapToObj(sequence -> new ChannelMessage(sequence, 0, credit))
+                .toList()));
+
+    assertThat(victim.operator.getMaxChannelBacklog()).isEqualTo(Limits.MAX_CHANNEL_BACKLOG);
+    assertThat(victim.offerEntry(victim.createTransfer(0, source.getAddress(0), 7)))
+        .isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
+  void largestValidDeliveryFitsAfterTheLargestRequests() {
+    int validBytes = 0;
+    for (int step = 1 << 23; step > 0; step >>= 1) {
+      validBytes +=
+          victim.operator.isDeliverable(forgeLargeDelivery(validBytes + step), chain) ? step : 0;
+    }
+    assertThat(victim.offerEntry(forgeLargeDelivery(validBytes + 1))).isEqualTo(Admission.INVALID);
+
+    UpdateBuilder builder = victim.beginUpdate();
+    MerklePath path =
+        new MerklePath(0, Collections.nCopies(SignedRequest.MAX_PATH_LENGTH, Hash.ZERO));
+    for (int count = 1; count < Limits.MAX_UPDATE_ENTRIES; count++) {
+      SignedRequest signed =
+          victim.createRequest(victim.getAddress(0), new Action.Open()).request();
+      builder.addEntry(
+          new Entry.Submission(
+              new SignedRequest(signed.request(), signed.signature(), null, path)));
+    }
+    assertThat(builder.getEntryCount()).isEqualTo(Limits.MAX_UPDATE_ENTRIES - 1);
+    assertThat(builder.addEntry(forgeLargeDelivery(validBytes))).isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
+  void longestHonestOutboxIsOneValidDelivery() {
+    ChannelMessage.Credit credit = createCredit(0, 1, "m".repeat(Limits.MAX_MEMO_BYTES));
+    List<ChannelMessage> messages =
+        IntStream.rangeClosed(1, LedgerLimits.MAX_UPDATE_MESSAGES)
+            .mapToObj(
+                sequence ->
+                    new ChannelMessage(
+                        sequence,
+                        0,
+                        sequence <= Limits.MAX_CHANNEL_BACKLOG
+                            ? credit
+                            : new ChannelMessage.Refund(1)))
+            .toList();
+    assertThat(
+            victim.operator.isDeliverable(
+                padProof(forgeDelivery(messages), Limits.MAX_PROOF_ANCESTORS), chain))
+        .isTrue();
+  }
+
+  @Test
+  void refusesAProofPaddedWithAncestors() {
+    Entry.Delivery delivery = forgeLargeDelivery(0);
+    Entry.Delivery padded = padProof(delivery, Limits.MAX_PROOF_ANCESTORS + 1);
+    assertThat(victim.operator.isDeliverable(padded, chain)).isFalse();
+    assertThat(victim.offerEntry(padded)).isEqualTo(Admission.INVALID);
+    assertThat(victim.offerEntry(padProof(delivery, Limits.MAX_PROOF_ANCESTORS)))
+        .isEqualTo(Admission.APPLIED);
+  }
+
+  private Entry.Delivery forgeLargeDelivery(int memoBytes) {
+    channelHead = Hash.ZERO;
+    return forgeDelivery(
+        List.of(new ChannelMessage(1, 0, createCredit(0, 1, "x".repeat(memoBytes)))));
+  }
+
+  private static Entry.Delivery padProof(Entry.Delivery delivery, int ancestorCount) {
+    List<Header> ancestors = new ArrayList<>();
+    Header header = delivery.proof().header().getHeader();
+    while (ancestors.size() < ancestorCount) {
+      ancestors.add(header);
+      header = createHeader(0, Hashing.hashRecord(header), Hash.ZERO);
+    }
+    HeaderProof proof = new HeaderProof(ancestors, new QuorumProof.Certificate(header, List.of()));
+    return new Entry.Delivery(
+        delivery.messages(),
+        new ResultProof(delivery.proof().result(), delivery.proof().path(), proof));
   }
 }

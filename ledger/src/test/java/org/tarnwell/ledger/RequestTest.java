@@ -2,11 +2,14 @@ package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
@@ -16,6 +19,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 final class RequestTest {
   private final TestChain chain = new TestChain();
@@ -133,10 +137,21 @@ final class RequestTest {
 
   @Test
   void sizeEstimateBoundsTheLargestRequest() {
-    Entry entry =
-        ledger.createRequest(
-            first, new Action.Transfer(second, 1, 3, "x".repeat(Limits.MAX_MEMO_BYTES)));
-    assertThat(EntryChecks.estimateBytes(entry))
-        .isGreaterThanOrEqualTo(Encoding.encodeValue(Entry.class, entry).length);
+    SignedRequest single =
+        ledger
+            .createRequest(
+                first,
+                second.key(),
+                new Action.Transfer(second, 1, 3, "x".repeat(Limits.MAX_MEMO_BYTES)))
+            .request();
+    MerklePath path =
+        new MerklePath(0, Collections.nCopies(SignedRequest.MAX_PATH_LENGTH, Hash.ZERO));
+    for (SignedRequest signed :
+        List.of(
+            single, new SignedRequest(single.request(), single.signature(), second.key(), path))) {
+      Entry entry = new Entry.Submission(signed);
+      assertThat(EntryChecks.estimateBytes(entry))
+          .isGreaterThanOrEqualTo(Encoding.encodeValue(Entry.class, entry).length);
+    }
   }
 }

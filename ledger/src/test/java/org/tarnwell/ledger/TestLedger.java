@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -140,5 +141,19 @@ final class TestLedger {
     Admission admission = builder.addEntry(entry);
     finishUpdate(builder);
     return admission;
+  }
+
+  /** As {@link #createRequest(Address, Action)}, signed by another key than the address's. */
+  Entry.Submission createRequest(Address wallet, PublicKey signer, Action action) {
+    return new Entry.Submission(
+        new SignedRequest(
+            createRequest(wallet, action).request().request(), NO_SIGNATURE, signer, null));
+  }
+
+  /**
+   * Replaces the member with one restored from a snapshot, which must then agree on every update.
+   */
+  void restoreMember() {
+    member = Ledger.restoreLedger(operator.getHead(), operator.createSnapshot());
   }
 }

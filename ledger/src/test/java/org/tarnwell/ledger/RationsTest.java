@@ -1,0 +1,93 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.UUID;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestWork;
+
+/** A client without funds floods ledger 0 with the requests that cost it nothing. */
+final class RationsTest {
+  private final TestChain chain = new TestChain();
+  private final TestLedger ledger = new TestLedger(0, chain, 2, 1000, 200);
+  private final Address funded = ledger.getAddress(0);
+  private final Action overdraft = new Action.Withdraw(funded.key(), 1_000_000);
+  private int nextWalletIndex = 1000;
+
+  /** Offers requestCount requests, and returns how many were saved. */
+  private int floodLedger(int requestCount, IntFunction<Entry> requests) {
+    int savedCount = 0;
+    for (int start = 0; start < requestCount; start += Limits.MAX_UPDATE_ENTRIES) {
+      UpdateBuilder builder = ledger.beginUpdate();
+      for (int index = start;
+          index < Math.min(requestCount, start + Limits.MAX_UPDATE_ENTRIES);
+          index++) {
+        assertThat(builder.addEntry(requests.apply(index)))
+            .isIn(Admission.APPLIED, Admission.RATIONED);
+      }
+      savedCount += builder.getEntryCount();
+      ledger.finishUpdate(builder);
+    }
+    return savedCount;
+  }
+
+  private Entry createFreeRequest(Action action) {
+    return ledger.createRequest(ledger.getAddress(nextWalletIndex++), action);
+  }
+
+  private Entry createOpenWithWork(Address wallet, int bitCount) {
+    UUID id = RequestWork.findId(wallet.key(), new UUID(1, 0), bitCount);
+    return TestLedger.wrapRequest(new Request(wallet, id, chain.getHeight(), new Action.Open()));
+  }
+
+  @Test
+  void boundsFreeWalletsAndStillOpensAFirstWallet() {
+    assertThat(floodLedger(Rations.FREE_WALLETS + 2000, _ -> createFreeRequest(new Action.Open())))
+        .isBetween(Rations.FREE_WALLETS, Rations.FREE_WALLETS + 8);
+    ledger.restoreMember();
+    chain.advanceBlocks(1);
+    assertThat(floodLedger(2000, _ -> createFreeRequest(new Action.Open()))).isBetween(1, 4);
+
+    Address newcomer = ledger.getAddress(500);
+    assertThat(ledger.offerEntry(createFreeRequest(new Action.Open())))
+        .isEqualTo(Admission.RATIONED);
+    assertThat(ledger.offerEntry(createOpenWithWork(newcomer, 16))).isEqualTo(Admission.APPLIED);
+    assertThat(ledger.member.findWallet(newcomer.key()).awaitsFunds()).isTrue();
+
+    // Wallets that receive money no longer count.
+    floodLedger(20, index -> ledger.createTransfer(0, ledger.getAddress(1000 + index), 1));
+    assertThat(floodLedger(10, _ -> createFreeRequest(new Action.Open()))).isEqualTo(10);
+  }
+
+  @Test
+  void boundsRejectionsAndKeepsFundedWalletsWorking() {
+    PublicKey recovery = TestChain.createKey("recovery");
+    ledger.applyEntries(ledger.createRequest(funded, new Action.SetRecoveryKey(recovery)));
+    assertThat(floodLedger(Rations.FREE_RESULTS + 2000, _ -> createFreeRequest(overdraft)))
+        .isBetween(Rations.FREE_RESULTS, Rations.FREE_RESULTS + 4);
+    ledger.restoreMember();
+    assertThat(floodLedger(100, _ -> createFreeRequest(new Action.Cancel())))
+        .isLessThanOrEqualTo(1);
+
+    assertThat(floodLedger(100, _ -> ledger.createRequest(funded, overdraft)))
+        .isBetween(Rations.WALLET_SLOTS, Rations.WALLET_SLOTS + 1);
+    Action change = new Action.SetSigningKey(TestChain.createKey("next"));
+    assertThat(ledger.offerEntry(ledger.createRequest(funded, change)))
+        .isEqualTo(Admission.RATIONED);
+    assertThat(ledger.offerEntry(ledger.createRequest(funded, recovery, change)))
+        .isEqualTo(Admission.APPLIED);
+    assertThat(ledger.offerEntry(createFreeRequest(new Action.Open())))
+        .isEqualTo(Admission.APPLIED);
+
+    assertThat(floodLedger(5, _ -> ledger.createTransfer(1, funded, 1))).isEqualTo(5);
+    chain.advanceBlocks(10);
+    assertThat(floodLedger(100, _ -> createFreeRequest(overdraft))).isBetween(16, 19);
+  }
+}
