@@ -182,7 +182,7 @@ public final class UpdateBuilder {
         || !(state.isFormatOne() || EntryChecks.isBounded(delivery))) {
       return Admission.INVALID;
     }
-    if (delivery.proof().header().getHeader().timeMillis() > state.timeMillis) {
+    if (delivery.getTimeMillis() > state.timeMillis) {
       return Admission.DEFERRED;
     }
     new DeliveryExecutor(context).executeDelivery(delivery);

@@ -160,6 +160,7 @@ final class ChannelTest {
         source.createTransfer(0, recipient, 700),
         source.createTransfer(0, recipient, 5000),
         source.createTransfer(0, recipient, 600));
+    destination.applyEntries();
     Entry.Delivery whole = source.createDelivery(destination);
     // Settling cannot make room for 5000, so only the third credit waits.
     assertThat(destination.operator.countReadyMessages(0, whole.messages(), 0)).isEqualTo(2);

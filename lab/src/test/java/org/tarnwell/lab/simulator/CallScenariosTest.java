@@ -7,25 +7,16 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tarnwell.lab.simulator.runtime.Topology;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
-import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.crypto.Signer;
-import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -38,11 +29,16 @@ class CallScenariosTest {
   private final Address wallet = scenario.getWallet(0);
   private final Signer owner = scenario.world.createWalletSigner(0, 0);
   private final Signer stranger = scenario.world.createWalletSigner(0, 77);
-  private final ProofVerifier proofs = new ProofVerifier(scenario.world.getChain().getReader()::findEpoch, scenario.world.getVerifier());
+  private final ProofVerifier proofs =
+      new ProofVerifier(
+          scenario.world.getChain().getReader()::findEpoch, scenario.world.getVerifier());
 
   private Answer callNode(int node, Call call) {
     List<Answer> answers = new ArrayList<>();
-    scenario.world.getNode(node).postInput(events -> events.onCall(new LedgerCall(0, false, call), answers::add));
+    scenario
+        .world
+        .getNode(node)
+        .postInput(events -> events.onCall(new LedgerCall(0, false, call), answers::add));
     scenario.simulation.runUntil("an answer to " + call, 2, () -> !answers.isEmpty());
     return answers.getFirst();
   }
@@ -52,7 +48,8 @@ class CallScenariosTest {
   }
 
   private Answer submitRequest(Signer signer, UUID id, Action action) {
-    return callNode(0, new Call.Submit(SignedRequest.signRequest(signer, createRequest(id, action))));
+    return callNode(
+        0, new Call.Submit(SignedRequest.signRequest(signer, createRequest(id, action))));
   }
 
   private StatementTally askMembers(Call call) {
@@ -67,7 +64,9 @@ class CallScenariosTest {
   }
 
   private static void assertProblem(Answer answer, ProblemCode expected) {
-    assertThat(answer).isInstanceOfSatisfying(Answer.Problem.class, problem -> assertThat(problem.code()).isEqualTo(expected));
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Problem.class, problem -> assertThat(problem.code()).isEqualTo(expected));
   }
 
   @Test
@@ -77,7 +76,8 @@ class CallScenariosTest {
     UUID unusedId = new UUID(1, 1);
     scenario.simulation.runBlocks(70);
 
-    StatementTally tally = askMembers(new Call.GetAbsence(wallet.key(), List.of(paidId, rejectedId, unusedId)));
+    StatementTally tally =
+        askMembers(new Call.GetAbsence(wallet.key(), List.of(paidId, rejectedId, unusedId)));
 
     long chainHeight = scenario.world.getChain().getHeight();
     assertThat(tally.isAbsent(wallet, unusedId, chainHeight - 2)).isTrue();
@@ -90,29 +90,45 @@ class CallScenariosTest {
   void membersConfirmOnlyCommittedUpdates() {
     UpdateId committed = scenario.getSavedHead();
     assertThat(askMembers(new Call.GetCommit(committed.height())).isCommitted(committed)).isTrue();
-    assertProblem(callNode(1, new Call.GetCommit(committed.height() + 1000)), ProblemCode.UNAVAILABLE);
+    assertProblem(
+        callNode(1, new Call.GetCommit(committed.height() + 1000)), ProblemCode.UNAVAILABLE);
   }
 
   @Test
   void payeeFindsEachSendersCreditAndPayerItsRefund() {
     UUID id = new UUID(2, 2);
     for (int source : List.of(2, 1)) {
-      Request request = new Request(scenario.getWallet(source), id, 30, new Action.Transfer(wallet, 10L * source, 10, ""));
-      scenario.awaitOutcome(scenario.wallets.submitRequest(SignedRequest.signRequest(scenario.world.createWalletSigner(source, 0), request)), 3);
+      Request request =
+          new Request(
+              scenario.getWallet(source),
+              id,
+              30,
+              new Action.Transfer(wallet, 10L * source, 10, ""));
+      scenario.awaitOutcome(
+          scenario.wallets.submitRequest(
+              SignedRequest.signRequest(scenario.world.createWalletSigner(source, 0), request)),
+          3);
     }
-    SimulatedRequest refunded = scenario.wallets.sendPayment(wallet, scenario.wallets.getAddress(1, 99), 33);
+    SimulatedRequest refunded =
+        scenario.wallets.sendPayment(wallet, scenario.wallets.getAddress(1, 99), 33);
     scenario.simulation.runBlocks(1);
 
     assertThat(getIncomingAmount(id, EntryType.CREDIT, null)).isEqualTo(20);
     assertThat(getIncomingAmount(id, EntryType.CREDIT, scenario.getWallet(1))).isEqualTo(10);
     assertThat(getIncomingAmount(refunded.getRequest().id(), EntryType.REFUND, null)).isEqualTo(33);
-    assertProblem(callNode(0, new Call.GetIncoming(wallet.key(), id, EntryType.REFUND, null)), ProblemCode.NOT_FOUND);
-    assertProblem(callNode(0, new Call.GetIncoming(stranger.getPublicKey(), id, EntryType.CREDIT, null)), ProblemCode.NOT_FOUND);
+    assertProblem(
+        callNode(0, new Call.GetIncoming(wallet.key(), id, EntryType.REFUND, null)),
+        ProblemCode.NOT_FOUND);
+    assertProblem(
+        callNode(0, new Call.GetIncoming(stranger.getPublicKey(), id, EntryType.CREDIT, null)),
+        ProblemCode.NOT_FOUND);
   }
 
   private long getIncomingAmount(UUID id, EntryType type, Address counterparty) {
     Call.GetIncoming call = new Call.GetIncoming(wallet.key(), id, type, counterparty);
-    return OutcomeChecks.verifyIncoming(proofs, 0, call, ((Answer.Outcome) callNode(0, call)).proof()).amount();
+    return OutcomeChecks.verifyIncoming(
+            proofs, 0, call, ((Answer.Outcome) callNode(0, call)).proof())
+        .amount();
   }
 
   @Test
@@ -122,7 +138,9 @@ class CallScenariosTest {
     UUID id = payment.getRequest().id();
 
     assertProblem(submitRequest(stranger, id, new Action.Cancel()), ProblemCode.UNAUTHORIZED);
-    assertProblem(submitRequest(stranger, id, new Action.Transfer(wallet, 1, 10, "")), ProblemCode.UNAUTHORIZED);
+    assertProblem(
+        submitRequest(stranger, id, new Action.Transfer(wallet, 1, 10, "")),
+        ProblemCode.UNAUTHORIZED);
   }
 
   @Test
@@ -138,11 +156,24 @@ class CallScenariosTest {
 
   @Test
   void eachRequestOfABatchHasItsOwnOutcome() {
-    List<Request> requests = IntStream.range(0, 40).mapToObj(index -> createRequest(new UUID(4, index), new Action.Transfer(scenario.getWallet(index % 3), index == 7 ? 1_000_000 : 1, 10, ""))).toList();
-    List<SimulatedRequest> rows = SignedRequest.signRequests(owner, requests).stream().map(scenario.wallets::submitRequest).toList();
+    List<Request> requests =
+        IntStream.range(0, 40)
+            .mapToObj(
+                index ->
+                    createRequest(
+                        new UUID(4, index),
+                        new Action.Transfer(
+                            scenario.getWallet(index % 3), index == 7 ? 1_000_000 : 1, 10, "")))
+            .toList();
+    List<SimulatedRequest> rows =
+        SignedRequest.signRequests(owner, requests).stream()
+            .map(scenario.wallets::submitRequest)
+            .toList();
     scenario.simulation.runBlocks(1);
 
-    assertThat(rows).filteredOn(row -> row.getState() != SimulatedRequest.State.COMPLETED).containsExactly(rows.get(7));
+    assertThat(rows)
+        .filteredOn(row -> row.getState() != SimulatedRequest.State.COMPLETED)
+        .containsExactly(rows.get(7));
     assertThat(rows.get(7).getState()).isEqualTo(SimulatedRequest.State.REJECTED);
   }
 }

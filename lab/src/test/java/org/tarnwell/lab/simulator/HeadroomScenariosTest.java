@@ -4,33 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Call;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.api.Statement;
-import org.tarnwell.protocol.crypto.Signer;
-import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.protocol.update.Receipt;
-import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.verification.StatementTally;
-import org.tarnwell.protocol.verification.OutcomeChecks;
-import org.tarnwell.protocol.verification.ProofVerifier;
-import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.protocol.wallet.Request;
-import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Ledger 0 has a liquidity of 1,000, and receives more than that at once. */
 class HeadroomScenariosTest {
@@ -39,20 +19,25 @@ class HeadroomScenariosTest {
   private Scenario createScenario(long seed) {
     Scenario scenario = new Scenario(Topology.createTopology(5).withLiquidity(1000), seed);
     scenario.simulation.runBlocks(seed * 0.13);
-    scenario.world.getObservers().add(
-        new SimulationObserver() {
-          @Override
-          public void onLog(int node, String event, int ledger, String detail) {
-            if (List.of("accusation", "suspicion", "freeze").contains(event)) {
-              complaints.add(event + " " + detail);
-            }
-          }
-        });
+    scenario
+        .world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onLog(int node, String event, int ledger, String detail) {
+                if (List.of("accusation", "suspicion", "freeze").contains(event)) {
+                  complaints.add(event + " " + detail);
+                }
+              }
+            });
     return scenario;
   }
 
   private static List<SimulatedRequest> sendPayments(Scenario scenario, int paymentCount) {
-    return IntStream.range(0, paymentCount).mapToObj(index -> scenario.sendPayment(1 + index % 4, 0, 100)).toList();
+    return IntStream.range(0, paymentCount)
+        .mapToObj(index -> scenario.sendPayment(1 + index % 4, 0, 100))
+        .toList();
   }
 
   @ParameterizedTest
@@ -62,7 +47,9 @@ class HeadroomScenariosTest {
     List<SimulatedRequest> payments = sendPayments(scenario, 20);
     scenario.simulation.runBlocks(3);
 
-    assertThat(payments).extracting(SimulatedRequest::getState).containsOnly(SimulatedRequest.State.COMPLETED);
+    assertThat(payments)
+        .extracting(SimulatedRequest::getState)
+        .containsOnly(SimulatedRequest.State.COMPLETED);
     assertThat(complaints).isEmpty();
     scenario.finishScenario();
   }
@@ -73,7 +60,9 @@ class HeadroomScenariosTest {
     List<SimulatedRequest> payments = sendPayments(scenario, 300);
     scenario.simulation.runBlocks(3);
 
-    assertThat(payments).extracting(SimulatedRequest::getState).containsOnly(SimulatedRequest.State.COMPLETED, SimulatedRequest.State.REFUNDED);
+    assertThat(payments)
+        .extracting(SimulatedRequest::getState)
+        .containsOnly(SimulatedRequest.State.COMPLETED, SimulatedRequest.State.REFUNDED);
     assertThat(complaints).isEmpty();
     scenario.finishScenario();
   }

@@ -28,6 +28,11 @@ public sealed interface Entry {
       this(messages, proof, List.of());
     }
 
+    /** Returns the time of the proven header, which no debit among the messages exceeds. */
+    public long getTimeMillis() {
+      return proof.header().getHeader().timeMillis();
+    }
+
     public int getSource() {
       return proof.header().getHeader().ledger();
     }

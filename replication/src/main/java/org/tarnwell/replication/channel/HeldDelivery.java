@@ -46,10 +46,6 @@ final class HeldDelivery {
     return delivery.messages().getLast().sequence();
   }
 
-  long getTimeMillis() {
-    return delivery.proof().header().getHeader().timeMillis();
-  }
-
   void onTick() {
     deferredAtChainHeight = NOT_DEFERRED;
     tickSequences.addLast(getLastSequence());

@@ -14,6 +14,7 @@ import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
+import org.tarnwell.ledger.UpdateTimes;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -182,9 +183,8 @@ public final class InboundChannels {
     long clockMillis = context.host().getEpochMillis();
     long timeMillis = clockMillis;
     for (HeldDelivery waiting : held.values()) {
-      // Members allow the other half for the difference between their clocks and this one.
-      if (waiting.getTimeMillis() <= clockMillis + Limits.MAX_CLOCK_SKEW_MILLIS / 2) {
-        timeMillis = Math.max(timeMillis, waiting.getTimeMillis());
+      if (UpdateTimes.canPropose(waiting.delivery, clockMillis)) {
+        timeMillis = Math.max(timeMillis, waiting.delivery.getTimeMillis());
       }
     }
     return timeMillis;
@@ -340,8 +340,7 @@ public final class InboundChannels {
     for (HeldDelivery waiting : held.values()) {
       if (ledger != null
           && isLive(waiting.delivery)
-          && waiting.getTimeMillis()
-              <= context.host().getEpochMillis() + Limits.MAX_CLOCK_SKEW_MILLIS / 4
+          && UpdateTimes.isExpected(waiting.delivery, context.host().getEpochMillis())
           && waiting.isTimedPartReady(ledger)) {
         waiting.watchedMicros += watchedMicros;
         longest = Math.max(longest, waiting.watchedMicros);

@@ -27,6 +27,9 @@ public final class HistoryIndex {
   private static final int WALLET_PREFIX_BYTES = 16;
   private static final int COUNTERPARTY_BYTES = Integer.BYTES + WALLET_PREFIX_BYTES;
 
+  private static final Address FIRST_ADDRESS =
+      new Address(0, PublicKey.wrapArray(new byte[PublicKey.LENGTH]));
+
   /** A lookup without a counterparty compares this many senders of one id. */
   private static final int MAX_SCANNED_SENDERS = 64;
 
@@ -159,15 +162,17 @@ public final class HistoryIndex {
 
   /** Returns the earliest entry that matches call. */
   public @Nullable Location findIncoming(Call.GetIncoming call) {
-    ByteBuffer key = beginIncomingKey(call.wallet(), call.id(), call.type());
     Address counterparty = call.counterparty();
     if (counterparty != null) {
-      byte[] value = store.getValue(finishIncomingKey(key, counterparty));
+      byte[] value =
+          store.getValue(createIncomingKey(call.wallet(), call.id(), call.type(), counterparty));
       return value == null ? null : decodeLocation(value);
     }
-    byte[] fromKey = key.array().clone();
+    byte[] fromKey = createIncomingKey(call.wallet(), call.id(), call.type(), FIRST_ADDRESS);
+    byte[] toKey = fromKey.clone();
     // No ledger id is negative, so this follows every counterparty.
-    return store.scanRange(fromKey, key.putInt(-1).array(), MAX_SCANNED_SENDERS).stream()
+    toKey[toKey.length - COUNTERPARTY_BYTES] = -1;
+    return store.scanRange(fromKey, toKey, MAX_SCANNED_SENDERS).stream()
         .map(row -> decodeLocation(row.value().getArray()))
         .min(Comparator.comparingLong(Location::packBits))
         .orElse(null);
@@ -218,22 +223,19 @@ public final class HistoryIndex {
     return result instanceof Result.WalletEntry entry
             && (entry.type() == EntryType.CREDIT || entry.type() == EntryType.REFUND)
             && entry.counterparty() != null
-        ? finishIncomingKey(
-            beginIncomingKey(entry.wallet(), entry.id(), entry.type()), entry.counterparty())
+        ? createIncomingKey(entry.wallet(), entry.id(), entry.type(), entry.counterparty())
         : null;
   }
 
-  private ByteBuffer beginIncomingKey(PublicKey wallet, UUID id, EntryType type) {
+  private byte[] createIncomingKey(
+      PublicKey wallet, UUID id, EntryType type, Address counterparty) {
     return Table.INCOMING_INDEX
         .beginKey(ledger, 2 * Long.BYTES + WALLET_PREFIX_BYTES + 1 + COUNTERPARTY_BYTES)
         .putLong(id.getMostSignificantBits())
         .putLong(id.getLeastSignificantBits())
         .put(wallet.getArray(), 0, WALLET_PREFIX_BYTES)
-        .put((byte) (type == EntryType.CREDIT ? 0 : 1));
-  }
-
-  private static byte[] finishIncomingKey(ByteBuffer key, Address counterparty) {
-    return key.putInt(counterparty.ledger())
+        .put((byte) (type == EntryType.CREDIT ? 0 : 1))
+        .putInt(counterparty.ledger())
         .put(counterparty.key().getArray(), 0, WALLET_PREFIX_BYTES)
         .array();
   }

@@ -299,7 +299,7 @@ public final class SimulatedNode {
 
     @Override
     public long getEpochMillis() {
-      return START_EPOCH_MILLIS + getTimeMicros() / 1000;
+      return START_EPOCH_MILLIS + world.getLoop().getTimeMicros() / 1000;
     }
 
     @Override
