@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.config.ChainConfig;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.ProcessLifecycle;

@@ -17,6 +17,8 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.node.NodeRuntime;
 import org.tarnwell.server.runtime.ConfigFiles;

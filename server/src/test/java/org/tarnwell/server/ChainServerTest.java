@@ -23,6 +23,7 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.chain.Overview;
+import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.testing.LoopThread;
 
 class ChainServerTest {

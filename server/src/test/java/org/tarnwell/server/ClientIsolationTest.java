@@ -18,9 +18,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Action;
@@ -94,7 +94,11 @@ class ClientIsolationTest {
 
   private void sendWatchBatches(int batchCount, int callCount) throws IOException {
     LedgerCall watch =
-        new LedgerCall(7, false, new Call.Watch(fixture.accountSigner.getPublicKey(), 0));
+        new LedgerCall(
+            7,
+            false,
+            new Call.Watch(fixture.accountSigner.getPublicKey(), 0),
+            Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0));
     String body = Json.writeString(new Batch(Collections.nCopies(callCount, watch)));
     for (int count = 0; count < batchCount; count++) {
       sendFromOtherAddress(createPost(body, body.length()));
@@ -106,7 +110,7 @@ class ClientIsolationTest {
     fixture.node.callHandler =
         (call, reply) -> {
           if (!(call.call() instanceof Call.Watch)) {
-            reply.accept(new Answer.UpdatePage(List.of()));
+            reply.accept(StubNode.HEAD);
           }
         };
     sendWatchBatches(40, 1024);
@@ -139,7 +143,7 @@ class ClientIsolationTest {
             LockSupport.parkNanos(watchNanos.get());
           } else {
             watchNanos.set(0);
-            reply.accept(new Answer.UpdatePage(List.of()));
+            reply.accept(StubNode.HEAD);
           }
         };
     sendWatchBatches(batchCount, 20);
@@ -148,8 +152,7 @@ class ClientIsolationTest {
         () -> ServerFixture.readMetrics(fixture.apiPort).contains("pending_calls 20000"));
     watchNanos.set(20_000_000);
     int startedCount = fixture.node.calls.size();
-    assertThat(fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/updates").statusCode())
-        .isEqualTo(200);
+    assertThat(fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/head").statusCode()).isEqualTo(200);
     assertThat(
             fixture.node.calls.stream()
                 .skip(startedCount)

@@ -39,6 +39,8 @@ import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Overview;
+import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.testing.LoopThread;
 
 class NodeServerTest {
@@ -220,12 +222,12 @@ class NodeServerTest {
     fixture.node.health = Health.STALLED;
     fixture.node.host.logEvent("leader_change", 7, "");
     assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(503);
-    fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/updates");
+    fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/head");
     assertThat(
             new String(fixture.sendGet(fixture.apiPort, "/metrics").body(), StandardCharsets.UTF_8))
         .contains(
             "tarnwell_ledger_headroom{ledger=\"7\"} 15",
-            "tarnwell_call_duration_seconds_count{call=\"get_updates\"} 1",
+            "tarnwell_call_duration_seconds_count{call=\"get_head\"} 1",
             "tarnwell_ledger_health{health=\"stalled\",ledger=\"7\"} 1",
             "tarnwell_leader_changes_total{ledger=\"7\"} 1",
             "tarnwell_chain_connected 1");

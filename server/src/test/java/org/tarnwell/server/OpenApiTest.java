@@ -26,6 +26,8 @@ import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.chain.Reachability;
+import org.tarnwell.server.config.ChainConfig;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.runtime.ConfigFiles;

@@ -38,6 +38,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
+import org.tarnwell.server.config.ResourceLimits;
 
 /** Runs with credentials checked on the core loop, and on a pool. */
 @ParameterizedClass
@@ -50,7 +51,7 @@ class ReadAuthorizationTest {
   private static final Signer STRANGER = createSigner(3);
   private static final PublicKey WALLET = OWNER.getPublicKey();
   private static final Call READ = new Call.Read(WALLET, null, -1, 0);
-  private static final Answer SECRET = new Answer.UpdatePage(List.of());
+  private static final Answer SECRET = StubNode.HEAD;
 
   @Parameter int verifierThreads;
   private ServerFixture fixture;
@@ -70,7 +71,12 @@ class ReadAuthorizationTest {
   }
 
   private static List<Call> listWalletCalls() {
-    return List.of(READ, new Call.Watch(WALLET, 0), new Call.GetOutcome(WALLET, ID));
+    return List.of(
+        READ,
+        new Call.Watch(WALLET, 0),
+        new Call.GetOutcome(WALLET, ID),
+        new Call.GetAbsence(WALLET, List.of(ID)),
+        new Call.GetIncoming(WALLET, ID, EntryType.CREDIT, null));
   }
 
   @BeforeEach
@@ -124,7 +130,7 @@ class ReadAuthorizationTest {
     Credential.Reader own = createReader(OWNER);
     List<Credential> invalid =
         Arrays.asList(
-            // null, TRANSITION
+            null,
             createReader(STRANGER),
             Credential.Reader.createCredential(OWNER, LEDGER, 1, 0),
             Credential.Reader.createCredential(OWNER, LEDGER + 1, 0, 0),
@@ -239,7 +245,8 @@ class ReadAuthorizationTest {
             "/v1/ledgers/7/updates")) {
       for (String header :
           List.of(
-              /* "Basic abc", TRANSITION */ "Bearer !",
+              "Basic abc",
+              "Bearer !",
               "Bearer AQ",
               "Bearer " + createReader(STRANGER).formatToken())) {
         HttpResponse<byte[]> response =

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeEvents;
@@ -25,6 +26,8 @@ import org.tarnwell.replication.message.PeerMessage;
 /** A state machine that records its inputs and answers calls as a test directs. */
 final class StubNode implements NodeEvents, NodeQueries {
   static final byte[] STARTED_KEY = {1};
+  static final Answer HEAD =
+      new Answer.Head(new QuorumProof.Certificate(ServerFixture.HEADER, List.of()));
 
   final NodeSettings settings;
   final Store store;
@@ -42,8 +45,7 @@ final class StubNode implements NodeEvents, NodeQueries {
       (wallet, key) -> wallet.equals(key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
   volatile PublicKey auditor;
   volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
-  volatile BiConsumer<LedgerCall, Consumer<Answer>> callHandler =
-      (_, reply) -> reply.accept(new Answer.UpdatePage(List.of()));
+  volatile BiConsumer<LedgerCall, Consumer<Answer>> callHandler = (_, reply) -> reply.accept(HEAD);
 
   StubNode(NodeSettings settings, Store store, NodeHost host) {
     this.settings = settings;

@@ -46,6 +46,7 @@ import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.testing.LoopThread;
 
@@ -54,7 +55,7 @@ class WalletApiTest {
   private static final HeaderProof PROOF =
       new HeaderProof(List.of(), new QuorumProof.Certificate(HEADER, List.of()));
   private static final MerklePath PATH = new MerklePath(0, List.of());
-  private static final Answer EMPTY_PAGE = new Answer.UpdatePage(List.of());
+  private static final Answer HEAD = StubNode.HEAD;
 
   private ServerFixture fixture;
   private LoopThread thread;
@@ -118,6 +119,7 @@ class WalletApiTest {
     String wallet = "/v1/wallets/" + address;
     Answer page = createPage(List.of(createEntry(1, 5)));
     Answer outcome = new Answer.Outcome(new ResultProof(createEntry(1, 5), PATH, PROOF), null);
+    fixture.node.auditor = address.key();
     record Case(String path, Call call, Answer answer) {}
     for (Case route :
         List.of(
@@ -133,18 +135,32 @@ class WalletApiTest {
                 "/v1/ledgers/7/channels/3/9007199254740993",
                 new Call.GetCredit(3, 9007199254740993L),
                 outcome),
-            new Case("/v1/ledgers/7/updates?from=5", new Call.GetUpdates(5), EMPTY_PAGE),
+            new Case(
+                "/v1/ledgers/7/updates?from=5",
+                new Call.GetUpdates(5),
+                new Answer.UpdatePage(List.of())),
             new Case(
                 "/v1/ledgers/7/head", new Call.GetHead(), new Answer.Head(PROOF.certificate())))) {
       fixture.node.callHandler = (_, reply) -> reply.accept(route.answer());
-      assertThat(Json.readValue(Answer.class, fixture.sendGet(port, route.path()).body()))
+      Credential credential =
+          route.call() instanceof Call.GetCredit
+              ? Credential.Payment.findCredential(7, createEntry(1, 5))
+              : Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0);
+      String token = "Bearer " + credential.formatToken();
+      assertThat(
+              Json.readValue(
+                  Answer.class, fixture.sendGet(port, route.path(), "authorization", token).body()))
           .isEqualTo(route.answer());
       assertThat(
               Encoding.decodeValue(
-                  Answer.class, fixture.sendGet(port, route.path(), "accept", BINARY).body()))
+                  Answer.class,
+                  fixture
+                      .sendGet(port, route.path(), "authorization", token, "accept", BINARY)
+                      .body()))
           .isEqualTo(route.answer());
       assertThat(fixture.node.calls.getLast())
-          .isEqualTo(new LedgerCall(7, route.path().contains("escalate"), route.call()));
+          .isEqualTo(
+              new LedgerCall(7, route.path().contains("escalate"), route.call(), credential));
     }
   }
 
@@ -207,10 +223,10 @@ class WalletApiTest {
     waitUntil("all calls start", () -> replies.size() == 3);
     DataInputStream input = null;
     for (int index : new int[] {2, 0, 1}) {
-      thread.runOnLoop(() -> replies.get(index).accept(EMPTY_PAGE));
+      thread.runOnLoop(() -> replies.get(index).accept(HEAD));
       input = input == null ? new DataInputStream(pending.get().body()) : input;
       assertThat(Encoding.decodeValue(Batch.Item.class, input.readNBytes(input.readInt())))
-          .isEqualTo(new Batch.Item(index, EMPTY_PAGE));
+          .isEqualTo(new Batch.Item(index, HEAD));
     }
     assertThat(input.read()).isEqualTo(-1);
   }
@@ -246,7 +262,13 @@ class WalletApiTest {
     String body =
         new String(
             fixture
-                .sendGet(port, "/v1/wallets/" + address + "/events?after=1", "last-event-id", "4")
+                .sendGet(
+                    port,
+                    "/v1/wallets/" + address + "/events?after=1",
+                    "last-event-id",
+                    "4",
+                    "authorization",
+                    createAuthorization())
                 .body(),
             StandardCharsets.UTF_8);
     assertThat(body.lines().filter(line -> line.startsWith("id:") || line.startsWith("event:")))
@@ -323,7 +345,7 @@ class WalletApiTest {
         socket.getOutputStream().write(bytes);
       }
     }
-    assertThat(fixture.sendGet(port, "/v1/ledgers/7/updates").statusCode()).isEqualTo(200);
+    assertThat(fixture.sendGet(port, "/v1/ledgers/7/head").statusCode()).isEqualTo(200);
   }
 
   @Test
@@ -355,7 +377,7 @@ class WalletApiTest {
     fixture.node.callHandler =
         (call, reply) -> {
           if (call.ledger() == 7) {
-            reply.accept(EMPTY_PAGE);
+            reply.accept(HEAD);
           } else {
             replies.add(reply);
           }
@@ -364,19 +386,19 @@ class WalletApiTest {
         ServerFixture.createRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(2))),
         HttpResponse.BodyHandlers.discarding());
     waitUntil("both calls start", () -> replies.size() == 2);
-    expectProblem(fixture.sendGet(port, "/v1/ledgers/7/updates"), 429, ProblemCode.OVERLOADED);
-    thread.runOnLoop(() -> replies.forEach(reply -> reply.accept(EMPTY_PAGE)));
-    assertThat(fixture.sendGet(port, "/v1/ledgers/7/updates").statusCode()).isEqualTo(200);
+    expectProblem(fixture.sendGet(port, "/v1/ledgers/7/head"), 429, ProblemCode.OVERLOADED);
+    thread.runOnLoop(() -> replies.forEach(reply -> reply.accept(HEAD)));
+    assertThat(fixture.sendGet(port, "/v1/ledgers/7/head").statusCode()).isEqualTo(200);
   }
 
   @Test
   void refusesOnlyTheSubmissionsOfABatchUnderOverload() throws Exception {
     restartNode(new ResourceLimits(null, null, null, 64, null, null, null, null, null));
-    fixture.node.callHandler = (_, reply) -> reply.accept(EMPTY_PAGE);
+    fixture.node.callHandler = (_, reply) -> reply.accept(HEAD);
     List<LedgerCall> calls =
         new ArrayList<>(
             Collections.nCopies(100, new LedgerCall(0, false, new Call.Submit(createTransfer(1)))));
-    calls.add(new LedgerCall(0, false, new Call.GetCredit(1, 1)));
+    calls.add(new LedgerCall(0, false, new Call.GetHead()));
     InputStream body =
         fixture
             .client
@@ -389,7 +411,7 @@ class WalletApiTest {
     assertThat(lines).hasSize(101);
     assertThat(lines.stream().filter(line -> !line.contains("overloaded")))
         .containsExactly(
-            new String(Json.writeValue(new Batch.Item(100, EMPTY_PAGE)), StandardCharsets.UTF_8));
+            new String(Json.writeValue(new Batch.Item(100, HEAD)), StandardCharsets.UTF_8));
   }
 
   @Test
@@ -450,7 +472,7 @@ class WalletApiTest {
         ServerFixture.sendRaw(
             port,
             "HEAD /health HTTP/1.1\r\n\r\nHEAD /v1/wallets/%s/events HTTP/1.1\r\nauthorization: %s\r\n\r\nGET http://node:1/health?a=b HTTP/1.0\r\n\r\n"
-                .formatted(address, createAuthorization()[1]));
+                .formatted(address, createAuthorization()));
     assertThat(responses.split("HTTP/1.1 200 OK")).hasSize(4);
     assertThat(responses)
         .containsOnlyOnce("chain_height")
@@ -469,7 +491,7 @@ class WalletApiTest {
   @Test
   void answersAClientThatHalfCloses() throws Exception {
     fixture.node.callHandler =
-        (_, reply) -> fixture.node.host.scheduleTask(400_000, () -> reply.accept(EMPTY_PAGE));
+        (_, reply) -> fixture.node.host.scheduleTask(400_000, () -> reply.accept(HEAD));
     try (Socket socket = ServerFixture.openSocket(port)) {
       // The node sees the requests and the end of the input together, whatever the machine's load.
       thread.callOnLoop(
@@ -490,9 +512,9 @@ class WalletApiTest {
     }
   }
 
-  private String[] createAuthorization() {
-    Credential credential = Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0);
-    return new String[] {"authorization", "Bearer " + credential.formatToken()};
+  private String createAuthorization() {
+    return "Bearer "
+        + Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0).formatToken();
   }
 
   @Test

@@ -19,7 +19,7 @@ import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.JsonNumber;
-import org.tarnwell.server.TlsConfig;
+import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.storage.DirectoryLock;
 
 /** Writes the backup of a process that may be running. */

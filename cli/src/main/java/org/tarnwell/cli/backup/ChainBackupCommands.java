@@ -8,7 +8,7 @@ import org.tarnwell.cli.cluster.ClusterBuilder;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.JsonFiles;
-import org.tarnwell.server.ChainConfig;
+import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.settlement.Genesis;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.encoding.Json;
-import org.tarnwell.server.ChainConfig;
 import org.tarnwell.server.ChainServer;
 import org.tarnwell.server.GenesisFiles;
-import org.tarnwell.server.NodeConfig;
-import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.config.ChainConfig;
+import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.config.ResourceLimits;
 
 /**
  * Writes the keys, configuration and genesis data of a new cluster. It leaves no process running.

@@ -20,11 +20,11 @@ import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Json;
-import org.tarnwell.server.ChainConfig;
 import org.tarnwell.server.ChainServer;
 import org.tarnwell.server.GenesisFiles;
-import org.tarnwell.server.NodeConfig;
-import org.tarnwell.server.TlsConfig;
+import org.tarnwell.server.config.ChainConfig;
+import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.settlement.GenesisOperator;
 
 /** Writes one self-contained directory per process of a new network, and the keys of its owners. */

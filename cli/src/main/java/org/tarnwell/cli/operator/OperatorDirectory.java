@@ -13,7 +13,7 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.OperatorAddresses;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
-import org.tarnwell.server.NodeConfig;
+import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.storage.DurableFiles;
 
 /** An operator's directory, and the files that its node configuration names. */

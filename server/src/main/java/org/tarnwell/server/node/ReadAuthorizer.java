@@ -42,10 +42,6 @@ final class ReadAuthorizer {
   }
 
   void handleCall(LedgerCall call, Consumer<Answer> reply) {
-    if (call.credential() == null) {
-      node.onCall(call, reply);
-      return;
-    } // TRANSITION
     switch (call.call()) {
       case Call.Submit _, Call.GetHead _, Call.GetCommit _ -> node.onCall(call, reply);
       case Call.Read read -> readWallet(call, read.wallet(), reply);

@@ -18,7 +18,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.tarnwell.replication.storage.Table;
-import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.config.ResourceLimits;
 
 /**
  * One RocksDB instance. Update bodies and results have a column family of their own, whose large

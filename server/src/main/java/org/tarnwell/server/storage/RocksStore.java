@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
-import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LatencyHistogram;
 import org.tarnwell.server.runtime.Log;

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Table;
-import org.tarnwell.server.ResourceLimits;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;

@@ -1,4 +1,4 @@
-package org.tarnwell.server;
+package org.tarnwell.server.config;
 
 import org.jspecify.annotations.Nullable;
 

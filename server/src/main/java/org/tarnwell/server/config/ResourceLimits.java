@@ -1,4 +1,4 @@
-package org.tarnwell.server;
+package org.tarnwell.server.config;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
