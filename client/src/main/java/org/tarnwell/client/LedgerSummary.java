@@ -9,9 +9,17 @@ import org.tarnwell.protocol.encoding.MalformedException;
 /**
  * What helps to choose a ledger, as the chain reports it. It is not signed.
  *
+ * @param leader the registry id of the node that leads the ledger, or -1
  * @param headroom how much more the ledger can receive before it must add liquidity
  */
-public record LedgerSummary(int id, int operator, long fee, Health health, long headroom) {
+public record LedgerSummary(
+    int id,
+    int operator,
+    long fee,
+    Health health,
+    int leader,
+    int votingMemberCount,
+    long headroom) {
   /** Reads the fields that it needs of the chain's overview, which has many more. */
   static List<LedgerSummary> parseOverview(Object overview) {
     if (!(getField(overview, "ledgers") instanceof List<?> ledgers)) {
@@ -25,6 +33,8 @@ public record LedgerSummary(int id, int operator, long fee, Health health, long 
                     Integer.parseInt(getField(ledger, "operator").toString()),
                     Long.parseLong(getField(ledger, "fee").toString()),
                     Health.valueOf(getField(ledger, "health").toString().toUpperCase(Locale.ROOT)),
+                    Integer.parseInt(getField(ledger, "leader").toString()),
+                    Integer.parseInt(getField(ledger, "voting_member_count").toString()),
                     Long.parseLong(getField(ledger, "headroom").toString())))
         .toList();
   }

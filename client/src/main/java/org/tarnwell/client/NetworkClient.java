@@ -37,6 +37,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.verification.UnknownEpochException;
+import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;

@@ -88,6 +88,6 @@ final class PayoutCollector {
   }
 
   private static Transaction createTransaction(ResultProof proof) {
-    return new Transaction.Withdrawal(proof.redact());
+    return new Transaction.Withdrawal(proof);
   }
 }

@@ -197,6 +197,15 @@ public final class Wallet {
    * Refunds in full the earliest payment to this wallet with paymentId, or fails with NOT_FOUND.
    */
   public CompletableFuture<RequestResult> refundPayment(UUID paymentId) {
+    return findCredit(paymentId).thenCompose(credit -> refundPayment(credit, credit.amount()));
+  }
+
+  /** As {@link #refundPayment(UUID)}, for a part of the payment. */
+  public CompletableFuture<RequestResult> refundPayment(UUID paymentId, long amount) {
+    return findCredit(paymentId).thenCompose(credit -> refundPayment(credit, amount));
+  }
+
+  private CompletableFuture<Result.Posting> findCredit(UUID paymentId) {
     long deadlineNs = client.computeDeadlineNs();
     return client
         .getScheduler()
@@ -210,8 +219,7 @@ public final class Wallet {
                     "wallet=" + getAddress() + " has received no payment with id=" + paymentId);
               }
               return credit;
-            })
-        .thenCompose(credit -> refundPayment(credit, credit.amount()));
+            });
   }
 
   /**

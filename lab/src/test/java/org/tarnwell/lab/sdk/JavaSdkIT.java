@@ -1,12 +1,14 @@
 package org.tarnwell.lab.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -20,20 +22,31 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.cluster.ClusterBuilder;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Payment;
+import org.tarnwell.client.PaymentRequest;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.lab.transport.NettyTransport;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 
@@ -110,6 +123,136 @@ class JavaSdkIT {
   }
 
   @Test
+  void appliesEachDepositAndOrderOncePerId() throws IOException {
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+      Wallet wallet = client.getWallet(2, KeyFiles.generateSeed());
+      Signer account = wallet.getSigner();
+      openWallet(client, wallet, 1000);
+      wallet.withdrawFunds(UUID.randomUUID(), account.getPublicKey(), 1000).join();
+
+      UUID id = UUID.randomUUID();
+      PublicKey payee = KeyFile.generateKey(null).getPublicKey();
+      AccountOrder.Pay pay = new AccountOrder.Pay(payee, 100);
+      Duration timeout = Duration.ofSeconds(60);
+      CompletableFuture<Result.WalletEntry> first = wallet.depositFunds(id, account, 100);
+      CompletableFuture.allOf(
+              first,
+              wallet.depositFunds(account, 100),
+              wallet.depositFunds(id, account, 100),
+              client.getChain().sendOrder(account, pay, timeout),
+              client.getChain().sendOrder(account, pay, timeout))
+          .join();
+      assertThat(wallet.depositFunds(id, account, 100).join()).isEqualTo(first.join());
+      assertFailsWith(wallet.depositFunds(id, account, 101), ProblemCode.CONFLICT);
+      assertFailsWith(wallet.depositFunds(account, 601), ProblemCode.INVALID_TRANSACTION);
+      assertThat(wallet.getBalance().join().getBalance()).isEqualTo(200);
+      assertThat(client.getChain().getAccount(payee).join().balance()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void viewKeyReadsUntilRevokedAndRecoveryLocksOutAThief() throws IOException {
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile());
+        NetworkClient stranger = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+      Wallet owner = client.getWallet(0, KeyFiles.generateSeed());
+      Address address = owner.getAddress();
+      openWallet(client, owner, 1000);
+      Wallet viewer = createKey(client, address);
+      Wallet recovery = createKey(client, address);
+      Wallet thief = createKey(client, address);
+      Wallet replacement = createKey(client, address);
+      assertFailsWith(stranger.getBalance(address), ProblemCode.UNAUTHORIZED);
+      assertFailsWith(viewer.getBalance(), ProblemCode.UNAUTHORIZED);
+
+      assertCompleted(owner.addViewKey(viewer.getSigner().getPublicKey()));
+      assertThat(viewer.getBalance().join().getBalance()).isEqualTo(1000);
+      assertFailsWith(viewer.sendPayment(address, 1, ""), ProblemCode.UNAUTHORIZED);
+      CompletableFuture<?> stream = viewer.followHistory(0, _ -> {});
+      assertCompleted(owner.revokeViewKey(viewer.getSigner().getPublicKey()));
+      assertFailsWith(stream, ProblemCode.UNAUTHORIZED);
+
+      assertCompleted(owner.setRecoveryKey(recovery.getSigner().getPublicKey()));
+      assertCompleted(owner.rotateKey(thief.getSigner().getPublicKey()));
+      assertCompleted(recovery.rotateKey(replacement.getSigner().getPublicKey()));
+      assertFailsWith(thief.sendPayment(address, 1, ""), ProblemCode.UNAUTHORIZED);
+      assertFailsWith(
+          owner.sendPayment(UUID.randomUUID(), address, 1, ""), ProblemCode.UNAUTHORIZED);
+      assertCompleted(replacement.sendPayment(UUID.randomUUID(), address, 1, ""));
+      assertThat(replacement.getHistory(0, 1).join().entries().getFirst().type())
+          .isEqualTo(EntryType.OPEN);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void checksOutAndRefundsOnce(int merchantLedger) throws IOException {
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile());
+        NetworkClient shop = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+      Wallet payer = client.getWallet(0, KeyFiles.generateSeed());
+      Wallet merchant = shop.getWallet(merchantLedger, KeyFiles.generateSeed());
+      openWallet(client, payer, 1000);
+      openWallet(shop, merchant, 10);
+      Instant start = Instant.now();
+      PaymentRequest request =
+          PaymentRequest.createRequest(merchant.getAddress(), 500, "17", start.plusSeconds(120));
+      CompletableFuture<RequestResult> waiting = merchant.waitForPayment(request);
+      RequestResult paid = payer.payRequest(PaymentRequest.parseUri(request.toUri())).join();
+      assertThat(shop.verifyReceipt(waiting.join().getReceipt()).join().debit().result())
+          .isEqualTo(paid.getEntry().redact());
+      assertThat(Json.writeString(paid.getReceipt())).doesNotContain("\"balance\"");
+      assertThat(merchant.getStatus(paid.id()).join().getCredit()).isEqualTo(paid.getCredit());
+
+      assertCompleted(merchant.refundPayment(paid.id()));
+      assertCompleted(merchant.refundPayment(paid.id()));
+      assertThat(payer.getBalance().join().getBalance()).isEqualTo(1000 - payer.getFee().join());
+      assertThat(
+              merchant
+                  .readHistory(Instant.ofEpochMilli(paid.getCredit().timeMillis()), null, _ -> {})
+                  .join())
+          .isEqualTo(2);
+      assertThat(client.listLedgers().join())
+          .hasSize(5)
+          .allMatch(ledger -> ledger.fee() == client.getRoute(ledger.id()).join().ledger().fee());
+    }
+  }
+
+  @Test
+  void repeatedBatchPaysEachRowOnce() throws IOException {
+    byte[] seed = KeyFiles.generateSeed();
+    UUID batchId = RequestIds.createId();
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+      Wallet payer = client.getWallet(3, seed);
+      List<Wallet> payees =
+          List.of(
+              client.getWallet(3, KeyFiles.generateSeed()),
+              client.getWallet(4, KeyFiles.generateSeed()));
+      openWallet(client, payer, 100_000);
+      for (Wallet payee : payees) {
+        openWallet(client, payee, 1);
+      }
+      List<Payment> rows =
+          IntStream.range(0, 6000)
+              .mapToObj(index -> new Payment(payees.get(index % 2).getAddress(), 2, ""))
+              .toList();
+      try (NetworkClient interrupted = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+        CompletableFuture<Integer> firstRow = new CompletableFuture<>();
+        CompletableFuture.anyOf(
+                firstRow,
+                interrupted
+                    .getWallet(3, seed)
+                    .sendBatch(batchId, rows, (index, _) -> firstRow.complete(index)))
+            .join();
+      }
+      assertThat(
+              payer.sendBatch(batchId, rows, (_, _) -> {}).join().stream()
+                  .filter(result -> result.getReceipt() != null)
+                  .count())
+          .isEqualTo(6000);
+      assertThat(payees).allMatch(payee -> payee.getBalance().join().getBalance() == 6001);
+    }
+  }
+
+  @Test
   void appliesConcurrentDuplicatesOnceOverEpoll() throws IOException {
     try (NetworkClient client =
         NetworkClient.openNetwork(
@@ -140,7 +283,9 @@ class JavaSdkIT {
     try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile())) {
       Path keyFile = directory.resolve("alice.key");
       KeyFiles.createKeyFile(keyFile, 0);
-      Wallet merchant = client.getWallet(1, KeyFiles.generateSeed());
+      Path merchantKeyFile = directory.resolve("merchant.key");
+      KeyFiles.createKeyFile(merchantKeyFile, 1);
+      Wallet merchant = client.loadWallet(merchantKeyFile);
       openWallet(client, client.loadWallet(keyFile), 1000);
       openWallet(client, merchant, 1);
       UUID id = UUID.randomUUID();
@@ -148,10 +293,26 @@ class JavaSdkIT {
         assertThat(readFirstLine("Pay.java", keyFile, merchant.getAddress(), 70, id))
             .isEqualTo("COMPLETED");
       }
-      assertThat(readFirstLine("AcceptPayments.java", merchant.getAddress(), 2))
+      assertThat(readFirstLine("AcceptPayments.java", merchantKeyFile, 2))
           .isEqualTo("sequence=3 amount=70 id=" + id);
       assertThat(merchant.getBalance().join().getBalance()).isEqualTo(71);
     }
+  }
+
+  private static Wallet createKey(NetworkClient client, Address address) {
+    return client.getWallet(
+        address, KeyFile.generateKey(null).createSigner(client.getNetwork().networkId()));
+  }
+
+  private static void assertCompleted(CompletableFuture<RequestResult> result) {
+    assertThat(result.join().status()).as(result.join().toString()).isEqualTo(Status.COMPLETED);
+  }
+
+  private static void assertFailsWith(CompletableFuture<?> future, ProblemCode code) {
+    assertThatThrownBy(future::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            ClientException.class, exception -> assertThat(exception.getCode()).isEqualTo(code));
   }
 
   private static void openWallet(NetworkClient client, Wallet wallet, long balance)
