@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { RunRecord } from "../record.js";
 import { requireValue, waitUntil } from "../support.js";
@@ -89,23 +90,28 @@ export class ChainFollower {
     } while (!(await isInEffect()));
   }
 
-  /** Executes at most 16 instructions from the account of `signer`. */
+  /** Executes independent instructions from the account of `signer`. */
   async executeOrders(signer: Signer, instructions: object[]): Promise<void> {
-    const getNonce = async () =>
-      Number((await this.getFact<{ nonce: string }>(`/v1/accounts/${signer.key}`)).nonce);
-    const firstNonce = await getNonce();
-    const transactions = instructions.map((instruction, index) => {
-      const order = { account: signer.key, nonce: String(firstNonce + index), instruction };
-      return {
-        kind: "order",
-        order,
-        signature: signer.signHash(hashRecord("AccountOrder", order)),
-      };
+    const expiry = String(this.getHeight() + 60);
+    const orders = instructions.map((instruction) => ({
+      account: signer.key,
+      id: randomUUID(),
+      expiry,
+      instruction,
+    }));
+    const transactions = orders.map((order) => ({
+      kind: "submit_order",
+      order,
+      signature: signer.signHash(hashRecord("OrderRequest", order)),
+    }));
+    await this.submitUntil(transactions, async () => {
+      const statuses = await Promise.all(
+        orders.map(({ id }) =>
+          this.getFact<{ applied_at: string }>(`/v1/accounts/${signer.key}/orders/${id}`),
+        ),
+      );
+      return statuses.every((status) => status.applied_at !== "0");
     });
-    await this.submitUntil(
-      transactions,
-      async () => (await getNonce()) >= firstNonce + instructions.length,
-    );
   }
 
   private verifyChainSignature(type: string, value: object, signature: string): void {

@@ -7,13 +7,16 @@ import static org.tarnwell.server.testing.Polling.waitUntil;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Ed25519;
@@ -30,12 +33,13 @@ class ChainServerTest {
   @TempDir Path directory;
 
   private static Transaction createPayment(ServerFixture fixture, Signer signer) {
-    AccountOrder order =
-        new AccountOrder(
+    OrderRequest order =
+        new OrderRequest(
             fixture.accountSigner.getPublicKey(),
-            0,
+            new UUID(0, 1),
+            Limits.MAX_EXPIRY_BLOCKS,
             new AccountOrder.Pay(fixture.chainSigner.getPublicKey(), 300));
-    return new Transaction.Order(order, signer.signRecord(order));
+    return new Transaction.SubmitOrder(order, signer.signRecord(order));
   }
 
   private static ChainFact fetchFact(ServerFixture fixture, String path) throws Exception {
