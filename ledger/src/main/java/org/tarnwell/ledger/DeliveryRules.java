@@ -13,6 +13,9 @@ import org.tarnwell.protocol.verification.QuorumChecks;
 
 /** Decides, without effect, whether a delivery may enter an update, and how much of it should. */
 final class DeliveryRules {
+  /** The second block after a debit settles what was owed then; the third is left for a refund. */
+  private static final int HEADROOM_WAIT_BLOCKS = 2;
+
   private DeliveryRules() {}
 
   /**
@@ -64,7 +67,11 @@ final class DeliveryRules {
    * @param overdueSequence messages up to this one have waited long enough
    */
   static int countReadyMessages(
-      LedgerState state, int source, List<ChannelMessage> messages, long overdueSequence) {
+      LedgerState state,
+      int source,
+      List<ChannelMessage> messages,
+      long chainHeight,
+      long overdueSequence) {
     long limit = state.books.getCreditLimit();
     long liquidity = limit + state.books.getTotals().netPosition();
     Channel channel = state.channels.getChannel(source);
@@ -86,7 +93,9 @@ final class DeliveryRules {
           && state.wallets.findIndex(credit.recipient()) != WalletTable.ABSENT) {
         if (credit.amount() <= limit) {
           limit -= credit.amount();
-        } else if (credit.amount() <= liquidity && message.sequence() > overdueSequence) {
+        } else if (credit.amount() <= liquidity
+            && message.sequence() > overdueSequence
+            && credit.chainHeight() > chainHeight - HEADROOM_WAIT_BLOCKS) {
           return index;
         }
       }

@@ -224,11 +224,12 @@ public final class Ledger {
 
   /**
    * Returns how many of messages, which start after the inbound cursor, precede the first credit
-   * that should wait for headroom. Messages up to overdueSequence never wait. Valid during an
-   * update too.
+   * that should wait for headroom at chainHeight. Messages up to overdueSequence never wait. Valid
+   * during an update too.
    */
-  public int countReadyMessages(int source, List<ChannelMessage> messages, long overdueSequence) {
-    return DeliveryRules.countReadyMessages(state, source, messages, overdueSequence);
+  public int countReadyMessages(
+      int source, List<ChannelMessage> messages, long chainHeight, long overdueSequence) {
+    return DeliveryRules.countReadyMessages(state, source, messages, chainHeight, overdueSequence);
   }
 
   /**

@@ -86,7 +86,13 @@ final class RequestExecutor {
     long sequence =
         context.sendMessage(
             recipient.ledger(),
-            new ChannelMessage.Credit(request.wallet().key(), recipient.key(), id, amount, memo));
+            new ChannelMessage.Credit(
+                request.wallet().key(),
+                recipient.key(),
+                id,
+                amount,
+                memo,
+                state.isFormatOne() ? 0 : state.chainHeight));
     state.books.bookDebit(amount + fee);
     log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
   }

@@ -163,8 +163,9 @@ final class ChannelTest {
     destination.applyEntries();
     Entry.Delivery whole = source.createDelivery(destination);
     // Settling cannot make room for 5000, so only the third credit waits.
-    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 0)).isEqualTo(2);
-    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 3)).isEqualTo(3);
+    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 2, 0)).isEqualTo(2);
+    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 3, 0)).isEqualTo(3);
+    assertThat(destination.operator.countReadyMessages(0, whole.messages(), 2, 3)).isEqualTo(3);
 
     List<ChannelMessage> ready = whole.messages().subList(0, 2);
     Hash later = Hashing.hashRecord(whole.messages().getLast());

@@ -76,4 +76,16 @@ class HeadroomScenariosTest {
     assertThat(scenario.awaitOutcome(oversized, 0.25)).isEqualTo(SimulatedRequest.State.REFUNDED);
     assertThat(scenario.awaitOutcome(small, 0.25)).isEqualTo(SimulatedRequest.State.COMPLETED);
   }
+
+  @Test
+  void creditsStopWaitingWhileTheChainIsDown() {
+    Scenario scenario = createScenario(1);
+    scenario.blockChainAccess(
+        IntStream.range(0, scenario.world.getNodes().size()).boxed().toList());
+    List<SimulatedRequest> payments = sendPayments(scenario, 20);
+    scenario.simulation.runBlocks(3);
+
+    assertThat(payments).allMatch(SimulatedRequest::isFinal);
+    assertThat(complaints).isEmpty();
+  }
 }

@@ -3,6 +3,7 @@ package org.tarnwell.protocol.update;
 import java.util.UUID;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 
 /**
@@ -17,9 +18,20 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
   /** What the message carries beside its acknowledgement. */
   public sealed interface Payload {}
 
+  /** chainHeight is that of the debit, and limits the wait for headroom; 0 in format 1. */
   @Tag(1)
-  public record Credit(PublicKey sender, PublicKey recipient, UUID id, long amount, String memo)
-      implements Payload {}
+  public record Credit(
+      PublicKey sender,
+      PublicKey recipient,
+      UUID id,
+      long amount,
+      String memo,
+      @Since(2) long chainHeight)
+      implements Payload {
+    public Credit(PublicKey sender, PublicKey recipient, UUID id, long amount, String memo) {
+      this(sender, recipient, id, amount, memo, 0);
+    }
+  }
 
   /** Refuses the credit at creditSequence of the reverse channel. */
   @Tag(2)

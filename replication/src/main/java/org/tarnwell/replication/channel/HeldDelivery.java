@@ -12,7 +12,7 @@ import org.tarnwell.replication.context.NodeContext;
 
 /** One source's verified messages that no update has included, and how long they have waited. */
 final class HeldDelivery {
-  /** Settling takes up to two blocks. The third of a transfer's three is left for its refund. */
+  /** Ends a wait for headroom that no block ends, because the chain is down. */
   private static final int HEADROOM_WAIT_TICKS = 5 * NodeContext.TICKS_PER_BLOCK / 2;
 
   static final long NOT_DEFERRED = -1;
@@ -62,9 +62,10 @@ final class HeldDelivery {
   }
 
   /** Returns the messages after ledger's cursor, up to the first credit that waits for headroom. */
-  Entry.Delivery createReadyPart(Ledger ledger) {
+  Entry.Delivery createReadyPart(Ledger ledger, long chainHeight) {
     List<ChannelMessage> messages = listUnprocessed(ledger);
-    int readyCount = ledger.countReadyMessages(delivery.getSource(), messages, overdueSequence);
+    int readyCount =
+        ledger.countReadyMessages(delivery.getSource(), messages, chainHeight, overdueSequence);
     return new Entry.Delivery(
         List.copyOf(messages.subList(0, readyCount)),
         delivery.proof(),
@@ -72,11 +73,11 @@ final class HeldDelivery {
   }
 
   /** Returns whether a leader should include the messages up to timedSequence now. */
-  boolean isTimedPartReady(Ledger ledger) {
+  boolean isTimedPartReady(Ledger ledger, long chainHeight) {
     int source = delivery.getSource();
     long timedCount = timedSequence - ledger.getInboundSequence(source);
     return timedCount > 0
-        && ledger.countReadyMessages(source, listUnprocessed(ledger), overdueSequence)
+        && ledger.countReadyMessages(source, listUnprocessed(ledger), chainHeight, overdueSequence)
             >= timedCount;
   }
 

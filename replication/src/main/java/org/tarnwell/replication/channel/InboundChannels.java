@@ -214,7 +214,7 @@ public final class InboundChannels {
       if (!isDue(waiting, chainHeight)) {
         continue;
       }
-      Entry.Delivery part = waiting.createReadyPart(ledger);
+      Entry.Delivery part = waiting.createReadyPart(ledger, chainHeight);
       Admission admission = part.messages().isEmpty() ? Admission.APPLIED : builder.addEntry(part);
       if (admission == Admission.DEFERRED
           || (admission == Admission.APPLIED && !part.laterMessages().isEmpty())) {
@@ -341,7 +341,7 @@ public final class InboundChannels {
       if (ledger != null
           && isLive(waiting.delivery)
           && UpdateTimes.isExpected(waiting.delivery, context.host().getEpochMillis())
-          && waiting.isTimedPartReady(ledger)) {
+          && waiting.isTimedPartReady(ledger, context.chain().getHeight())) {
         waiting.watchedMicros += watchedMicros;
         longest = Math.max(longest, waiting.watchedMicros);
       }
