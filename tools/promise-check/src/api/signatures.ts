@@ -28,6 +28,16 @@ export class Signer {
   }
 }
 
+const FIELD_PRIME = 2n ** 255n - 19n;
+const ORDER_8_Y = 0x05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826n;
+const SMALL_ORDER_YS = [0n, 1n, FIELD_PRIME - 1n, ORDER_8_Y, FIELD_PRIME - ORDER_8_Y];
+
+/** Anyone can sign for a key of small order, and a non-canonical key is an alias of another. */
+function isForbiddenKey(key: string): boolean {
+  const y = BigInt(`0x${Buffer.from(key, "hex").reverse().toString("hex")}`) % 2n ** 255n;
+  return y >= FIELD_PRIME || SMALL_ORDER_YS.includes(y);
+}
+
 const publicKeys = new Map<string, KeyObject>();
 
 export function isSignatureValid(
@@ -36,6 +46,7 @@ export function isSignatureValid(
   recordHash: string,
   signature: string,
 ): boolean {
+  if (isForbiddenKey(key)) return false;
   const publicKey =
     publicKeys.get(key) ??
     createPublicKey({

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.crypto.Domain;
 
 /** Rules about the production classes of all modules. */

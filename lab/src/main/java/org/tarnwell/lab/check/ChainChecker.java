@@ -5,6 +5,8 @@ import java.util.List;
 import org.tarnwell.lab.check.ChainAudit.TakeoverRecord;
 import org.tarnwell.lab.fault.FaultImpact;
 import org.tarnwell.lab.record.ChainState;
+import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;

@@ -3,6 +3,7 @@ package org.tarnwell.lab.check;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.tarnwell.lab.record.Violations;
 
 /** One shard's view of a ledger before and after a run, and of what its own transfers changed. */
 public record LedgerBooks(int ledger, Holdings start, Holdings end, Flows flows) {

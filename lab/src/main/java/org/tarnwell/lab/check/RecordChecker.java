@@ -17,6 +17,7 @@ import org.tarnwell.lab.record.TransferLog.Kind;
 import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.wallet.EntryType;
 
 /**

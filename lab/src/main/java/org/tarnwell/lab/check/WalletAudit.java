@@ -7,6 +7,7 @@ import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result.WalletEntry;
 import org.tarnwell.protocol.wallet.Address;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ClusterAddresses;
+import org.tarnwell.lab.fault.LabNodeMain;
 import org.tarnwell.lab.load.OperatorLoads;
 import org.tarnwell.lab.network.Placement;
 import org.tarnwell.lab.network.SharedFiles;
@@ -89,7 +90,9 @@ public final class PrepareCommand implements Callable<Integer> {
       placement = Placement.assignOperators(hosts, OperatorLoads.estimateCores(workload), byLoad);
     }
     ClusterAddresses addresses = placement == null ? null : placement.assignPorts(firstPort);
-    SharedFiles.createFiles(workload, sharedDirectory, addresses, jvmFlags).deleteGenesisUpdates();
+    SharedFiles.createFiles(
+            workload, sharedDirectory, addresses, LabNodeMain.createLaunchOptions(jvmFlags))
+        .deleteGenesisUpdates();
     if (placement != null) {
       placement.writeTable(sharedDirectory);
     }

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.lab.fault.FaultPlan;
+import org.tarnwell.lab.fault.LabNodeMain;
 import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.host.Host;
 import org.tarnwell.lab.load.LoadShard;
-import org.tarnwell.lab.network.ChainObserver;
-import org.tarnwell.lab.network.Host;
 import org.tarnwell.lab.network.SharedFiles;
+import org.tarnwell.lab.record.ChainObserver;
 import org.tarnwell.lab.record.RunClock;
 import org.tarnwell.lab.record.Shard;
 import org.tarnwell.lab.record.Tasks;
@@ -67,7 +68,9 @@ public final class RunCommand implements Callable<Integer> {
     Path directory =
         keptDirectory != null ? keptDirectory : Files.createTempDirectory("tarnwell-lab-");
     System.err.println("creating " + workload.network().wallets() + " wallets in " + directory);
-    SharedFiles shared = SharedFiles.createFiles(workload, directory, null, jvmFlags);
+    SharedFiles shared =
+        SharedFiles.createFiles(
+            workload, directory, null, LabNodeMain.createLaunchOptions(jvmFlags));
     LocalCluster cluster = shared.cluster();
     // Linux shares a saturated machine equally between sessions. With a session per server, the
     // load

@@ -2,9 +2,11 @@ package org.tarnwell.lab.fault;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.cluster.LaunchOptions;
 import org.tarnwell.lab.trace.NodeTracer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.replication.host.CommitTuning;
@@ -19,6 +21,10 @@ public final class LabNodeMain {
   private static final String TUNING_PROPERTY = "tarnwell.lab.tuning";
 
   private LabNodeMain() {}
+
+  public static LaunchOptions createLaunchOptions(List<String> jvmFlags) {
+    return new LaunchOptions(LabNodeMain.class.getName(), null, jvmFlags);
+  }
 
   public static void main(String[] arguments) throws Exception {
     Path configFile = Path.of(arguments[0]).toAbsolutePath();

@@ -19,8 +19,6 @@ import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.cluster.ProcessFiles;
-import org.tarnwell.lab.fault.LabNodeMain;
-import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -50,10 +48,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
 
   /** Fills an empty directory. Without addresses it takes free loopback ports. */
   public static SharedFiles createFiles(
-      Workload workload,
-      Path directory,
-      @Nullable ClusterAddresses addresses,
-      List<String> jvmFlags)
+      Workload workload, Path directory, @Nullable ClusterAddresses addresses, LaunchOptions launch)
       throws IOException {
     Workload.NetworkSpec network = workload.network();
     Seeds seeds = new Seeds(workload.seed());
@@ -77,9 +72,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             spamAccounts,
             workload.seed(),
             network.silenceBlocks());
-    ClusterBuilder builder =
-        new ClusterBuilder(spec)
-            .setLaunchOptions(new LaunchOptions(LabNodeMain.class.getName(), null, jvmFlags));
+    ClusterBuilder builder = new ClusterBuilder(spec).setLaunchOptions(launch);
     LocalCluster cluster =
         (addresses == null ? builder : builder.setAddresses(addresses)).buildCluster(directory);
     long genesisSupply =
@@ -123,8 +116,9 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
     }
   }
 
+  /** Returns the chain for a negative index. */
   public static ManagedProcess getProcess(LocalCluster cluster, int index) {
-    return index == ResolvedFault.CHAIN ? cluster.getChain() : cluster.getNode(index);
+    return index < 0 ? cluster.getChain() : cluster.getNode(index);
   }
 
   /**

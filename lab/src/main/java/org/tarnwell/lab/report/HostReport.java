@@ -1,7 +1,7 @@
 package org.tarnwell.lab.report;
 
 import java.util.List;
-import org.tarnwell.lab.check.Violation;
+import org.tarnwell.lab.record.Violation;
 
 /** The resource use of one machine's servers, their leader changes, and their crashes. */
 public record HostReport(

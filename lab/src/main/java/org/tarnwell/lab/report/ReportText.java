@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.check.Violation;
+import org.tarnwell.lab.record.Violation;
 
 /** Formats a report for a terminal. */
 public final class ReportText {

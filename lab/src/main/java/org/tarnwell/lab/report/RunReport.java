@@ -3,7 +3,7 @@ package org.tarnwell.lab.report;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.check.Violation;
+import org.tarnwell.lab.record.Violation;
 
 /** The final report of a run (docs/lab.md). A null latency or outage is infinite. */
 public record RunReport(

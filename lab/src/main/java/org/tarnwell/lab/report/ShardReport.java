@@ -6,9 +6,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.check.ChainAudit;
 import org.tarnwell.lab.check.LedgerBooks;
-import org.tarnwell.lab.check.Violation;
 import org.tarnwell.lab.record.Shard;
 import org.tarnwell.lab.record.TransferLog;
+import org.tarnwell.lab.record.Violation;
 import org.tarnwell.lab.report.Latencies.Encoded;
 
 /**

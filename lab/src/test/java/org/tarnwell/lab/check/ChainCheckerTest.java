@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.fault.FaultImpact;
 import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.lab.workload.Fault;
 import org.tarnwell.lab.workload.FaultAction;
 import org.tarnwell.protocol.api.ChainFact;

@@ -22,6 +22,8 @@ import org.tarnwell.lab.record.TransferLog.Kind;
 import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result.WalletEntry;
 import org.tarnwell.protocol.wallet.EntryType;

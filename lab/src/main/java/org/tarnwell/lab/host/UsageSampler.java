@@ -1,4 +1,4 @@
-package org.tarnwell.lab.network;
+package org.tarnwell.lab.host;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.check;
+package org.tarnwell.lab.record;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,11 @@
-package org.tarnwell.lab.fault;
+package org.tarnwell.lab.host;
 
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.lab.fault.FaultPlan;
 import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.record.RunClock;

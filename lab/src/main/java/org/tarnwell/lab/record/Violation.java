@@ -1,4 +1,4 @@
-package org.tarnwell.lab.check;
+package org.tarnwell.lab.record;
 
 /** A broken promise: P1 to P5, or one of the named constants. */
 public record Violation(String promise, String detail) {

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.network;
+package org.tarnwell.lab.record;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;

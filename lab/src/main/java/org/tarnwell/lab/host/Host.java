@@ -1,17 +1,17 @@
-package org.tarnwell.lab.network;
+package org.tarnwell.lab.host;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.tarnwell.cli.cluster.LocalCluster;
-import org.tarnwell.lab.check.Violations;
-import org.tarnwell.lab.fault.ChainSpammer;
 import org.tarnwell.lab.fault.FaultInjector;
 import org.tarnwell.lab.fault.FaultPlan;
 import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.record.RunClock;
 import org.tarnwell.lab.record.Tasks;
+import org.tarnwell.lab.record.Violations;
 import org.tarnwell.lab.report.HostReport;
 import org.tarnwell.lab.report.LeaderChange;
 import org.tarnwell.lab.workload.Fault;
