@@ -108,7 +108,7 @@ final class Clearing {
 
   @Nullable Effect prepareWithdrawal(Transaction.Withdrawal withdrawal) {
     ResultProof proof = withdrawal.proof();
-    if (!(proof.result() instanceof Result.WalletEntry entry)
+    if (!(proof.result() instanceof Result.Posting entry)
         || entry.type() != EntryType.WITHDRAWAL
         || entry.counterparty() == null
         || entry.amount() <= 0) {

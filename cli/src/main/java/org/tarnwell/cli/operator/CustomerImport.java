@@ -78,7 +78,7 @@ final class CustomerImport {
                       CompletableFuture.completedFuture(Optional.of(new Enrollment(customer, id)));
                   case Result.Rejection rejection when rejection.reason() != Reason.ALREADY_OPEN ->
                       findEnrollment(customer, attempt + 1);
-                  case Result.WalletEntry entry when entry.amount() != customer.balance() ->
+                  case Result.Posting entry when entry.amount() != customer.balance() ->
                       throw new CommandException(
                           "nothing was imported:\n%s:%d: the wallet was imported with balance=%d, not %d. Restore the row, and pay any difference with wallet pay."
                               .formatted(

@@ -32,7 +32,7 @@ public final class ReceiptCommand {
       boolean valid, UUID id, Address from, Address to, long amount, long fee, String memo) {
     /** Summarizes a receipt that has been verified. */
     public static Summary createSummary(Receipt receipt) {
-      Result.WalletEntry debit = (Result.WalletEntry) receipt.debit().result();
+      Result.Posting debit = (Result.Posting) receipt.debit().result();
       return new Summary(
           true,
           debit.id(),

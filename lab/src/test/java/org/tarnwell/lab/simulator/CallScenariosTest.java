@@ -13,6 +13,8 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
@@ -175,5 +177,26 @@ class CallScenariosTest {
         .filteredOn(row -> row.getState() != SimulatedRequest.State.COMPLETED)
         .containsExactly(rows.get(7));
     assertThat(rows.get(7).getState()).isEqualTo(SimulatedRequest.State.REJECTED);
+  }
+
+  @Test
+  void noOutcomeShowsABalance() {
+    UUID id = new UUID(5, 1);
+    Address payee = scenario.wallets.getAddress(0, 1);
+    Answer.Outcome local =
+        (Answer.Outcome) submitRequest(owner, id, new Action.Transfer(payee, 1, 10, ""));
+    scenario.awaitOutcome(scenario.sendPayment(1, 0, 5), 2);
+    OutcomeChecks.verifyReceipt(
+        proofs, new Receipt(Receipt.VERSION, local.proof(), local.credit()));
+
+    assertThat(
+            List.of(
+                local,
+                callNode(0, new Call.GetOutcome(wallet.key(), id)),
+                callNode(0, new Call.GetCredit(1, 1)),
+                callNode(0, new Call.GetIncoming(payee.key(), id, EntryType.CREDIT, null))))
+        .map(Json::writeString)
+        .allSatisfy(
+            json -> assertThat(json).contains("redacted_entry").doesNotContain("\"balance\""));
   }
 }

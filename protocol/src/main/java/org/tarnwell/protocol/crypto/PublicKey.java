@@ -3,6 +3,8 @@ package org.tarnwell.protocol.crypto;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.tarnwell.protocol.encoding.ByteValue;
+import org.tarnwell.protocol.encoding.FixedBytes;
+import org.tarnwell.protocol.encoding.Shape;
 
 /**
  * An Ed25519 public key, not yet validated. Ordered as unsigned bytes, which also keeps hash map
@@ -10,6 +12,8 @@ import org.tarnwell.protocol.encoding.ByteValue;
  */
 public final class PublicKey extends ByteValue implements Comparable<PublicKey> {
   public static final int LENGTH = 32;
+  public static final FixedBytes ENCODING =
+      new FixedBytes(Shape.Scalar.PUBLIC_KEY, LENGTH, PublicKey::new);
 
   private PublicKey(byte[] array) {
     super(array, LENGTH);

@@ -2,10 +2,14 @@ package org.tarnwell.protocol.crypto;
 
 import java.util.HexFormat;
 import org.tarnwell.protocol.encoding.ByteValue;
+import org.tarnwell.protocol.encoding.FixedBytes;
+import org.tarnwell.protocol.encoding.Shape;
 
 /** An Ed25519 signature. */
 public final class Signature extends ByteValue {
   public static final int LENGTH = 64;
+  public static final FixedBytes ENCODING =
+      new FixedBytes(Shape.Scalar.SIGNATURE, LENGTH, Signature::new);
 
   private Signature(byte[] array) {
     super(array, LENGTH);

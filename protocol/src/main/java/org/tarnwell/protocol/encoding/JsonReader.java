@@ -2,14 +2,12 @@ package org.tarnwell.protocol.encoding;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Shape.EnumShape;
 import org.tarnwell.protocol.encoding.Shape.Field;
 import org.tarnwell.protocol.encoding.Shape.ListShape;
@@ -17,7 +15,6 @@ import org.tarnwell.protocol.encoding.Shape.MapShape;
 import org.tarnwell.protocol.encoding.Shape.RecordShape;
 import org.tarnwell.protocol.encoding.Shape.Scalar;
 import org.tarnwell.protocol.encoding.Shape.UnionShape;
-import org.tarnwell.protocol.wallet.Address;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -61,8 +58,8 @@ final class JsonReader {
     return switch (shape) {
       case Scalar scalar -> readScalar(scalar);
       case RecordShape record -> {
-        if (record.getType().equals(Address.class)) {
-          yield Address.parseAddress(readString());
+        if (record.isJsonText()) {
+          yield record.parseText(readString());
         }
         requireToken(JsonToken.START_OBJECT, "an object");
         parser.nextToken();
@@ -109,9 +106,8 @@ final class JsonReader {
       case UUID -> readUuid();
       case STRING -> ScalarCodecs.requireUnicode(readString());
       case BYTES -> Bytes.parseHex(readString());
-      case HASH -> Hash.parseHex(readString());
-      case PUBLIC_KEY -> PublicKey.parseHex(readString());
-      case SIGNATURE -> Signature.parseHex(readString());
+      case HASH, PUBLIC_KEY, SIGNATURE ->
+          Shapes.getFixedBytes(scalar).constructor().apply(HexFormat.of().parseHex(readString()));
       case ANY ->
           switch (parser.currentToken()) {
             case START_OBJECT -> readMap(Scalar.ANY);

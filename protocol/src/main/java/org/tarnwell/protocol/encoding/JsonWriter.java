@@ -12,7 +12,6 @@ import org.tarnwell.protocol.encoding.Shape.MapShape;
 import org.tarnwell.protocol.encoding.Shape.RecordShape;
 import org.tarnwell.protocol.encoding.Shape.Scalar;
 import org.tarnwell.protocol.encoding.Shape.UnionShape;
-import org.tarnwell.protocol.wallet.Address;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes one value as JSON, following its {@link Shape}. */
@@ -81,8 +80,8 @@ final class JsonWriter {
   }
 
   private void writeRecord(RecordShape record, Object value, boolean includeKind) {
-    if (value instanceof Address address) {
-      generator.writeString(address.toString());
+    if (record.isJsonText()) {
+      generator.writeString(value.toString());
       return;
     }
     if (value instanceof JsonNumber number) {

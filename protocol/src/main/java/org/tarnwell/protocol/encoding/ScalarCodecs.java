@@ -3,9 +3,6 @@ package org.tarnwell.protocol.encoding;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.Signature;
 
 /** Codecs of the types that have no components. One class each keeps call sites monomorphic. */
 final class ScalarCodecs {
@@ -87,27 +84,7 @@ final class ScalarCodecs {
               return Bytes.wrapArray(reader.readRaw(reader.readCount()));
             }
           };
-      case HASH ->
-          new FixedLengthCodec() {
-            @Override
-            public Object readValue(BinaryReader reader) {
-              return Hash.wrapArray(reader.readRaw(Hash.LENGTH));
-            }
-          };
-      case PUBLIC_KEY ->
-          new FixedLengthCodec() {
-            @Override
-            public Object readValue(BinaryReader reader) {
-              return PublicKey.wrapArray(reader.readRaw(PublicKey.LENGTH));
-            }
-          };
-      case SIGNATURE ->
-          new FixedLengthCodec() {
-            @Override
-            public Object readValue(BinaryReader reader) {
-              return Signature.wrapArray(reader.readRaw(Signature.LENGTH));
-            }
-          };
+      case HASH, PUBLIC_KEY, SIGNATURE -> new FixedLengthCodec(Shapes.getFixedBytes(scalar));
       case DOUBLE, ANY ->
           throw new IllegalStateException("shape=" + scalar + " has no binary encoding");
     };
@@ -140,9 +117,20 @@ final class ScalarCodecs {
     writer.writeRaw(bytes);
   }
 
-  private abstract static class FixedLengthCodec extends Codec {
+  private static final class FixedLengthCodec extends Codec {
+    private final FixedBytes description;
+
+    FixedLengthCodec(FixedBytes description) {
+      this.description = description;
+    }
+
     @Override
-    public final void writeValue(BinaryWriter writer, Object value) {
+    public Object readValue(BinaryReader reader) {
+      return description.constructor().apply(reader.readRaw(description.length()));
+    }
+
+    @Override
+    public void writeValue(BinaryWriter writer, Object value) {
       writer.writeRaw(((ByteValue) value).getArray());
     }
   }

@@ -3,6 +3,7 @@ package org.tarnwell.protocol.encoding;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,12 +67,32 @@ public sealed interface Shape {
   final class RecordShape implements Shape {
     private final Class<?> type;
     private final String kind;
+    private final @Nullable Method textParser;
     private volatile @Nullable List<Field> fields;
     private volatile @Nullable Constructor<?> constructor;
 
     RecordShape(Class<?> type) {
       this.type = type;
       this.kind = Shapes.toSnakeCase(type.getSimpleName());
+      JsonText text = type.getAnnotation(JsonText.class);
+      try {
+        textParser = text == null ? null : type.getMethod(text.parser(), String.class);
+      } catch (NoSuchMethodException exception) {
+        throw new IllegalStateException("type=" + type.getName() + " lacks its parser", exception);
+      }
+    }
+
+    /** Returns whether the record is annotated with {@link JsonText}. */
+    public boolean isJsonText() {
+      return textParser != null;
+    }
+
+    Object parseText(String text) {
+      try {
+        return Objects.requireNonNull(textParser).invoke(null, text);
+      } catch (ReflectiveOperationException exception) {
+        throw unwrapFailure(exception);
+      }
     }
 
     public Class<?> getType() {
@@ -107,11 +128,14 @@ public sealed interface Shape {
         }
         return canonical.newInstance(values);
       } catch (ReflectiveOperationException exception) {
-        if (exception.getCause() instanceof RuntimeException cause) {
-          throw cause;
-        }
-        throw new IllegalStateException("cannot construct type=" + type.getName(), exception);
+        throw unwrapFailure(exception);
       }
+    }
+
+    private RuntimeException unwrapFailure(ReflectiveOperationException exception) {
+      return exception.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException("cannot construct type=" + type.getName(), exception);
     }
   }
 }

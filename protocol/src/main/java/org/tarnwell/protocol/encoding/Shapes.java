@@ -10,11 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Shape.EnumShape;
 import org.tarnwell.protocol.encoding.Shape.Field;
 import org.tarnwell.protocol.encoding.Shape.ListShape;
@@ -38,10 +37,9 @@ final class Shapes {
           Map.entry(UUID.class, Scalar.UUID),
           Map.entry(String.class, Scalar.STRING),
           Map.entry(Bytes.class, Scalar.BYTES),
-          Map.entry(Hash.class, Scalar.HASH),
-          Map.entry(PublicKey.class, Scalar.PUBLIC_KEY),
-          Map.entry(Signature.class, Scalar.SIGNATURE),
           Map.entry(Object.class, Scalar.ANY));
+
+  private static final Map<Scalar, FixedBytes> FIXED_BYTES = new ConcurrentHashMap<>();
 
   static final ClassValue<Shape> CACHE =
       new ClassValue<>() {
@@ -57,6 +55,9 @@ final class Shapes {
     Scalar scalar = SCALARS.get(type);
     if (scalar != null) {
       return scalar;
+    }
+    if (ByteValue.class.isAssignableFrom(type)) {
+      return registerFixedBytes(type);
     }
     if (type.isRecord()) {
       return new RecordShape(type);
@@ -81,6 +82,21 @@ final class Shapes {
       return new MapShape(Scalar.ANY);
     }
     throw new IllegalStateException("type=" + type.getName() + " has no encoding");
+  }
+
+  private static Scalar registerFixedBytes(Class<?> type) {
+    try {
+      FixedBytes description = (FixedBytes) type.getField("ENCODING").get(null);
+      FIXED_BYTES.put(description.scalar(), description);
+      return description.scalar();
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException("type=" + type.getName() + " has no encoding", exception);
+    }
+  }
+
+  /** The scalar must come from the shape of its class. */
+  static FixedBytes getFixedBytes(Scalar scalar) {
+    return Objects.requireNonNull(FIXED_BYTES.get(scalar));
   }
 
   private static Shape resolveType(Type type) {

@@ -2,8 +2,10 @@ package org.tarnwell.protocol.wallet;
 
 import java.nio.ByteBuffer;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.JsonText;
 
 /** A wallet: the id of its ledger and its public key. The text form is bech32m. */
+@JsonText(parser = "parseAddress")
 public record Address(int ledger, PublicKey key) {
   private static final String PREFIX = "tw";
   private static final int PAYLOAD_BYTES = Integer.BYTES + PublicKey.LENGTH;

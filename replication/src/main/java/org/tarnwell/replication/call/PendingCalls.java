@@ -218,7 +218,7 @@ public final class PendingCalls {
     }
   }
 
-  /** Returns the outcome at location, or null if it is not saved yet. */
+  /** Returns the outcome at location without any balance, or null if it is not saved yet. */
   public @Nullable Answer findOutcome(Location location) {
     ResultProof proof = log.findProof(location.height(), location.index());
     if (proof == null) {
@@ -228,8 +228,9 @@ public final class PendingCalls {
         proof.result() instanceof Result.WalletEntry entry
             && entry.type() == EntryType.DEBIT
             && entry.channelSequence() == 0;
-    return new Answer.Outcome(
-        proof, isLocalTransfer ? log.findProof(location.height(), location.index() + 1) : null);
+    ResultProof credit =
+        isLocalTransfer ? log.findProof(location.height(), location.index() + 1) : null;
+    return new Answer.Outcome(proof.redact(), credit == null ? null : credit.redact());
   }
 
   private Answer createPage(long height, CapturedRead capture) {

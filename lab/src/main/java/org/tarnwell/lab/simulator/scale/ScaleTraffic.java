@@ -138,7 +138,7 @@ final class ScaleTraffic {
         new Call.Submit(new SignedRequest(request, signer.signRecord(request))),
         debit -> {
           OutcomeChecks.verifyOutcome(proofs, sender, request.id(), debit);
-          if (!(debit.proof().result() instanceof Result.WalletEntry entry)) {
+          if (!(debit.proof().result() instanceof Result.Posting entry)) {
             throw new InvariantViolation(
                 "FundedTransfersApply",
                 "request=%s has result=%s",
