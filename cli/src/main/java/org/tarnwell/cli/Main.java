@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
   DemoCommand.class,
   ClusterCommand.class,
   GenesisCommand.class,
+  LedgersCommand.class,
   WalletCommand.class,
   ReceiptCommand.class,
   OperatorCommand.class,
@@ -96,8 +97,10 @@ public final class Main {
       return;
     }
     for (Class<?> type : declared.value()) {
+      Command command = type.getAnnotation(Command.class);
       if (!arguments.isEmpty()
-          && type.getAnnotation(Command.class).name().equals(arguments.getFirst())) {
+          && (command.name().equals(arguments.getFirst())
+              || List.of(command.aliases()).contains(arguments.getFirst()))) {
         CommandLine child = new CommandLine(type);
         parent.addSubcommand(child);
         addSubcommands(child, arguments.subList(1, arguments.size()));

@@ -2,8 +2,10 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import org.tarnwell.protocol.encoding.Json;
 
 /** One finished run of a command. */
@@ -52,6 +59,29 @@ record CommandRun(List<String> arguments, int exitCode, String output, String er
             builder.command() + " still runs after " + TIMEOUT_MINUTES + " minutes");
       }
       return new CommandRun(builder.command(), process.exitValue(), output.get(), errors.get());
+    }
+  }
+
+  /** Runs the first sh block under a heading of a document, with bin/ on the path. */
+  static CommandRun runDocumentedScript(
+      String document, String heading, Path directory, Map<String, String> environment)
+      throws Exception {
+    Matcher script =
+        Pattern.compile("(?s)## " + heading + "\n[^#]*?```sh\n(.*?)```")
+            .matcher(Files.readString(ROOT.resolve(document)));
+    assertThat(script.find()).as("%s has a script under %s", document, heading).isTrue();
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-euo", "pipefail", "-c", script.group(1))
+            .directory(directory.toFile());
+    builder.environment().putAll(environment);
+    builder.environment().put("PATH", ROOT.resolve("bin") + ":" + System.getenv("PATH"));
+    return runProcess(builder);
+  }
+
+  /** Parses CSV with a header row. */
+  static List<CSVRecord> parseCsv(String text) throws IOException {
+    try (CSVParser parser = CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get())) {
+      return parser.getRecords();
     }
   }
 

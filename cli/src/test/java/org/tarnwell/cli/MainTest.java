@@ -36,7 +36,9 @@ class MainTest {
     "--amount=9223372036854775808, exceeds the maximum",
     "--id=1-2-3-4-5, not a UUID",
     "--timeout=10, not a duration",
-    "--timeout=0s, not a duration"
+    "--timeout=0s, not a duration",
+    "--memo=text, --to and --amount",
+    "--request=https://shop.invalid, tarnwell:ADDRESS"
   })
   void refusesInvalidValue(String option, String expectedMessage) {
     CommandRun run =
@@ -71,6 +73,18 @@ class MainTest {
         "wallet account",
         "wallet deposit",
         "wallet withdraw",
+        "wallet pay-batch",
+        "wallet request",
+        "wallet wait",
+        "wallet refund",
+        "wallet keys",
+        "wallet view-key add",
+        "wallet view-key revoke",
+        "wallet recovery-key",
+        "wallet rotate-key",
+        "wallet passphrase",
+        "wallet token",
+        "ledgers list",
         "operator init",
         "operator join",
         "operator status",

@@ -69,9 +69,7 @@ class OperatorIT {
             "LEDGER",
             Integer.toString(JOINED_LEDGER),
             "BACKUP",
-            directory.resolve("backup.zip").toString(),
-            "PATH",
-            CommandRun.ROOT.resolve("bin") + ":" + System.getenv("PATH")));
+            directory.resolve("backup.zip").toString()));
 
     runSection("Create the key and configuration").requireSuccess();
     runSection("Create the key and configuration").requireFailure("never overwritten");
@@ -198,12 +196,8 @@ class OperatorIT {
   }
 
   private CommandRun runSection(String heading) throws Exception {
-    String script =
-        findFirst("docs/operating.md", "(?s)### " + heading + "\n[^#]*?```sh\n(.*?)```");
-    ProcessBuilder builder =
-        new ProcessBuilder("bash", "-euc", script).directory(directory.toFile());
-    builder.environment().putAll(cluster.environment);
-    return CommandRun.runProcess(builder);
+    return CommandRun.runDocumentedScript(
+        "docs/operating.md", heading, directory, cluster.environment);
   }
 
   private void requireMetricsAndRunbookOfAlerts() throws IOException {

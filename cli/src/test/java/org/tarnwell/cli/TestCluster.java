@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tarnwell.cli.cluster.ClusterBuilder;
 import org.tarnwell.cli.cluster.ClusterSpec;
@@ -27,6 +30,8 @@ import org.tarnwell.protocol.chain.Block;
 /** A real cluster, started and used through the command line. */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   final Path directory;
   final LocalCluster processes;
@@ -64,10 +69,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   CommandRun runWallet(String command, Path keyFile, Object... options) throws Exception {
-    return runJoined(
-        List.of(
-            "wallet", command, "--network", processes.getNetworkFile(), "--key", keyFile, "--json"),
-        options);
+    List<Object> arguments = new ArrayList<>(List.of(("wallet " + command).split(" ")));
+    arguments.addAll(List.of("--network", processes.getNetworkFile(), "--key", keyFile, "--json"));
+    return runJoined(arguments, options);
   }
 
   /** Returns a view of this cluster that runs every command as a process of its own. */
@@ -92,6 +96,32 @@ final class TestCluster implements AutoCloseable {
 
   String getBalance(Path keyFile) throws Exception {
     return runWallet("balance", keyFile).requireSuccess().getString("balance");
+  }
+
+  /** Returns the address of a new wallet that holds balance. */
+  String createFundedWallet(Path keyFile, int ledger, long balance) throws Exception {
+    String address = createWallet(keyFile, ledger);
+    runCluster("fund", "--to", address, "--amount", balance).requireSuccess();
+    return address;
+  }
+
+  CommandRun verifyReceipt(Path receipt) {
+    return CommandRun.runMain(
+            "receipt", "verify", "--json", "--network", processes.getNetworkFile(), receipt)
+        .requireSuccess();
+  }
+
+  /** Repeats command until its run meets condition, and returns that run. */
+  static CommandRun waitUntil(Callable<CommandRun> command, Predicate<CommandRun> condition)
+      throws Exception {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    CommandRun run = command.call();
+    while (!condition.test(run)) {
+      assertThat(Instant.now()).as("last run: %s", run).isBefore(deadline);
+      Thread.sleep(POLL_INTERVAL);
+      run = command.call();
+    }
+    return run;
   }
 
   void requireCleanAudit() throws Exception {

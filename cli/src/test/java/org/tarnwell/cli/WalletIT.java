@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -137,7 +140,7 @@ class WalletIT {
                 .requireSuccess()
                 .output())
         .hasLineCount(3)
-        .endsWith(",\"'=1+é\"\n");
+        .contains(",\"'=1+é\",");
     assertThat(
             runTarnwell("receipt", "verify", "--network", network, receipt, "--json")
                 .requireSuccess()
@@ -173,7 +176,7 @@ class WalletIT {
   }
 
   @Test
-  void interruptedPaymentIsSignedAnewOnlyAfterItExpired() throws Exception {
+  void interruptedPaymentIsResentAndAnExpiredOneStaysExpired() throws Exception {
     UUID liveId = UUID.randomUUID();
     UUID expiredId = UUID.randomUUID();
     try (NetworkClient client = cluster.openClient()) {
@@ -185,17 +188,95 @@ class WalletIT {
     }
     cluster
         .runWallet("pay", payer, "--to", payeeAddress, "--amount", 10, "--id", liveId)
-        .requireFailure("pending request");
+        .requireFailure("different content");
     cluster
         .runWallet("pay", payer, "--to", payeeAddress, "--amount", 100, "--id", liveId)
         .requireSuccess();
     assertThat(cluster.runWallet("status", payer, "--id", expiredId).getString("status"))
         .isEqualTo("expired");
-    cluster
-        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 10, "--id", expiredId)
-        .requireSuccess();
-    assertThat(cluster.getBalance(payee)).isEqualTo("110");
-    assertThat(directory.resolve("payer.key.pending")).isDirectoryNotContaining("glob:**.json");
+    Path copy = Files.copy(payer, directory.resolve("other-machine.key"));
+    for (Path key : List.of(payer, payer, copy)) {
+      CommandRun repeat =
+          cluster.runWallet("pay", key, "--to", payeeAddress, "--amount", 100, "--id", expiredId);
+      assertThat(repeat.getString("status")).isEqualTo("expired");
+      assertThat(repeat.exitCode()).isEqualTo(3);
+    }
+    assertThat(cluster.getBalance(payee)).isEqualTo("100");
+  }
+
+  @Test
+  void payeeGetsTheStatusAndTheReceipt() throws Exception {
+    String id =
+        cluster
+            .runWallet("pay", payer, "--to", payeeAddress, "--amount", 70, "--memo", "rent")
+            .requireSuccess()
+            .getString("id");
+    Path receipt = directory.resolve("receipt.json");
+    CommandRun status =
+        cluster.runWallet("status", payee, "--id", id, "--receipt", receipt).requireSuccess();
+    assertThat(status.getString("from"))
+        .isEqualTo(cluster.runWallet("address", payer).getString("address"));
+    assertThat(status.getString("memo")).isEqualTo("rent");
+    assertThat(cluster.verifyReceipt(receipt).getString("amount")).isEqualTo("70");
+    assertThat(receipt).content().doesNotContain("\"balance\"");
+  }
+
+  @Test
+  void equalConcurrentOrdersApplyOnceEach() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 500).requireSuccess();
+    UUID id = UUID.randomUUID();
+    Callable<CommandRun> deposit = () -> cluster.runWallet("deposit", payer, "--amount", 100);
+    Callable<CommandRun> repeated =
+        () -> cluster.runWallet("deposit", payer, "--amount", 30, "--id", id);
+    Path operator = cluster.processes.getNode(3).getFiles().directory();
+    Path operatorKey = operator.resolve("key.json");
+    long before = Long.parseLong(cluster.runWallet("account", operatorKey).getString("balance"));
+    Callable<CommandRun> addition =
+        () -> CommandRun.runMain("operator", "liquidity", "add", "--dir", operator, "--amount", 7);
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<CommandRun> run :
+          executor.invokeAll(List.of(deposit, deposit, repeated, repeated, addition, addition))) {
+        run.get().requireSuccess();
+      }
+    }
+    assertThat(cluster.getBalance(payer)).isEqualTo("730");
+    assertThat(cluster.runWallet("account", operatorKey).getString("balance"))
+        .isEqualTo(Long.toString(before - 14));
+  }
+
+  @Test
+  void statementSelectsDatesAndKeepsMemos() throws Exception {
+    for (String memo : List.of("2027-0042", "007")) {
+      cluster
+          .runWallet("pay", payer, "--to", payeeAddress, "--amount", 1, "--memo", memo)
+          .requireSuccess();
+    }
+    CommandRun all = cluster.runWallet("history", payee).requireSuccess();
+    Instant last = Instant.parse(all.getString("entries", 2, "time"));
+    assertThat(last).isBetween(Instant.now().minus(TestCluster.TIMEOUT), Instant.now());
+    assertThat(readStatement("--from", last)).containsExactly("007");
+    assertThat(readStatement("--to", last)).containsExactly("", "2027-0042");
+    LocalDate date = LocalDate.ofInstant(last, ZoneOffset.UTC);
+    assertThat(readStatement("--from", date, "--to", date)).endsWith("007");
+    assertThat(readStatement("--from", date.plusDays(1))).isEmpty();
+  }
+
+  private List<String> readStatement(Object... options) throws Exception {
+    String csv =
+        cluster
+            .runJoined(
+                List.of(
+                    "wallet",
+                    "history",
+                    "--csv",
+                    "--network",
+                    cluster.processes.getNetworkFile(),
+                    "--key",
+                    payee),
+                options)
+            .requireSuccess()
+            .output();
+    return CommandRun.parseCsv(csv).stream().map(row -> row.get("memo")).toList();
   }
 
   /** Leaves the file that a command killed before sending would leave. */
@@ -244,7 +325,7 @@ class WalletIT {
     assertThat(
             cluster
                 .runWallet("status", payer, "--id", UUID.randomUUID())
-                .requireFailure("no entry")
+                .requireFailure("no final status")
                 .getString("status"))
         .isEqualTo("unknown");
     cluster.runWallet("create", payer, "--ledger", 0).requireFailure("never overwritten");

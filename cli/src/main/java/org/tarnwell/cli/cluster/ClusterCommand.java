@@ -4,16 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AccountOption;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TimeoutOption;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.ArgGroup;
@@ -122,6 +121,7 @@ public final class ClusterCommand {
     private Recipient recipient;
 
     @Mixin private AmountOption amount;
+    @Mixin private IdOption id;
     @Mixin private TimeoutOption timeout;
 
     static final class Recipient extends AccountOption {
@@ -142,20 +142,16 @@ public final class ClusterCommand {
       int payerIndex =
           wallet != null && wallet.ledger() < cluster.getNodes().size() ? wallet.ledger() : 0;
       try (NetworkClient client = timeout.openClient(cluster.getNetwork())) {
-        Wallet payer = client.loadWallet(cluster.getNode(payerIndex).getFiles().getKeyFile());
-        RequestResult result =
-            (wallet != null
-                    ? payer.sendPayment(wallet, amount.getAmount(), "")
-                    : payer.withdrawFunds(
-                        UUID.randomUUID(), recipient.getKey(), amount.getAmount()))
-                .join();
-        if (result.status() == RequestResult.Status.UNKNOWN) {
-          throw new CommandException(
-              "the payment may still apply ("
-                  + result.detail()
-                  + "). Check the balance before you repeat it.");
-        }
-        return printRequestResult(result);
+        Wallet payer =
+            client
+                .loadWallet(cluster.getNode(payerIndex).getFiles().getKeyFile())
+                .withMaxFee(Long.MAX_VALUE);
+        return printRequestResult(
+            waitForRequest(
+                id.getId(),
+                wallet != null
+                    ? payer.sendPayment(id.getId(), wallet, amount.getAmount(), "")
+                    : payer.withdrawFunds(id.getId(), recipient.getKey(), amount.getAmount())));
       }
     }
   }

@@ -1,6 +1,7 @@
 package org.tarnwell.cli.cluster;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,8 +10,10 @@ import java.util.concurrent.CompletionException;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.LedgerSummary;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.JsonNumber;
 
@@ -26,24 +29,51 @@ record ClusterStatus(
   record OperatorRow(
       int index, JsonNumber pid, String url, String directory, String dataDirectory) {}
 
+  /**
+   * One ledger.
+   *
+   * @param state the state of its epoch on the chain, but "stalled" in place of "active" if it is
+   * @param leader null while no participant orders updates
+   */
   record LedgerRow(
-      int id, int epoch, int operator, List<Integer> members, EpochRecord.State state) {}
+      int id,
+      int epoch,
+      int operator,
+      List<Integer> members,
+      String state,
+      Health health,
+      JsonNumber leader,
+      int votingMemberCount) {
+    static LedgerRow createRow(EpochRecord epoch, LedgerSummary summary) {
+      boolean isStalled =
+          epoch.state() == EpochRecord.State.ACTIVE && summary.health() == Health.STALLED;
+      return new LedgerRow(
+          epoch.ledger(),
+          epoch.epoch(),
+          epoch.operator(),
+          epoch.listMembers(),
+          (isStalled ? Health.STALLED.name() : epoch.state().name()).toLowerCase(Locale.ROOT),
+          summary.health(),
+          new JsonNumber(summary.leader() < 0 ? null : (long) summary.leader()),
+          summary.votingMemberCount());
+    }
+  }
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   static ClusterStatus readStatus(LocalCluster cluster) throws IOException {
     Long height = null;
     List<LedgerRow> ledgers = new ArrayList<>();
     if (cluster.getChain().isRunning()) {
-      try (NetworkClient client = new NetworkClient(cluster.getNetwork(), ClientOptions.DEFAULTS)) {
+      try (NetworkClient client =
+          new NetworkClient(cluster.getNetwork(), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
         height = client.getChain().getSummary().join().chainHeight();
-        for (ChainFact.Route route : ChainQueries.listRoutes(client.getChain())) {
-          EpochRecord epoch = ChainQueries.getCurrentEpoch(route);
+        List<ChainFact.Route> routes = ChainQueries.listRoutes(client.getChain());
+        List<LedgerSummary> summaries = client.listLedgers().join();
+        for (int ledger = 0; ledger < Math.min(routes.size(), summaries.size()); ledger++) {
           ledgers.add(
-              new LedgerRow(
-                  epoch.ledger(),
-                  epoch.epoch(),
-                  epoch.operator(),
-                  epoch.listMembers(),
-                  epoch.state()));
+              LedgerRow.createRow(
+                  ChainQueries.getCurrentEpoch(routes.get(ledger)), summaries.get(ledger)));
         }
       } catch (CompletionException _) {
         // A starting or paused chain is shown with a pid and without a height.
@@ -77,15 +107,20 @@ record ClusterStatus(
     if (chain.height().value() == null) {
       return processTable + "\n\nThe chain does not answer, so the ledgers are unknown.";
     }
-    TextTable ledgerTable = new TextTable("LEDGER", "EPOCH", "STATE", "OPERATOR", "MEMBERS");
+    TextTable ledgerTable =
+        new TextTable(
+            "LEDGER", "EPOCH", "STATE", "HEALTH", "OPERATOR", "LEADER", "MEMBERS", "VOTING");
     ledgers.forEach(
         row ->
             ledgerTable.addRow(
                 row.id(),
                 row.epoch(),
-                row.state().name().toLowerCase(Locale.ROOT),
+                row.state(),
+                row.health(),
                 row.operator(),
-                row.members()));
+                row.leader().value(),
+                row.members(),
+                row.votingMemberCount()));
     return "%s\n\n%s\n\nChain height %d. Network file: %s"
         .formatted(processTable, ledgerTable, chain.height().value(), networkFile);
   }

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.encoding.Json;
@@ -161,11 +163,26 @@ public final class LocalCluster {
             .join();
       }
       serving.join();
+      waitForHealthReports(client, timeout);
     } catch (CompletionException failure) {
       throw new IOException(
           "a ledger does not serve: %s. The logs are %s/operators/*/process.log"
               .formatted(Errors.describeError(failure), directory),
           failure);
+    }
+  }
+
+  /** The chain polls the nodes, so its view of a ledger that has just started lags. */
+  private void waitForHealthReports(NetworkClient client, Duration timeout) throws IOException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (client.listLedgers().join().stream()
+        .anyMatch(
+            ledger -> ledger.operator() < nodes.size() && ledger.health() == Health.STALLED)) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(
+            "the chain reports a stalled ledger. See: tarnwell cluster status --dir " + directory);
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 

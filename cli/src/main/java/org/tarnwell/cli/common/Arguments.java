@@ -44,6 +44,28 @@ public final class Arguments {
     }
   }
 
+  /** Converts text that becomes permanent. */
+  public static final class Memo implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      // The JVM substitutes U+FFFD for bytes that the locale cannot decode.
+      if (text.contains("\uFFFD")) {
+        throw new TypeConversionException(
+            "the text is not valid in the locale's encoding. Set LC_ALL=C.UTF-8 and pass UTF-8.");
+      }
+      return text;
+    }
+  }
+
+  /** Converts the exclusive end of a period. A date stands for its end in UTC. */
+  public static final class EndTime implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) throws Exception {
+      Instant time = reportErrors(Arguments::parseTime).convert(text);
+      return text.contains("T") ? time : time.plus(Duration.ofDays(1));
+    }
+  }
+
   /** Registers the converters with a command and the subcommands that it has so far. */
   public static void registerConverters(CommandLine commandLine) {
     commandLine.registerConverter(Duration.class, reportErrors(Arguments::parseDuration));

@@ -1,18 +1,28 @@
 package org.tarnwell.cli.common;
 
 import java.io.PrintWriter;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Texts;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.encoding.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A leaf command. Results go to standard output and everything else to standard error. */
 public abstract class BaseCommand implements Callable<Integer> {
   protected static final int EXIT_SUCCESS = 0;
   protected static final int EXIT_FAILURE = 1;
+
+  private static final long SLOW_REQUEST_MS = 2000;
 
   @Spec private CommandSpec spec;
 
@@ -23,8 +33,18 @@ public abstract class BaseCommand implements Callable<Integer> {
     return json;
   }
 
+  /** Returns whether the user gave the option, as opposed to its default applying. */
+  protected final boolean hasOption(String name) {
+    return spec.commandLine().getParseResult().hasMatchedOption(name);
+  }
+
   protected final PrintWriter getOutput() {
     return spec.commandLine().getOut();
+  }
+
+  /** Returns standard error, for text with the command's own control characters. */
+  protected final PrintWriter getErrors() {
+    return spec.commandLine().getErr();
   }
 
   /** Prints document with --json and else text, and returns the exit code of success. */
@@ -41,12 +61,63 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** Prints a request's status, and returns the exit code that stands for it. */
   protected final int printRequestResult(RequestResult result) {
-    RequestReport report = RequestReport.createReport(result);
+    return printReport(
+        RequestReport.createReport(result),
+        "the request may still apply (%s). Sending it again with --id %s never applies it twice."
+            .formatted(result.detail(), result.id()));
+  }
+
+  /** As {@link #printRequestResult}, for a command that derives its id from its arguments. */
+  protected final int printRepeatableResult(RequestResult result) {
+    return printReport(
+        RequestReport.createReport(result),
+        "the request may still apply (%s). Repeating the command never applies it twice."
+            .formatted(result.detail()));
+  }
+
+  /** adviceIfUnknown tells the user what to do if the status is not final. */
+  protected final int printReport(RequestReport report, String adviceIfUnknown) {
     printResult(report, report.describeStatus());
-    if (result.status() != RequestResult.Status.COMPLETED) {
-      printDiagnostic("tarnwell: " + report.explainFailure());
+    if (report.status() != RequestResult.Status.COMPLETED) {
+      printDiagnostic(
+          "tarnwell: "
+              + (report.status() == RequestResult.Status.UNKNOWN
+                  ? adviceIfUnknown
+                  : report.explainFailure()));
     }
-    return report.getExitCode();
+    return RequestReport.getExitCode(report.status());
+  }
+
+  protected final RuntimeException createUsageError(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+
+  /** Joins request. A user who interrupts a long wait needs its id, so that is printed first. */
+  protected final <T> T waitForRequest(UUID id, CompletableFuture<T> request) {
+    if (request
+        .handle((_, _) -> false)
+        .completeOnTimeout(true, SLOW_REQUEST_MS, TimeUnit.MILLISECONDS)
+        .join()) {
+      printDiagnostic(
+          "Waiting for the network. If interrupted, repeat the command with --id " + id);
+    }
+    return request.join();
+  }
+
+  /** Passes the value of a chain account's order to printer, or reports a timeout as unknown. */
+  protected final <T> int printOrderResult(
+      UUID id, CompletableFuture<T> order, ToIntFunction<T> printer) {
+    try {
+      return printer.applyAsInt(waitForRequest(id, order));
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.TIMEOUT) {
+        return printRequestResult(
+            new RequestResult(
+                id, RequestResult.Status.UNKNOWN, null, null, Errors.describeError(cause)));
+      }
+      throw failure;
+    }
   }
 
   /** Throws if any output was lost, as on a full disk or a closed pipe. */

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.tarnwell.client.UnusualFeeException;
 
 /** Turns exceptions into messages for users. */
 public final class Errors {
@@ -33,6 +34,9 @@ public final class Errors {
           present.getFile() + " already exists and is never overwritten. Choose another path.";
       case AccessDeniedException denied ->
           "access to " + denied.getFile() + " is denied. Check its owner and mode.";
+      case UnusualFeeException unusual ->
+          "%s, so nothing was sent. To accept that fee, add: --max-fee %d"
+              .formatted(unusual.getMessage(), unusual.getFee());
       case Throwable other -> Objects.requireNonNullElse(other.getMessage(), other.toString());
     };
   }

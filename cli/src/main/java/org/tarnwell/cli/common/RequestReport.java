@@ -5,11 +5,14 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 
 /**
  * What a command prints about a request.
  *
+ * @param from the payer, if the wallet received this payment
+ * @param memo of a received payment
  * @param reason why it was rejected or refunded
  * @param detail why its status is unknown or expired
  */
@@ -18,6 +21,8 @@ public record RequestReport(
     RequestResult.Status status,
     @Nullable Long amount,
     @Nullable Long fee,
+    @Nullable Address from,
+    @Nullable String memo,
     @Nullable Reason reason,
     @Nullable String detail) {
   private static final int EXIT_NOT_APPLIED = 3;
@@ -25,16 +30,19 @@ public record RequestReport(
 
   public static RequestReport createReport(RequestResult result) {
     Result.Posting entry = result.getEntry();
+    Result.Posting credit = result.incoming() ? result.getCredit() : null;
     return new RequestReport(
         result.id(),
         result.status(),
         entry == null ? null : entry.amount(),
         entry == null ? null : entry.fee(),
+        credit == null ? null : credit.counterparty(),
+        credit == null ? null : credit.memo(),
         result.getReason(),
         result.detail().isEmpty() ? null : result.detail());
   }
 
-  int getExitCode() {
+  public static int getExitCode(RequestResult.Status status) {
     return switch (status) {
       case COMPLETED -> 0;
       case REJECTED, REFUNDED, EXPIRED -> EXIT_NOT_APPLIED;
@@ -44,18 +52,20 @@ public record RequestReport(
 
   String describeStatus() {
     String summary = id + " " + status.name().toLowerCase(Locale.ROOT);
-    return status == RequestResult.Status.COMPLETED
-        ? summary + ": amount " + amount + ", fee " + fee
-        : summary;
+    if (status != RequestResult.Status.COMPLETED) {
+      return summary;
+    }
+    return from != null
+        ? summary + ": received " + amount + " from " + from
+        : summary + ": amount " + amount + ", fee " + fee;
   }
 
   /** Returns the cause and the fix, for any status but COMPLETED. */
   public String explainFailure() {
     if (reason == null) {
       return status == RequestResult.Status.EXPIRED
-          ? "the request expired without effect. Repeat the command to sign it anew."
-          : "the request may still apply (%s). Sending it again with --id %s never applies it twice."
-              .formatted(detail, id);
+          ? "expired: it has no effect and never will. A new attempt needs a new id."
+          : "the request may still apply (" + detail + ")";
     }
     String explanation =
         switch (reason) {
@@ -69,7 +79,7 @@ public record RequestReport(
               "the ledger has too little headroom; retry later or with a smaller amount";
           case AMOUNT_OVERFLOW -> "the amount would overflow 64 bits; use a smaller one";
           case ALREADY_OPEN -> "the wallet is open already";
-          case NOT_PERMITTED -> "only the ledger's current operator may do this";
+          case NOT_PERMITTED -> "this key may not do that";
           case EXPIRED -> "the request expired and its id was cancelled; use a new id";
           case LEDGER_FULL -> "the ledger holds its maximum of wallets; choose another ledger";
         };

@@ -2,19 +2,19 @@ package org.tarnwell.cli.operator;
 
 import java.io.IOException;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
+import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.Subcommands;
-import org.tarnwell.cli.wallet.RequestSender;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Reason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(name = "liquidity", description = "Add to or release a ledger's headroom.")
 @Subcommands({LiquidityCommand.AddCommand.class, LiquidityCommand.ReleaseCommand.class})
@@ -26,20 +26,33 @@ final class LiquidityCommand {
     @Mixin private LedgerOption ledgerOption;
     @Mixin private AmountOption amount;
 
-    record Added(int ledger, long amount, JsonNumber chainHeight) {}
+    @Mixin private IdOption id;
+
+    record Added(
+        UUID id, RequestResult.Status status, int ledger, long amount, JsonNumber chainHeight) {}
 
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer) {
       int ledger = ledgerOption.selectOperatedLedger(client, signer);
-      long chainHeight =
+      return printOrderResult(
+          id.getId(),
           client
               .getChain()
-              .sendOrder(signer, new AccountOrder.AddLiquidity(ledger, amount.getAmount()), timeout)
-              .join();
-      return printResult(
-          new Added(ledger, amount.getAmount(), new JsonNumber(chainHeight)),
-          "Block %d added %d to the vault of ledger %d."
-              .formatted(chainHeight, amount.getAmount(), ledger));
+              .sendOrder(
+                  id.getId(),
+                  signer,
+                  new AccountOrder.AddLiquidity(ledger, amount.getAmount()),
+                  timeout),
+          chainHeight ->
+              printResult(
+                  new Added(
+                      id.getId(),
+                      RequestResult.Status.COMPLETED,
+                      ledger,
+                      amount.getAmount(),
+                      new JsonNumber(chainHeight)),
+                  "Block %d added %d to the vault of ledger %d."
+                      .formatted(chainHeight, amount.getAmount(), ledger)));
     }
   }
 
@@ -51,20 +64,21 @@ final class LiquidityCommand {
     @Mixin private LedgerOption ledgerOption;
     @Mixin private AmountOption amount;
 
-    @Option(
-        names = "--id",
-        paramLabel = "ID",
-        description =
-            "A UUID. Repeating the command with it never releases twice. Default: random.")
-    private @Nullable UUID id;
+    @Mixin private IdOption id;
 
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
       Wallet wallet = client.getWallet(ledgerOption.selectLedger(client, signer), signer);
-      return printRequestResult(
-          new RequestSender(client, wallet, operator.getKeyFile(), timeout, this::printDiagnostic)
-              .sendAction(id, new Action.ReleaseLiquidity(amount.getAmount())));
+      RequestResult result =
+          waitForRequest(
+              id.getId(),
+              wallet.submitOnce(id.getId(), new Action.ReleaseLiquidity(amount.getAmount())));
+      if (result.getReason() == Reason.NO_HEADROOM) {
+        printDiagnostic(
+            "A ledger keeps the headroom that its traffic needs, so only the surplus can be released.");
+      }
+      return printRequestResult(result);
     }
   }
 }

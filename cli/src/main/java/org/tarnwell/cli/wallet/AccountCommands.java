@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AccountOption;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.NetworkOptions;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFiles;
@@ -17,9 +18,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
-import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.AccountAddress;
-import org.tarnwell.protocol.wallet.Action;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,7 +69,9 @@ final class AccountCommands {
         description = "The key file of the paying account. Default: the wallet's own.")
     private @Nullable Path accountKeyFile;
 
-    record Deposit(RequestResult.Status status, long amount, long balance) {}
+    @Mixin private IdOption id;
+
+    record Deposit(UUID id, RequestResult.Status status, long amount, long balance) {}
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
@@ -79,10 +80,14 @@ final class AccountCommands {
               ? wallet.getSigner()
               : Passphrases.readKeyFile(accountKeyFile)
                   .createSigner(client.getNetwork().networkId());
-      Result.WalletEntry entry = wallet.depositFunds(account, amount.getAmount()).join();
-      return printResult(
-          new Deposit(RequestResult.Status.COMPLETED, entry.amount(), entry.balance()),
-          "Deposited %d. The balance is %d.".formatted(entry.amount(), entry.balance()));
+      return printOrderResult(
+          id.getId(),
+          wallet.depositFunds(id.getId(), account, amount.getAmount()),
+          entry ->
+              printResult(
+                  new Deposit(
+                      id.getId(), RequestResult.Status.COMPLETED, entry.amount(), entry.balance()),
+                  "Deposited %d, for a balance of %d.".formatted(entry.amount(), entry.balance())));
     }
   }
 
@@ -95,27 +100,14 @@ final class AccountCommands {
     @ArgGroup(heading = "The receiving account. Default: that of the wallet's own key.%n")
     private @Nullable AccountOption account;
 
-    @Option(
-        names = "--id",
-        paramLabel = "ID",
-        description =
-            "A UUID. Repeat the command with it to finish an interrupted withdrawal. Default: random.")
-    private @Nullable UUID id;
+    @Mixin private IdOption id;
 
     @Override
-    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      Action action =
-          new Action.Withdraw(
-              account != null ? account.getKey() : wallet.getSigner().getPublicKey(),
-              amount.getAmount());
-      RequestResult result = createSender(client, wallet).sendAction(id, action);
-      if (result.status() == RequestResult.Status.COMPLETED) {
-        printDiagnostic(
-            "The wallet is debited. Waiting for the chain to pay out; if interrupted, repeat with --id "
-                + result.id());
-        result = wallet.resumeWithdrawal(result.id()).join();
-      }
-      return printRequestResult(result);
+    int runCommand(NetworkClient client, Wallet wallet) {
+      PublicKey recipient = account != null ? account.getKey() : wallet.getSigner().getPublicKey();
+      return printRequestResult(
+          waitForRequest(
+              id.getId(), wallet.withdrawFunds(id.getId(), recipient, amount.getAmount())));
     }
   }
 }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "balance",
     description = "Print the current balance, verified against the quorum's certificate.")
-final class BalanceCommand extends WalletSubcommand {
+final class BalanceCommand extends ReadSubcommand {
   record Balance(Address address, long balance, JsonNumber sequence, int epoch) {}
 
   @Override

@@ -1,9 +1,13 @@
 package org.tarnwell.cli.wallet;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
@@ -14,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "history", description = "Print the verified history, oldest entry first.")
-final class HistoryCommand extends WalletSubcommand {
+final class HistoryCommand extends ReadSubcommand {
   @Option(
       names = "--after",
       paramLabel = "SEQUENCE",
@@ -32,6 +36,19 @@ final class HistoryCommand extends WalletSubcommand {
       description = "Keep printing new entries. With --json, each is one document on a line.")
   private boolean follow;
 
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "The first date in UTC, such as 2027-01-01, or a time with its offset.")
+  private @Nullable Instant from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      converter = Arguments.EndTime.class,
+      description = "The last date in UTC, which is included, or a time, which is not.")
+  private @Nullable Instant to;
+
   @Option(names = "--csv", description = "Print a CSV statement.")
   private boolean csv;
 
@@ -45,21 +62,48 @@ final class HistoryCommand extends WalletSubcommand {
     if (csv && isJson()) {
       throw new CommandException("--csv and --json exclude each other. Choose one.");
     }
-    WalletView firstPage = readPage(wallet, after, limit);
+    if (from != null && to != null && !from.isBefore(to)) {
+      throw createUsageError("--from " + from + " must precede --to");
+    }
+    if (follow && (from != null || to != null)) {
+      throw createUsageError("--follow excludes --from and --to. Use --after.");
+    }
+    WalletView firstPage = readPage(wallet, after, from == null && to == null ? limit : 1);
     if (isJson() && !follow) {
       List<HistoryRow> rows = new ArrayList<>();
-      visitEntries(wallet, firstPage, entry -> rows.add(HistoryRow.createRow(entry)));
+      visitSelection(wallet, firstPage, entry -> rows.add(HistoryRow.createRow(entry)));
       return printResult(new History(rows), "");
     }
     if (!isJson()) {
       getOutput().println(csv ? HistoryRow.CSV_HEADER : HistoryRow.TEXT_HEADER);
     }
-    long cursor = visitEntries(wallet, firstPage, this::printEntry);
+    long entryCount = visitSelection(wallet, firstPage, this::printEntry);
     flushOutput();
-    if (follow && cursor - after < limit) {
-      followEntries(wallet, cursor);
+    if (follow && entryCount < limit) {
+      followEntries(wallet, after + entryCount);
     }
     return EXIT_SUCCESS;
+  }
+
+  /** Returns the number of entries visited. */
+  private long visitSelection(
+      Wallet wallet, WalletView firstPage, Consumer<Result.WalletEntry> visitor) {
+    if (from == null && to == null) {
+      return visitEntries(wallet, firstPage, visitor) - after;
+    }
+    AtomicLong entryCount = new AtomicLong();
+    wallet
+        .readHistory(
+            from,
+            to,
+            entry -> {
+              if (entry.sequence() > after && entryCount.get() < limit) {
+                entryCount.incrementAndGet();
+                visitor.accept(entry);
+              }
+            })
+        .join();
+    return entryCount.get();
   }
 
   /** Stops at the first page's head, so that a busy wallet's listing ends. Returns the cursor. */

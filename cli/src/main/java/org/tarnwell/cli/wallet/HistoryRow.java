@@ -1,9 +1,11 @@
 package org.tarnwell.cli.wallet;
 
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,11 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 
-/** One history entry, as the command line shows it. */
+/**
+ * One history entry, as the command line shows it.
+ *
+ * @param time ISO 8601 in UTC; null for an entry of the genesis or of format 1
+ */
 record HistoryRow(
     JsonNumber sequence,
     EntryType type,
@@ -23,18 +29,19 @@ record HistoryRow(
     UUID id,
     @Nullable Address counterparty,
     String memo,
-    JsonNumber chainHeight) {
+    JsonNumber chainHeight,
+    @Nullable String time) {
   static final String CSV_HEADER =
-      "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo";
-  private static final String TEXT_FORMAT = "%8s  %-17s  %15s  %6s  %15s  %-36s  %s";
+      "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
+  private static final String TEXT_FORMAT = "%8s  %-24s  %-17s  %15s  %6s  %15s  %-36s  %s";
   static final String TEXT_HEADER =
       TEXT_FORMAT.formatted(
-          "SEQUENCE", "TYPE", "AMOUNT", "FEE", "BALANCE", "ID", "COUNTERPARTY AND MEMO");
+          "SEQUENCE", "TIME", "TYPE", "AMOUNT", "FEE", "BALANCE", "ID", "COUNTERPARTY AND MEMO");
 
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
   private static final CSVFormat CSV =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get();
-  private static final Pattern NEEDS_APOSTROPHE =
-      Pattern.compile("\\h*[-=+@'\uFF1D\uFF0B\uFF0D\uFF20]");
 
   static HistoryRow createRow(Result.WalletEntry entry) {
     return new HistoryRow(
@@ -46,13 +53,17 @@ record HistoryRow(
         entry.id(),
         entry.counterparty(),
         entry.memo(),
-        new JsonNumber(entry.chainHeight()));
+        new JsonNumber(entry.chainHeight()),
+        entry.timeMillis() == 0
+            ? null
+            : TIME_FORMAT.format(Instant.ofEpochMilli(entry.timeMillis())));
   }
 
   String formatText() {
     return TEXT_FORMAT
         .formatted(
             sequence.value(),
+            Objects.toString(time, "-"),
             getTypeName(),
             type.isOutflow() ? -amount : amount,
             fee,
@@ -62,12 +73,7 @@ record HistoryRow(
         .stripTrailing();
   }
 
-  /**
-   * Anyone who pays the wallet chooses the memo. One that a spreadsheet would evaluate, or that
-   * starts with an apostrophe, gets a leading apostrophe, so that a reader can always remove it.
-   */
   String formatCsv() {
-    String text = Texts.escapeControls(memo);
     return CSV.format(
         sequence.value(),
         chainHeight.value(),
@@ -77,7 +83,8 @@ record HistoryRow(
         balance,
         id.toString(),
         Objects.toString(counterparty, ""),
-        NEEDS_APOSTROPHE.matcher(text).lookingAt() ? "'" + text : text);
+        CsvText.protectText(memo),
+        Objects.toString(time, ""));
   }
 
   private String getTypeName() {

@@ -1,103 +1,233 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
-import org.tarnwell.cli.common.NetworkOptions;
+import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.RequestReport;
+import org.tarnwell.cli.common.Subcommands;
+import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.WalletKeys;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/** The commands that create a wallet and show its identity. */
+/** The commands that list and change the keys of a wallet. */
 final class KeyCommands {
   private KeyCommands() {}
 
-  /** A wallet's address, and its public key, which also names a chain account. */
-  record Identity(Address address, int ledger, PublicKey publicKey) {
-    Identity(Address address) {
-      this(address, address.ledger(), address.key());
+  @Command(
+      name = "keys",
+      description = "Print the wallet's current signing, recovery and view keys, verified.")
+  static final class ListCommand extends ReadSubcommand {
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) {
+      WalletKeys keys = wallet.getBalance().join().state().getKeys();
+      TextTable table =
+          new TextTable("signing", keys.signingKey().toString())
+              .addRow("recovery", keys.recoveryKey());
+      keys.viewKeys().forEach(viewKey -> table.addRow("view", viewKey));
+      return printResult(keys, table.toString());
+    }
+  }
+
+  /** Stores a new key before the wallet names it, so that an interruption never loses it. */
+  abstract static class NewKeyCommand extends WalletSubcommand {
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "FILE",
+        description = "The new key file. An existing file is never overwritten.")
+    private Path output;
+
+    record Changed(
+        UUID id,
+        RequestResult.Status status,
+        Address address,
+        PublicKey publicKey,
+        String keyFile) {}
+
+    final int installKey(
+        Wallet wallet,
+        KeyFile.Role role,
+        Function<PublicKey, CompletableFuture<RequestResult>> change,
+        String advice)
+        throws IOException {
+      // A key that the wallet no longer accepts fails here, before a useless file is written.
+      wallet.getBalance().join();
+      KeyFile created = KeyFile.generateKey(wallet.getAddress(), role);
+      Passphrases.writeKeyFile(output, created);
+      RequestResult result = change.apply(created.getPublicKey()).join();
+      if (result.status() == RequestResult.Status.COMPLETED) {
+        return printResult(
+            new Changed(
+                result.id(),
+                result.status(),
+                wallet.getAddress(),
+                created.getPublicKey(),
+                output.toString()),
+            "Wrote " + output + ". " + advice);
+      }
+      if (result.status() != RequestResult.Status.UNKNOWN) {
+        Files.delete(output);
+      }
+      return printReport(
+          RequestReport.createReport(result),
+          "the change may still apply (%s), so keep both key files. It has applied once this succeeds: tarnwell wallet keys --network FILE --key %s"
+              .formatted(result.detail(), output));
     }
   }
 
   @Command(
-      name = "create",
-      description = "Create a key file and open its wallet. An existing file is never overwritten.")
-  static final class CreateCommand extends BaseCommand {
-    @Mixin private NetworkOptions network;
+      name = "rotate-key",
+      aliases = "recover",
+      description =
+          "Replace the signing key, using it or the recovery key as --key. The address and history stay.")
+  static final class RotateCommand extends NewKeyCommand {
+    @Override
+    Set<KeyFile.Role> getRoles() {
+      return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.RECOVERY);
+    }
 
-    @Option(
-        names = "--key",
-        required = true,
-        paramLabel = "FILE",
-        description = "The new key file.")
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      return installKey(
+          wallet,
+          KeyFile.Role.SIGNING,
+          wallet::rotateKey,
+          "It is now the wallet's only signing key, and all view keys are revoked.");
+    }
+  }
+
+  @Command(
+      name = "recovery-key",
+      description =
+          "Create the key that can replace a lost or stolen signing key. Afterwards only that key can replace itself.")
+  static final class RecoveryCommand extends NewKeyCommand {
+    @Override
+    Set<KeyFile.Role> getRoles() {
+      return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.RECOVERY);
+    }
+
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      return installKey(
+          wallet,
+          KeyFile.Role.RECOVERY,
+          wallet::setRecoveryKey,
+          "Move it to offline storage: whoever holds it controls the wallet.");
+    }
+  }
+
+  @Command(
+      name = "view-key",
+      description = "Issue and revoke keys that can read the wallet but not pay.")
+  @Subcommands({AddViewCommand.class, RevokeViewCommand.class})
+  static final class ViewCommand {}
+
+  @Command(name = "add", description = "Create a view key.")
+  static final class AddViewCommand extends NewKeyCommand {
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      return installKey(
+          wallet,
+          KeyFile.Role.VIEW,
+          wallet::addViewKey,
+          "It reads the wallet's balance and whole history until it is revoked.");
+    }
+  }
+
+  @Command(name = "revoke", description = "Revoke a view key.")
+  static final class RevokeViewCommand extends WalletSubcommand {
+    @Parameters(
+        paramLabel = "VIEW_KEY",
+        description = "Its key file, or its public key as wallet keys prints it.")
+    private String viewKey;
+
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      PublicKey revoked =
+          viewKey.matches("\\p{XDigit}{64}")
+              ? PublicKey.parseHex(viewKey)
+              : KeyFiles.readPublicPart(Path.of(viewKey)).publicKey();
+      // The ledger would accept a mistyped key, and leave the intended one in force.
+      if (!wallet.getBalance().join().state().getKeys().viewKeys().contains(revoked)) {
+        throw new CommandException(
+            revoked + " is not a view key of this wallet. List them with: tarnwell wallet keys");
+      }
+      return printRepeatableResult(wallet.revokeViewKey(revoked).join());
+    }
+  }
+
+  @Command(
+      name = "passphrase",
+      description = "Set, change or remove the passphrase of a key file. Contacts nobody.")
+  static final class PassphraseCommand extends BaseCommand {
+    @Option(names = "--key", required = true, paramLabel = "FILE", description = "The key file.")
     private Path keyFile;
 
-    @Option(
-        names = "--ledger",
-        required = true,
-        paramLabel = "ID",
-        description = "The ledger that holds the wallet.")
-    private int ledger;
+    record Rewritten(String keyFile, boolean encrypted) {}
 
     @Override
     public Integer call() throws IOException {
-      try (NetworkClient client = network.openClient()) {
-        int ledgerCount = client.getChain().getSummary().join().ledgerCount();
-        if (ledger < 0 || ledger >= ledgerCount) {
-          throw new CommandException(
-              "ledger=%d does not exist. Choose one within 0..%d."
-                  .formatted(ledger, ledgerCount - 1));
-        }
-        // Stores every route, so that the wallet can pay any ledger while the chain is down.
-        client.prefetchRoutes().join();
-        KeyFiles.createKeyFile(keyFile, ledger);
-        Wallet wallet = client.loadWallet(keyFile);
-        openWallet(wallet, keyFile);
-        return printResult(new Identity(wallet.getAddress()), wallet.getAddress().toString());
+      if (!Passphrases.canChoosePassphrase()) {
+        throw new CommandException("set TARNWELL_NEW_PASSPHRASE, or run the command at a terminal");
       }
+      KeyFile key = Passphrases.readKeyFile(keyFile);
+      char[] passphrase = Passphrases.choosePassphrase(keyFile);
+      KeyFiles.replaceKeyFile(keyFile, key, passphrase);
+      return printResult(
+          new Rewritten(keyFile.toString(), passphrase != null),
+          keyFile + (passphrase != null ? " is encrypted." : " is not encrypted."));
     }
   }
 
   @Command(
-      name = "open",
-      description = "Open the wallet of an existing key file, if it is not open yet.")
-  static final class OpenCommand extends WalletSubcommand {
+      name = "token",
+      description = "Print a bearer token per node for reading the wallet through the HTTP API.")
+  static final class TokenCommand extends ReadSubcommand {
+    record Token(String url, String token) {}
+
+    record Tokens(List<Token> nodes) {}
+
     @Override
     int runCommand(NetworkClient client, Wallet wallet) {
-      openWallet(wallet, keyFile);
-      return printResult(new Identity(wallet.getAddress()), wallet.getAddress().toString());
+      ChainFact.Route route = client.getChain().getRoute(wallet.getAddress().ledger()).join();
+      List<Token> tokens = new ArrayList<>();
+      TextTable table = new TextTable("URL", "TOKEN");
+      for (int participant : ChainQueries.getCurrentEpoch(route).listParticipants()) {
+        OperatorRecord node =
+            route.operators().stream()
+                .filter(row -> row.id() == participant)
+                .findAny()
+                .orElseThrow();
+        String token =
+            Credential.Reader.createCredential(
+                    wallet.getSigner(), route.ledger().id(), participant, route.chainHeight())
+                .formatToken();
+        tokens.add(new Token(node.apiUrl(), token));
+        table.addRow(node.apiUrl(), token);
+      }
+      return printResult(new Tokens(tokens), table.toString());
     }
-  }
-
-  @Command(name = "address", description = "Print the wallet's address.")
-  static final class AddressCommand extends WalletSubcommand {
-    @Override
-    int runCommand(NetworkClient client, Wallet wallet) {
-      return printResult(new Identity(wallet.getAddress()), wallet.getAddress().toString());
-    }
-  }
-
-  private static void openWallet(Wallet wallet, Path keyFile) {
-    RequestResult result = wallet.openWallet().join();
-    if (result.status() == RequestResult.Status.COMPLETED
-        || result.getReason() == Reason.ALREADY_OPEN) {
-      return;
-    }
-    String cause =
-        result.getReason() == null
-            ? result.detail()
-            : RequestReport.createReport(result).explainFailure();
-    throw new CommandException(
-        "the wallet is not open (%s). Its key is saved; retry with: tarnwell wallet open --network FILE --key %s"
-            .formatted(cause, keyFile));
   }
 }

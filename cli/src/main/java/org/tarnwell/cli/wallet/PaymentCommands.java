@@ -3,9 +3,12 @@ package org.tarnwell.cli.wallet;
 import java.io.IOException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.cli.common.AmountOption;
-import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Arguments;
+import org.tarnwell.cli.common.IdOption;
+import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Payment;
+import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.wallet.Action;
@@ -22,46 +25,101 @@ final class PaymentCommands {
       name = "pay",
       description = "Pay a wallet on any ledger, and verify both the debit and the credit.")
   static final class PayCommand extends WalletSubcommand {
-    @Option(names = "--to", required = true, paramLabel = "ADDRESS", description = "The recipient.")
-    private Address recipient;
-
-    @Mixin private AmountOption amount;
+    @Option(names = "--to", paramLabel = "ADDRESS", description = "The recipient.")
+    private @Nullable Address recipient;
 
     @Option(
-        names = "--id",
-        paramLabel = "ID",
-        description = "A UUID. Repeating the command with it never pays twice. Default: random.")
-    private @Nullable UUID id;
+        names = "--amount",
+        paramLabel = "N",
+        converter = Arguments.PositiveAmount.class,
+        description = "A whole number of minor units.")
+    private @Nullable Long amount;
 
     @Option(
         names = "--memo",
         paramLabel = "TEXT",
-        defaultValue = "",
-        description = "Up to 128 bytes of UTF-8. Ledgers are public, so anyone can read it.")
-    private String memo;
+        converter = Arguments.Memo.class,
+        description = "Up to 128 bytes of UTF-8, shown to the recipient and in the receipt.")
+    private String memo = "";
 
+    @Mixin private IdOption id;
+
+    @Option(
+        names = "--request",
+        paramLabel = "URI",
+        description =
+            "A payment request, in place of --to, --amount, --memo and --id. It is paid at most once.")
+    private @Nullable PaymentRequest request;
+
+    @Mixin private FeeOption feeLimit;
     @Mixin private ReceiptOption receipt;
 
+    @Option(
+        names = "--dry-run",
+        description = "Print the recipient, amount and fee, and send nothing.")
+    private boolean dryRun;
+
+    record Preview(Address to, long amount, long fee, String memo) {}
+
     @Override
-    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      // The JVM substitutes U+FFFD for bytes that the locale cannot decode, and a memo is
-      // permanent.
-      if (memo.contains("\uFFFD")) {
-        throw new CommandException(
-            "--memo is not valid in the locale's encoding. Set LC_ALL=C.UTF-8 and pass UTF-8.");
+    public Integer call() throws IOException, InterruptedException {
+      var _ = getPayment();
+      return super.call();
+    }
+
+    private Payment getPayment() {
+      if (request == null && recipient != null && amount != null) {
+        return new Payment(recipient, amount, memo);
       }
+      if (request != null
+          && recipient == null
+          && amount == null
+          && memo.isEmpty()
+          && !id.isChosen()) {
+        return new Payment(request.recipient(), request.amount(), request.reference());
+      }
+      throw createUsageError(
+          "give either --to and --amount, or --request without --to, --amount, --memo and --id");
+    }
+
+    @Override
+    int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
       receipt.checkPath();
-      RequestSender sender = createSender(client, wallet);
-      long fee = client.getRoute(wallet.getAddress().ledger()).join().ledger().fee();
+      Wallet wallet = feeLimit.applyLimit(unlimited);
+      Payment payment = getPayment();
+      long fee = wallet.getFee().join();
+      String terms =
+          payment.amount() + " to " + payment.recipient() + ", plus a fee of " + fee + ".";
+      if (dryRun) {
+        return printResult(
+            new Preview(payment.recipient(), payment.amount(), fee, payment.memo()),
+            "Would pay " + terms);
+      }
+      // Refuses an unusual fee.
+      Action transfer =
+          wallet
+              .preparePayment(id.getId(), payment.recipient(), payment.amount(), payment.memo())
+              .join()
+              .request()
+              .action();
+      printDiagnostic("Paying " + terms);
       RequestResult result =
-          sender.sendAction(id, new Action.Transfer(recipient, amount.getAmount(), fee, memo));
+          request != null
+              ? wallet.payRequest(request).join()
+              : waitForRequest(
+                  id.getId(),
+                  id.isChosen()
+                      ? wallet.submitOnce(id.getId(), transfer)
+                      : wallet.submitAction(id.getId(), transfer));
       receipt.saveReceipt(result);
-      return printRequestResult(result);
+      return request != null ? printRepeatableResult(result) : printRequestResult(result);
     }
   }
 
-  @Command(name = "status", description = "Look up a payment by its id. Sends no request.")
-  static final class StatusCommand extends WalletSubcommand {
+  @Command(
+      name = "status",
+      description = "Look up a request or a received payment by its id. Sends no payment.")
+  static final class StatusCommand extends ReadSubcommand {
     @Option(names = "--id", required = true, paramLabel = "ID", description = "The payment's UUID.")
     private UUID id;
 
@@ -70,9 +128,12 @@ final class PaymentCommands {
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       receipt.checkPath();
-      RequestResult result = createSender(client, wallet).getStatus(id);
+      RequestResult result = wallet.getStatus(id).join();
       receipt.saveReceipt(result);
-      return printRequestResult(result);
+      return printReport(
+          RequestReport.createReport(result),
+          "no final status yet (%s). Ask again later. Only the payer may repeat the request, with the same id."
+              .formatted(result.detail()));
     }
   }
 }

@@ -8,15 +8,25 @@ import picocli.CommandLine.Command;
     name = "wallet",
     description = "Create a wallet, pay, and read its verified balance and history.")
 @Subcommands({
-  KeyCommands.CreateCommand.class,
-  KeyCommands.OpenCommand.class,
-  KeyCommands.AddressCommand.class,
+  IdentityCommands.CreateCommand.class,
+  IdentityCommands.OpenCommand.class,
+  IdentityCommands.AddressCommand.class,
   PaymentCommands.PayCommand.class,
+  BatchCommand.class,
   PaymentCommands.StatusCommand.class,
   BalanceCommand.class,
   HistoryCommand.class,
+  CheckoutCommands.RequestCommand.class,
+  CheckoutCommands.WaitCommand.class,
+  CheckoutCommands.RefundCommand.class,
   AccountCommands.AccountCommand.class,
   AccountCommands.DepositCommand.class,
-  AccountCommands.WithdrawCommand.class
+  AccountCommands.WithdrawCommand.class,
+  KeyCommands.ListCommand.class,
+  KeyCommands.ViewCommand.class,
+  KeyCommands.RecoveryCommand.class,
+  KeyCommands.RotateCommand.class,
+  KeyCommands.PassphraseCommand.class,
+  KeyCommands.TokenCommand.class
 })
 public final class WalletCommand {}

@@ -2,50 +2,60 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.NetworkOptions;
 import org.tarnwell.cli.common.Passphrases;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** A command that acts on the wallet of an existing key file. */
 abstract class WalletSubcommand extends BaseCommand {
   @Mixin NetworkOptions network;
 
-  @Option(
-      names = "--key",
-      required = true,
-      paramLabel = "FILE",
-      description = "The wallet's key file.")
-  Path keyFile;
-
-  @Option(
-      names = "--ledger",
-      paramLabel = "ID",
-      description = "The wallet's ledger. Default: the one in the key file.")
-  private @Nullable Integer ledger;
+  @Mixin KeyOptions key;
 
   abstract int runCommand(NetworkClient client, Wallet wallet)
       throws IOException, InterruptedException;
 
-  @Override
-  public final Integer call() throws IOException, InterruptedException {
-    KeyFile key = Passphrases.readKeyFile(keyFile);
-    Integer walletLedger = ledger != null ? ledger : key.ledger();
-    if (walletLedger == null) {
-      throw new CommandException(keyFile + " names no ledger. Add --ledger ID.");
-    }
-    try (NetworkClient client = network.openClient()) {
-      return runCommand(client, client.getWallet(walletLedger, key.seed().getArray()));
-    }
+  /** Returns the roles of the keys that can run the command. */
+  Set<KeyFile.Role> getRoles() {
+    return Set.of(KeyFile.Role.SIGNING);
   }
 
-  final RequestSender createSender(NetworkClient client, Wallet wallet) {
-    return new RequestSender(client, wallet, keyFile, network.getTimeout(), this::printDiagnostic);
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Address address = key.readAddress();
+    Path keyFile = key.getFile();
+    KeyFile secret = Passphrases.readKeyFile(keyFile);
+    if (!getRoles().contains(secret.role())) {
+      throw new CommandException(
+          "%s is a %s key, which cannot do this. Use the wallet's signing key."
+              .formatted(keyFile, secret.role().name().toLowerCase(Locale.ROOT)));
+    }
+    try (NetworkClient client = network.openClient()) {
+      return runCommand(
+          client,
+          client.loadWallet(
+              keyFile,
+              new KeyFile(secret.seed(), address.ledger(), secret.walletKey(), secret.role())));
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.UNAUTHORIZED) {
+        throw new CommandException(
+            "wallet=%s does not accept %s: the key was replaced or revoked. Use the current key, or run: tarnwell wallet recover"
+                .formatted(address, keyFile),
+            failure);
+      }
+      throw failure;
+    }
   }
 }

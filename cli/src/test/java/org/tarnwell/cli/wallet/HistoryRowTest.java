@@ -39,7 +39,7 @@ class HistoryRowTest {
       List<CSVRecord> rows = parser.getRecords();
       assertThat(rows).hasSize(1);
       assertThat(rows.getFirst()).hasSameSizeAs(HistoryRow.CSV_HEADER.split(","));
-      return rows.getFirst().toList().getLast();
+      return rows.getFirst().get(List.of(HistoryRow.CSV_HEADER.split(",")).indexOf("memo"));
     }
   }
 

@@ -1,0 +1,120 @@
+package org.tarnwell.cli.wallet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.Arguments;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Receipt;
+import org.tarnwell.server.storage.DurableFiles;
+
+/**
+ * The result file of a batch. It exists before the first payment and holds the batch's id, so that
+ * a repeat pays no row twice even if rows were added, removed or corrected.
+ */
+final class BatchResults {
+  private static final String HEADER =
+      "batch_id,line,address,amount,memo,status,reason,id,fee,receipt";
+
+  private final Path file;
+  private final Path receiptDirectory;
+
+  BatchResults(Path file, Path receiptDirectory) {
+    this.file = file;
+    this.receiptDirectory = receiptDirectory;
+  }
+
+  /** Returns null if there is no result file. Throws if the file is anything else. */
+  @Nullable UUID findBatchId() throws IOException {
+    if (!Files.exists(file)) {
+      return null;
+    }
+    // Tolerates a spreadsheet's delimiters, quotes and encoding.
+    Matcher matcher =
+        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})")
+            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    if (!matcher.lookingAt()) {
+      throw new CommandException(
+          file
+              + " is not the result file of a batch, and is never overwritten. Choose another with --results.");
+    }
+    return Arguments.parseId(matcher.group(1));
+  }
+
+  /** Atomically replaces the file. Without results, every row's status is unknown. */
+  void writeResults(UUID batchId, BatchFile batch, @Nullable List<RequestResult> results)
+      throws IOException {
+    Path partial =
+        Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
+    try {
+      try (CSVPrinter printer =
+          new CSVPrinter(
+              Files.newBufferedWriter(partial),
+              CSVFormat.RFC4180.builder().setRecordSeparator('\n').get())) {
+        printer.printRecord(List.of(HEADER.split(",", -1)));
+        for (int index = 0; index < batch.rows().size(); index++) {
+          BatchFile.Row row = batch.rows().get(index);
+          List<Object> cells =
+              new ArrayList<>(
+                  List.of(
+                      batchId,
+                      row.line(),
+                      row.payment().recipient(),
+                      row.payment().amount(),
+                      CsvText.protectText(row.payment().memo())));
+          cells.addAll(
+              results == null
+                  ? List.of("unknown", "", "", "", "")
+                  : listResultCells(results.get(index)));
+          printer.printRecord(cells);
+        }
+      }
+      DurableFiles.syncPath(partial);
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncParent(file);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /** A repeat of the batch writes every receipt again, so they are not synced. */
+  void writeReceipt(RequestResult result) {
+    Receipt receipt = result.getReceipt();
+    if (receipt != null) {
+      try {
+        Files.write(getReceiptFile(result), Json.writeValue(receipt));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private List<Object> listResultCells(RequestResult result) {
+    boolean completed = result.status() == RequestResult.Status.COMPLETED;
+    return List.of(
+        result.status().name().toLowerCase(Locale.ROOT),
+        Objects.toString(result.getReason(), "").toLowerCase(Locale.ROOT),
+        result.id(),
+        completed ? Objects.requireNonNull(result.getEntry()).fee() : "",
+        completed ? getReceiptFile(result) : "");
+  }
+
+  private Path getReceiptFile(RequestResult result) {
+    return receiptDirectory.resolve(result.id() + ".json");
+  }
+}

@@ -1,0 +1,366 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.RGBLuminanceSource;
+import com.google.zxing.common.HybridBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
+import java.awt.image.BufferedImage;
+import java.io.BufferedReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import javax.imageio.ImageIO;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.client.KeyFile;
+
+/** Payrolls, checkouts, fees and keys, through the command line. The tests share one cluster. */
+class BusinessIT {
+  private static final int EXPENSIVE_LEDGER = 3;
+  private static final long EXPENSIVE_FEE = 900_000;
+  private static final long OPENING_BALANCE = 100_000;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path clusterDirectory;
+
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+  private Path payer;
+  private Path payee;
+  private String payerAddress;
+  private String payeeAddress;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    ClusterSpec spec = ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000);
+    LedgerSpec ledger = spec.ledgers().get(EXPENSIVE_LEDGER);
+    cluster =
+        TestCluster.startCluster(
+            clusterDirectory,
+            spec.withLedger(
+                EXPENSIVE_LEDGER,
+                new LedgerSpec(
+                    ledger.members(),
+                    List.of(),
+                    ledger.operatorBalance(),
+                    ledger.liquidity(),
+                    EXPENSIVE_FEE,
+                    0)));
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    try (TestCluster _ = cluster) {
+      cluster.requireCleanAudit();
+    }
+  }
+
+  @BeforeEach
+  void createWallets() throws Exception {
+    payer = directory.resolve("payer.key");
+    payee = directory.resolve("payee.key");
+    payerAddress = cluster.createFundedWallet(payer, 0, OPENING_BALANCE);
+    payeeAddress = cluster.createWallet(payee, 1);
+  }
+
+  @Test
+  void killedBatchPaysEachRowOnce() throws Exception {
+    int rowCount = 6000;
+    StringBuilder rows = new StringBuilder("address,amount,memo\n");
+    for (int index = 0; index < rowCount; index++) {
+      rows.append(payeeAddress).append(",2,salary ").append(index).append('\n');
+    }
+    Path file = Files.writeString(directory.resolve("payroll.csv"), rows);
+    Process first =
+        CommandRun.createBuilder(
+                Map.of(),
+                "wallet",
+                "pay-batch",
+                "--network",
+                cluster.processes.getNetworkFile(),
+                "--key",
+                payer,
+                file)
+            .start();
+    try (BufferedReader progress = first.errorReader()) {
+      assertThat(progress.lines().anyMatch(line -> line.contains(" of 6000 rows"))).isTrue();
+    } finally {
+      first.destroyForcibly().waitFor();
+    }
+
+    // The result file keeps the batch's id, so an added row does not make this a new batch.
+    Files.writeString(file, rows + payeeAddress + ",2,bonus\n");
+    CommandRun second = cluster.runWallet("pay-batch", payer, file).requireSuccess();
+    assertThat(second.getValue("completed")).isEqualTo(rowCount + 1);
+    assertThat((Integer) second.getValue("paid_earlier")).isBetween(1, rowCount);
+    List<CSVRecord> results =
+        CommandRun.parseCsv(Files.readString(directory.resolve("payroll.results.csv")));
+    assertThat(results)
+        .hasSize(rowCount + 1)
+        .allMatch(
+            row ->
+                row.get("status").equals("completed") && Files.exists(Path.of(row.get("receipt"))));
+    assertThat(cluster.verifyReceipt(Path.of(results.get(17).get("receipt"))).getString("memo"))
+        .isEqualTo("salary 17");
+
+    // Without the result file, the same rows in another file are still the same batch.
+    Path copy = Files.writeString(directory.resolve("copy.csv"), rows);
+    assertThat(
+            cluster.runWallet("pay-batch", payer, copy).requireSuccess().getValue("paid_earlier"))
+        .isEqualTo(rowCount);
+    assertThat(cluster.getBalance(payee)).isEqualTo(Long.toString(2L * (rowCount + 1)));
+    assertThat(cluster.getBalance(payer))
+        .isEqualTo(Long.toString(OPENING_BALANCE - 3L * (rowCount + 1)));
+  }
+
+  @Test
+  void documentedJobsRun() throws Exception {
+    Files.createSymbolicLink(directory.resolve("net"), cluster.processes.getDirectory());
+    Files.copy(payer, directory.resolve("alice.key"));
+    Files.copy(payee, directory.resolve("bob.key"));
+    for (String heading :
+        List.of("Run a payroll", "Take a payment and refund it", "Recover from a stolen key")) {
+      CommandRun.runDocumentedScript("docs/cli.md", heading, directory, Map.of("BOB", payeeAddress))
+          .requireSuccess();
+    }
+    assertThat(cluster.getBalance(payee)).isEqualTo("1499");
+    assertThat(cluster.getBalance(directory.resolve("alice-2.key")))
+        .isEqualTo(Long.toString(OPENING_BALANCE - 1503));
+  }
+
+  @Test
+  void batchWithABadRowSendsNothing() throws Exception {
+    String header = "address,amount\n" + payeeAddress + ",5\n";
+    Path file = directory.resolve("batch.csv");
+    for (String row :
+        List.of(
+            payeeAddress + ",1.50",
+            "x" + payeeAddress + ",1",
+            KeyFile.generateKey(99).getAddress() + ",1")) {
+      cluster
+          .runWallet("pay-batch", payer, Files.writeString(file, header + row + "\n"))
+          .requireFailure("batch.csv:3: ");
+    }
+    Files.writeString(file, header + payeeAddress + "," + OPENING_BALANCE + "\n");
+    cluster.runWallet("pay-batch", payer, file).requireFailure("exceeds the balance");
+    cluster
+        .runWallet("pay-batch", payer, file, "--results", payee)
+        .requireFailure("never overwritten");
+    assertThat(cluster.getBalance(payee)).isEqualTo("0");
+
+    Files.writeString(file, header + KeyFile.generateKey(1).getAddress() + ",1\n");
+    assertThat(cluster.runWallet("pay-batch", payer, file).exitCode()).isEqualTo(3);
+    assertThat(CommandRun.parseCsv(Files.readString(directory.resolve("batch.results.csv"))))
+        .extracting(row -> row.get("status") + " " + row.get("reason"))
+        .containsExactly("completed ", "refunded unknown_recipient");
+    Files.writeString(file, header.replace(",5", ",6"));
+    cluster.runWallet("pay-batch", payer, file).requireFailure("batch.csv:2: ");
+    assertThat(cluster.getBalance(payee)).isEqualTo("5");
+  }
+
+  @Test
+  void checkoutIsPaidOnceAndRefundedOnce() throws Exception {
+    Path viewKey = directory.resolve("till.key");
+    Path image = directory.resolve("request.png");
+    Path receipt = directory.resolve("receipt.json");
+    cluster.runCluster("fund", "--to", payeeAddress, "--amount", 10).requireSuccess();
+    cluster.runWallet("view-key add", payee, "--output", viewKey).requireSuccess();
+    String uri =
+        cluster
+            .runWallet("request", viewKey, "--amount", 450, "--reference", "17 café", "--qr", image)
+            .requireSuccess()
+            .getString("uri");
+    assertThat(decodeQrCode(image)).isEqualTo(uri);
+    assertThat(cluster.runWallet("wait", viewKey, "--request", uri, "--timeout", "1s").exitCode())
+        .isEqualTo(4);
+
+    String id = cluster.runWallet("pay", payer, "--request", uri).requireSuccess().getString("id");
+    assertThat(cluster.runWallet("pay", payer, "--request", uri).requireSuccess().getString("id"))
+        .isEqualTo(id);
+    assertThat(
+            cluster
+                .runWallet("wait", viewKey, "--request", uri, "--receipt", receipt)
+                .requireSuccess()
+                .getString("id"))
+        .isEqualTo(id);
+    assertThat(cluster.verifyReceipt(receipt).getString("memo")).isEqualTo("17 café");
+
+    cluster.runWallet("refund", viewKey, "--id", id).requireFailure("view key");
+    cluster.runWallet("refund", payee, "--id", id, "--amount", 451).requireFailure("451");
+    cluster.runWallet("refund", payee, "--id", id, "--receipt", receipt).requireSuccess();
+    cluster.runWallet("refund", payee, "--id", id).requireSuccess();
+    assertThat(cluster.verifyReceipt(receipt).getString("memo")).contains(id);
+    assertThat(cluster.getBalance(payer)).isEqualTo(Long.toString(OPENING_BALANCE - 1));
+    assertThat(cluster.getBalance(payee)).isEqualTo("9");
+
+    String expired =
+        cluster.runWallet("request", payee, "--amount", 1, "--expires-in", "1ms").getString("uri");
+    assertThat(cluster.runWallet("wait", payee, "--request", expired).getString("status"))
+        .isEqualTo("expired");
+    cluster.runWallet("pay", payer, "--request", expired).requireFailure("expired");
+  }
+
+  private static String decodeQrCode(Path file) throws Exception {
+    BufferedImage image = ImageIO.read(file.toFile());
+    int size = image.getWidth();
+    RGBLuminanceSource pixels =
+        new RGBLuminanceSource(size, size, image.getRGB(0, 0, size, size, null, 0, size));
+    return new QRCodeReader()
+        .decode(
+            new BinaryBitmap(new HybridBinarizer(pixels)),
+            Map.of(DecodeHintType.PURE_BARCODE, true))
+        .getText();
+  }
+
+  @Test
+  void unusualFeeIsListedAndNeedsConsent() throws Exception {
+    CommandRun ledgers =
+        CommandRun.runMain(
+                "ledgers", "list", "--json", "--network", cluster.processes.getNetworkFile())
+            .requireSuccess();
+    assertThat(ledgers.getString("ledgers", EXPENSIVE_LEDGER, "fee")).isEqualTo("900000");
+    assertThat(ledgers.getString("ledgers", EXPENSIVE_LEDGER, "health")).isEqualTo("serving");
+    assertThat(Long.parseLong(ledgers.getString("ledgers", EXPENSIVE_LEDGER, "headroom")))
+        .isPositive();
+
+    Path key = directory.resolve("expensive.key");
+    String address = cluster.createWallet(key, EXPENSIVE_LEDGER);
+    cluster.runCluster("fund", "--to", address, "--amount", 1_000_000).requireSuccess();
+    cluster
+        .runWallet("pay", key, "--to", payeeAddress, "--amount", 1)
+        .requireFailure("--max-fee 900000");
+    Path batch =
+        Files.writeString(
+            directory.resolve("batch.csv"), "address,amount\n" + payeeAddress + ",1\n");
+    cluster.runWallet("pay-batch", key, batch).requireFailure("--max-fee 900000");
+    assertThat(
+            cluster
+                .runWallet("pay", key, "--to", payeeAddress, "--amount", 1, "--dry-run")
+                .requireSuccess()
+                .getString("fee"))
+        .isEqualTo("900000");
+    assertThat(cluster.getBalance(key)).isEqualTo("1000000");
+    cluster
+        .runWallet("pay", key, "--to", payeeAddress, "--amount", 1, "--max-fee", EXPENSIVE_FEE)
+        .requireSuccess();
+    assertThat(cluster.getBalance(key)).isEqualTo("99999");
+  }
+
+  @Test
+  void recoveryKeyTakesTheWalletBackFromAThief() throws Exception {
+    Path recovery = directory.resolve("recovery.key");
+    Path thief = directory.resolve("thief.key");
+    Path thiefView = directory.resolve("thief-view.key");
+    Path replacement = directory.resolve("replacement.key");
+    cluster.runWallet("recovery-key", payer, "--output", recovery).requireSuccess();
+    cluster.runWallet("recovery-key", payer, "--output", thief).requireFailure("not_permitted");
+    cluster.runWallet("rotate-key", payer, "--output", payee).requireFailure("never overwritten");
+    cluster.runWallet("rotate-key", payer, "--output", thief).requireSuccess();
+    cluster.runWallet("view-key add", thief, "--output", thiefView).requireSuccess();
+    cluster.runWallet("balance", payer).requireFailure("replaced or revoked");
+
+    cluster.runWallet("recover", recovery, "--output", replacement).requireSuccess();
+    cluster
+        .runWallet("pay", thief, "--to", payeeAddress, "--amount", 1)
+        .requireFailure("replaced or revoked");
+    cluster.runWallet("history", thiefView).requireFailure("replaced or revoked");
+    assertThat(cluster.runWallet("address", replacement).getString("address"))
+        .isEqualTo(payerAddress);
+    cluster.runWallet("pay", replacement, "--to", payeeAddress, "--amount", 99).requireSuccess();
+    assertThat(cluster.getBalance(replacement)).isEqualTo(Long.toString(OPENING_BALANCE - 100));
+    assertThat(cluster.runWallet("history", replacement).getString("entries", 1, "type"))
+        .isEqualTo("credit");
+  }
+
+  @Test
+  void viewKeyReadsUntilItIsRevoked() throws Exception {
+    Path viewKey = directory.resolve("view.key");
+    String publicKey =
+        cluster
+            .runWallet("view-key add", payer, "--output", viewKey)
+            .requireSuccess()
+            .getString("public_key");
+    assertThat(cluster.runWallet("keys", payer).getString("view_keys", 0)).isEqualTo(publicKey);
+    assertThat(cluster.getBalance(viewKey)).isEqualTo(Long.toString(OPENING_BALANCE));
+    cluster
+        .runWallet("pay", viewKey, "--to", payeeAddress, "--amount", 1)
+        .requireFailure("view key");
+    CommandRun tokens = cluster.runWallet("token", viewKey).requireSuccess();
+    assertThat(readOverHttp(tokens)).isEqualTo(200);
+
+    cluster.runWallet("view-key revoke", payer, payee).requireFailure("not a view key");
+    cluster.runWallet("view-key revoke", payer, viewKey).requireSuccess();
+    cluster.runWallet("balance", viewKey).requireFailure("replaced or revoked");
+    assertThat(readOverHttp(tokens)).isEqualTo(401);
+  }
+
+  private int readOverHttp(CommandRun tokens) throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      URI uri =
+          URI.create(
+              tokens.getString("nodes", 0, "url")
+                  + "/v1/wallets/"
+                  + payerAddress
+                  + "/balance?escalate=true");
+      return client
+          .send(
+              HttpRequest.newBuilder(uri)
+                  .header("Authorization", "Bearer " + tokens.getString("nodes", 0, "token"))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
+  }
+
+  @Test
+  void keyFilesAreEncryptedAndPrivate() throws Exception {
+    Path key = directory.resolve("encrypted.key");
+    TestCluster withPassphrase = cluster.withLauncher();
+    withPassphrase.environment.put("TARNWELL_PASSPHRASE", "sésame");
+    String address = withPassphrase.createWallet(key, 2);
+    assertThat(key).content().doesNotContain("\"seed\"");
+    assertThat(cluster.runWallet("address", key).getString("address")).isEqualTo(address);
+    cluster.runWallet("balance", key).requireFailure("TARNWELL_PASSPHRASE");
+    withPassphrase.environment.put("TARNWELL_NEW_PASSPHRASE", "other");
+    withPassphrase.runJoined(List.of("wallet", "passphrase", "--key", key)).requireSuccess();
+    withPassphrase.runWallet("balance", key).requireFailure("passphrase is wrong");
+
+    // script(1) gives the command a terminal, to which the passphrase is typed.
+    String command =
+        "%s wallet balance --network %s --key %s"
+            .formatted(
+                CommandRun.ROOT.resolve("bin/tarnwell"), cluster.processes.getNetworkFile(), key);
+    Process terminal =
+        new ProcessBuilder("script", "--quiet", "--return", "--command", command, "/dev/null")
+            .start();
+    try (BufferedReader screen = terminal.inputReader()) {
+      for (int character = 0; character >= 0 && character != ':'; ) {
+        character = screen.read();
+      }
+      terminal.outputWriter().append("other\n").flush();
+      assertThat(screen.readAllAsString().strip()).isEqualTo("0");
+    } finally {
+      terminal.destroyForcibly();
+    }
+
+    Files.setPosixFilePermissions(payer, PosixFilePermissions.fromString("rw-r--r--"));
+    cluster.runWallet("balance", payer).requireFailure("chmod 600");
+  }
+}
