@@ -1,5 +1,8 @@
 package org.tarnwell.replication;
 
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.replication.context.NetworkClock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -44,15 +47,17 @@ import org.tarnwell.replication.storage.Table;
 public final class Node implements NodeEvents {
   private static final int STORAGE_VERSION = 3;
 
-  /** The amnesia height of a node that has not yet seen the chain's tip since it lost its disk. */
+  private static final long STOP_POLL_MICROS = 20_000;
+
+  /** The lostStateHeight of a node that has not yet seen the chain's tip since it lost its disk. */
   private static final long UNKNOWN_HEIGHT = -1;
 
   /**
    * The node's own durable record.
    *
-   * @param amnesiaHeight epochs registered at or below this chain height predate the disk
+   * @param lostStateHeight epochs registered at or below this chain height predate the disk
    */
-  public record State(int version, PublicKey key, Hash networkId, long amnesiaHeight) {}
+  public record State(int version, PublicKey key, Hash networkId, long lostStateHeight) {}
 
   private final NodeSettings settings;
   private final Store store;
@@ -60,12 +65,16 @@ public final class Node implements NodeEvents {
   private final NodeHost host;
   private final ChainView chain;
   private final ChainDuties duties;
+  private final LeaderDirectory leaders;
+  private final NetworkClock clock;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private @Nullable NodeContext context;
   private @Nullable PeerRequests requests;
-  private long amnesiaHeight;
+  private long lostStateHeight;
   private long startedAtMicros;
   private long lastTickMicros;
+  private long lastPollMicros;
+  private boolean hasReadTip;
 
   /** Peers whose heartbeats showed a higher chain height, and that height. */
   private final Map<Integer, Long> peersAhead = new TreeMap<>();
@@ -78,7 +87,9 @@ public final class Node implements NodeEvents {
     this.rows = new Rows(store);
     this.host = host;
     this.chain = new ChainView(store, settings);
-    this.duties = new ChainDuties(settings, store, host, chain);
+    this.duties = new ChainDuties(settings, host, chain);
+    this.leaders = new LeaderDirectory(chain);
+    this.clock = new NetworkClock(host);
   }
 
   @Override
@@ -86,30 +97,31 @@ public final class Node implements NodeEvents {
     State stored = rows.findRow(State.class, Table.NODE_STATE.createKey(0));
     if (stored == null) {
       Archive.importGenesis(store, chain, genesis);
-      setAmnesiaHeight(genesis.isEmpty() || settings.restored() ? UNKNOWN_HEIGHT : 0);
-    } else if (!stored.equals(createState(stored.amnesiaHeight()))) {
+      setLostStateHeight(genesis.isEmpty() || settings.restored() ? UNKNOWN_HEIGHT : 0);
+    } else if (!stored.equals(createState(stored.lostStateHeight()))) {
       throw new IllegalStateException(
           "the data directory holds "
               + stored
               + ", expected "
-              + createState(stored.amnesiaHeight()));
+              + createState(stored.lostStateHeight()));
     } else {
-      setAmnesiaHeight(settings.restored() ? UNKNOWN_HEIGHT : stored.amnesiaHeight());
+      setLostStateHeight(settings.restored() ? UNKNOWN_HEIGHT : stored.lostStateHeight());
     }
     startedAtMicros = host.getTimeMicros();
     chain.listOperators().forEach(host::updatePeer);
     reconcileReplicas(List.of());
     lastTickMicros = host.getTimeMicros();
     host.scheduleTask(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
-  }
+    lastPollMicros = lastTickMicros;
+    host.scheduleTask(getPollMicros(), this::onPoll); }
 
   private State createState(long height) {
     return new State(
         STORAGE_VERSION, settings.signer().getPublicKey(), settings.network().networkId(), height);
   }
 
-  private void setAmnesiaHeight(long height) {
-    amnesiaHeight = height;
+  private void setLostStateHeight(long height) {
+    lostStateHeight = height;
     rows.putRow(State.class, Table.NODE_STATE.createKey(0), createState(height));
   }
 
@@ -129,7 +141,12 @@ public final class Node implements NodeEvents {
   /** Returns an independent copy of a ledger's state at this node's head, if it holds one. */
   public @Nullable Ledger copyLedger(int ledger) {
     Replica replica = replicas.get(ledger);
-    return replica == null ? null : replica.copyLedger();
+    Ledger state = replica == null ? null : replica.findLedger();
+    Header header = state == null ? null : state.getHead();
+    if (state == null || header == null) {
+      return state == null ? null : Ledger.createEmpty(ledger);
+    }
+    return Ledger.restoreLedger(header, state.createSnapshot());
   }
 
   @Override
@@ -137,11 +154,12 @@ public final class Node implements NodeEvents {
     long heightBefore = chain.getHeight();
     List<EpochRecord> changed = applyBlocks(page.blocks());
     boolean isAtTip = chain.getHeight() >= page.tipHeight() && chain.getHeight() > 0;
-    if (isAtTip) {
-      chain.confirmTip();
+    if (isAtTip && hasReadTip && chain.getHeight() > heightBefore) {
+      clock.onNewBlock(page.blocks().getLast().block().timestampMs());
     }
-    if (isAtTip && amnesiaHeight == UNKNOWN_HEIGHT) {
-      setAmnesiaHeight(chain.getHeight());
+    if (isAtTip) { chain.confirmTip(); hasReadTip = true; }
+    if (isAtTip && lostStateHeight == UNKNOWN_HEIGHT) {
+      setLostStateHeight(chain.getHeight());
     }
     if (context == null ? isAtTip : chain.getHeight() > heightBefore) {
       reconcileReplicas(changed);
@@ -154,7 +172,7 @@ public final class Node implements NodeEvents {
     for (SignedBlock signed : blocks) {
       if (chain.applyBlock(signed)) {
         signed.block().operators().forEach(host::updatePeer);
-        duties.recordStakeEvents(signed.block());
+        
         changed.addAll(signed.block().epochs());
       } else if (signed.block().height() > chain.getHeight()) {
         // Otherwise one message could cost a signature check for each forged block in it.
@@ -185,6 +203,7 @@ public final class Node implements NodeEvents {
       }
     }
     host.updateParticipants(participants);
+    leaders.onChainAdvanced();
     for (Replica replica : replicas.values()) {
       changed.forEach(replica::onEpochChanged);
     }
@@ -192,7 +211,7 @@ public final class Node implements NodeEvents {
   }
 
   private @Nullable NodeContext findContext() {
-    if (context == null && amnesiaHeight != UNKNOWN_HEIGHT) {
+    if (context == null && lostStateHeight != UNKNOWN_HEIGHT) {
       for (OperatorRecord operator : chain.listOperators()) {
         if (operator.key().equals(settings.signer().getPublicKey())) {
           context =
@@ -203,12 +222,11 @@ public final class Node implements NodeEvents {
                   chain,
                   duties,
                   new MacKeys(settings.signer()),
-                  new LeaderDirectory(chain),
-                  operator.id(),
+                  leaders, clock, operator.id(),
                   startedAtMicros,
                   chain.getHeight(),
                   this::onPeerMessage,
-                  amnesiaHeight);
+                  lostStateHeight);
           requests = new PeerRequests(context);
         }
       }
@@ -226,6 +244,32 @@ public final class Node implements NodeEvents {
         : tickMicros;
   }
 
+  private long getPollMicros() {
+    return settings.failoverTimeoutMicros() / NodeContext.POLLS_PER_TIMEOUT;
+  }
+
+  private void onPoll() {
+    long now = host.getTimeMicros();
+    long elapsedMicros = Math.min(now - lastPollMicros, getPollMicros() * 5 / 4);
+    lastPollMicros = now;
+    host.scheduleTask(getPollMicros(), this::onPoll);
+    replicas.values().forEach(replica -> replica.onPoll(elapsedMicros));
+  }
+
+  @Override
+  public void prepareStop(Runnable done) {
+    boolean isDone = true;
+    for (Replica replica : replicas.values()) {
+      isDone &= replica.prepareStop();
+    }
+    if (isDone) {
+      // The redirects of the calls that waited here are events of their own.
+      host.scheduleTask(STOP_POLL_MICROS, done);
+    } else {
+      host.scheduleTask(STOP_POLL_MICROS, () -> prepareStop(done));
+    }
+  }
+
   private void onTick() {
     long now = host.getTimeMicros();
     // A late tick means that the process was paused or starved, which no peer is blamed for.
@@ -240,9 +284,7 @@ public final class Node implements NodeEvents {
       host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
-    if (requests != null) {
-      requests.onTick();
-    }
+    if (requests != null && context != null) { requests.onTick(); leaders.onTick(context); }
     for (Replica replica : replicas.values()) {
       replica.onTick(elapsedMicros);
     }
@@ -251,8 +293,12 @@ public final class Node implements NodeEvents {
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
     Replica replica = replicas.get(message.ledger());
-    if (requests == null || requests.handleRequest(peer, message, replica)) {
-      return;
+    if (context == null || requests == null || requests.handleRequest(peer, message, replica)) { return; }
+    switch (message) {
+      case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) -> replicas.values().forEach(each -> each.onLeaderAnnounced(announce.ledger()));
+      case PeerMessage.StallNotice notice -> leaders.getStallWatcher().onNotice(peer, notice.ledger());
+      case PeerMessage.Certified(int _, Certificate certificate) -> leaders.getStallWatcher().onCertificate(context, certificate);
+      default -> {}
     }
     if (message instanceof PeerMessage.Blocks blocks) {
       long heightBefore = chain.getHeight();
@@ -277,6 +323,7 @@ public final class Node implements NodeEvents {
 
   @Override
   public void onPeerReset(int peer) {
+    leaders.onPeerReset(peer);
     replicas.values().forEach(replica -> replica.onPeerReset(peer));
   }
 

@@ -180,7 +180,7 @@ public final class InboundChannels {
 
   /** Returns the time of the next proposal: the clock, raised to the times of held deliveries. */
   public long chooseTimeMillis() {
-    long clockMillis = context.host().getEpochMillis();
+    long clockMillis = context.clock().getEpochMillis();
     long timeMillis = clockMillis;
     for (HeldDelivery waiting : held.values()) {
       if (UpdateTimes.canPropose(waiting.delivery, clockMillis)) {
@@ -340,7 +340,7 @@ public final class InboundChannels {
     for (HeldDelivery waiting : held.values()) {
       if (ledger != null
           && isLive(waiting.delivery)
-          && UpdateTimes.isExpected(waiting.delivery, context.host().getEpochMillis())
+          && UpdateTimes.isExpected(waiting.delivery, context.clock().getEpochMillis())
           && waiting.isTimedPartReady(ledger, context.chain().getHeight())) {
         waiting.watchedMicros += watchedMicros;
         longest = Math.max(longest, waiting.watchedMicros);

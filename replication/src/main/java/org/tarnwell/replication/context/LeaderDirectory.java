@@ -1,25 +1,118 @@
 package org.tarnwell.replication.context;
 
-import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.chain.ChainView;
-
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.replication.message.PeerMessage;
+import java.util.TreeMap;
+import org.tarnwell.replication.message.ViewCertificate;
 /** The leader of every ledger, from the chain's records and the leaders' verified announcements. */
 public final class LeaderDirectory {
+  private record Announced(PeerMessage.Announce message, int leader) {}
+
   private final ChainView chain;
+  private final StallWatcher stalls;
+  private final Map<Integer, Announced> byLedger = new TreeMap<>();
+  private int tickCount;
 
   public LeaderDirectory(ChainView chain) {
     this.chain = chain;
+    this.stalls = new StallWatcher(chain);
   }
 
   /** Returns the ledger's leader, or {@link Leadership#NO_LEADER} if it does not exist. */
   public int getLeader(int ledger) {
     EpochRecord epoch = chain.findCurrentEpoch(ledger);
-    return epoch == null ? Leadership.NO_LEADER : epoch.operator();
+    if (epoch == null) {
+      return Leadership.NO_LEADER;
+    }
+    Announced announced = byLedger.get(ledger);
+    return announced != null && announced.message().justification().epoch() >= epoch.epoch()
+        ? announced.leader()
+        : epoch.operator();
   }
 
   /** Returns whether the ledger's participants fail to show that it commits updates. */
   public boolean isStalled(int ledger) {
-    EpochRecord epoch = chain.findCurrentEpoch(ledger);
-    return epoch != null && epoch.state() == EpochRecord.State.FROZEN;
+    return stalls.isStalled(ledger);
+  }
+
+  public StallWatcher getStallWatcher() {
+    return stalls;
+  }
+
+  /** Verifies and records an announcement. Returns whether it is news. */
+  public boolean applyAnnouncement(NodeContext context, PeerMessage.Announce announce) {
+    ViewCertificate view = announce.justification();
+    EpochRecord epoch = chain.findEpoch(announce.ledger(), view.epoch());
+    Announced held = byLedger.get(announce.ledger());
+    ViewCertificate heldView = held == null ? ViewCertificate.createInitial(0) : held.message().justification();
+    if (epoch == null
+        || view.epoch() < heldView.epoch()
+        || (view.epoch() == heldView.epoch() && view.view() <= heldView.view())
+        || !hasBegun(context, epoch, announce.certificate())
+        || !view.isValid(epoch, context.settings().verifier())) {
+      return false;
+    }
+    byLedger.put(announce.ledger(), new Announced(announce, ViewCertificate.getLeader(epoch.listParticipants(), view.view())));
+    return true;
+  }
+
+  private static boolean hasBegun(NodeContext context, EpochRecord epoch, @Nullable Certificate certificate) {
+    if (epoch.state() != EpochRecord.State.REGISTERED) {
+      return epoch.state() == EpochRecord.State.ACTIVE;
+    }
+    return certificate != null
+        && certificate.header().ledger() == epoch.ledger()
+        && (certificate.header().epoch() == epoch.epoch() || certificate.header().handoverEpoch() == epoch.epoch())
+        && context.verifyProof(certificate);
+  }
+
+  /** Tells all operators that this node leads, unless the chain's record already does. */
+  public void announceLead(NodeContext context, PeerMessage.Announce announce) {
+    if (announce.justification().view() > 0 || getLeader(announce.ledger()) != context.self()) {
+      listOperatorIds().forEach(peer -> context.sendMessage(peer, announce));
+    }
+  }
+
+  private List<Integer> listOperatorIds() {
+    return chain.listOperators().stream().filter(operator -> operator.seatCount() > 0 || operator.stakedLedgerCount() > 0).map(OperatorRecord::id).toList();
+  }
+
+  /** Sends a hint of a stall to all operators. */
+  public void announceStall(NodeContext context, int ledger) {
+    listOperatorIds().forEach(peer -> context.sendMessage(peer, new PeerMessage.StallNotice(ledger)));
+  }
+
+  /** Repeats this node's announcements to a tenth of the operators, which may have restarted. */
+  public void onTick(NodeContext context) {
+    tickCount++;
+    stalls.onTick(context);
+    for (Announced announced : byLedger.values()) {
+      if (announced.leader() == context.self()) {
+        context.broadcastMessage(
+            listOperatorIds().stream().filter(peer -> (peer + tickCount) % NodeContext.TICKS_PER_BLOCK == 0).toList(),
+            announced.message());
+      }
+    }
+  }
+
+  /** Forgets the announcements of epochs that have ended or were cancelled. */
+  public void onChainAdvanced() {
+    byLedger.entrySet().removeIf(entry ->
+        chain.listOpenEpochs(entry.getKey()).stream().noneMatch(epoch -> epoch.epoch() == entry.getValue().message().justification().epoch()));
+  }
+
+  public void onPeerReset(int peer) {
+    for (LedgerRecord ledger : chain.listLedgers()) {
+      if (getLeader(ledger.id()) == peer) {
+        stalls.watchLedger(ledger.id());
+      }
+    }
   }
 }

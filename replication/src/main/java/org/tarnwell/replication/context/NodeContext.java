@@ -1,5 +1,8 @@
 package org.tarnwell.replication.context;
 
+import org.tarnwell.protocol.update.Header;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 import org.tarnwell.protocol.api.Answer;
@@ -28,7 +31,7 @@ import org.tarnwell.replication.message.PeerMessage;
  *
  * @param self the node's operator id
  * @param receiver the node's own handler of peer messages
- * @param amnesiaHeight epochs registered at or below this chain height predate the node's disk
+ * @param lostStateHeight epochs registered at or below this chain height predate the node's disk
  */
 public record NodeContext(
     NodeSettings settings,
@@ -37,12 +40,12 @@ public record NodeContext(
     ChainView chain,
     ChainDuties duties,
     MacKeys macKeys,
-    LeaderDirectory leaders,
+    LeaderDirectory leaders, NetworkClock clock,
     int self,
     long startedAtMicros,
     long startChainHeight,
     BiConsumer<Integer, PeerMessage> receiver,
-    long amnesiaHeight) {
+    long lostStateHeight) {
   public static final int TICKS_PER_BLOCK = 10;
 
   /** The failover timer fires this many times per failover timeout. */
@@ -75,11 +78,21 @@ public record NodeContext(
     return verifySignature(signed.signer(), signed.attestation(), signed.signature());
   }
 
-  /** Returns whether operator signed the update's header, and that header commits to its body. */
-  public boolean isProposedBy(Update update, int operator) {
-    UpdateId id = update.header().computeId();
-    return verifyAttestation(SignedAttestation.createProposal(id, operator, update.signature()))
-        && update.hasMatchingBody();
+  /** Returns the proposal of the first of candidates that signed header, or null. */
+  public @Nullable SignedAttestation findProposal(Header header, Signature signature, List<Integer> candidates) {
+    UpdateId id = header.computeId();
+    for (int candidate : candidates) {
+      SignedAttestation proposal = SignedAttestation.createProposal(id, candidate, signature);
+      if (verifyAttestation(proposal)) {
+        return proposal;
+      }
+    }
+    return null;
+  }
+
+  public boolean isConvicted(int operator) {
+    OperatorRecord record = chain.findOperator(operator);
+    return record != null && record.convicted();
   }
 
   /** Returns whether proof is valid for its epoch as the chain shows it now. */

@@ -49,6 +49,16 @@ public final class LedgerEpochs {
     return epoch.end();
   }
 
+  /** Returns whether update is of an unknown or cancelled epoch, or cannot lead to its epoch's end. */
+  public boolean isVoid(UpdateId update) {
+    EpochRecord epoch = findEpoch(update.epoch());
+    if (epoch == null || epoch.state() == EpochRecord.State.CANCELLED) {
+      return true;
+    }
+    UpdateId end = findFinalUpdate(epoch);
+    return end != null && (update.height() > end.height() || update.conflictsWith(end));
+  }
+
   /** Returns whether the chain shows update as the end of the genesis or of an epoch. */
   public boolean isRecordedOnChain(UpdateId update) {
     EpochRecord epoch = findEpoch(Math.max(1, update.epoch()));

@@ -31,7 +31,7 @@ import org.tarnwell.replication.storage.Location;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /** A ledger's log, the state at its head, and the proofs that they yield. */
-public final class LedgerHead {
+public final class LedgerHead implements LogView {
   /** How far the head may pass the highest proof, and the most updates in one response. */
   public static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
@@ -41,13 +41,15 @@ public final class LedgerHead {
   private final NodeContext context;
   private final int ledgerId;
   private final LedgerEpochs epochs;
+  private final UncheckedSignatures unchecked;
+  private final CertificatesAhead certificatesAhead = new CertificatesAhead();
   private final LedgerLog log;
   private final SnapshotStore snapshots;
 
   /** The uncertified executions and the newest certified one. */
   private final NavigableMap<Long, Execution> recent = new TreeMap<>();
 
-  /** The operator's newest saved results, for the calls for credits that arrive just after them. */
+  /** The leader's newest saved results, for the calls for credits that arrive just after them. */
   private final NavigableMap<Long, SavedResults> saved = new TreeMap<>();
 
   private @Nullable Ledger ledger;
@@ -60,6 +62,7 @@ public final class LedgerHead {
   public LedgerHead(NodeContext context, int ledgerId) {
     this.context = context;
     this.ledgerId = ledgerId;
+    this.unchecked = new UncheckedSignatures(context.host());
     this.epochs = new LedgerEpochs(context, ledgerId);
     this.log = new LedgerLog(context.store(), ledgerId);
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
@@ -127,13 +130,15 @@ public final class LedgerHead {
   }
 
   /** Stores a certificate above the certified height. Returns the executions that it saves. */
-  public List<Execution> applyCertificate(Certificate next, boolean isOperator) {
+  public List<Execution> applyCertificate(Certificate next, boolean isLeader) {
     long height = next.header().height();
     List<Execution> executions =
         List.copyOf(recent.subMap(getCertifiedHeight(), false, height, true).values());
     log.addCertificate(next);
+    unchecked.discardThrough(height);
+    certificatesAhead.discardThrough(height);
     certificate = next;
-    if (isOperator) {
+    if (isLeader) {
       executions.forEach(this::cacheResults);
     }
     return executions;
@@ -159,17 +164,16 @@ public final class LedgerHead {
   public void truncateLog(long height) {
     SnapshotManifest manifest = snapshots.findManifest();
     if (manifest != null && manifest.header().height() > height) {
-      snapshots.deleteSnapshot();
-      log.truncateLog(0);
-    } else {
-      log.truncateLog(height);
-    }
+      snapshots.deleteSnapshot(); log.truncateLog(0); } else { log.truncateLog(height); }
+    unchecked.discardAbove(getHeight());
   }
 
   /** Replaces the state with a verified snapshot above the head. */
   public void installSnapshot(
       SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
     log.skipTo(manifest.header());
+    unchecked.discardAbove(0);
+    certificatesAhead.discardThrough(manifest.header().height() - 1);
     draft.commitSnapshot(manifest.header(), manifest.proof());
     clearCaches();
     ledger = restored;
@@ -196,6 +200,7 @@ public final class LedgerHead {
     return ledger;
   }
 
+  @Override
   public UpdateId getId() {
     return ledger == null ? UpdateId.createOrigin(ledgerId) : ledger.getHeadId();
   }
@@ -204,6 +209,7 @@ public final class LedgerHead {
     return log.getState().headHeight();
   }
 
+  @Override
   public long getCertifiedHeight() {
     return log.getState().certifiedHeight();
   }
@@ -214,10 +220,12 @@ public final class LedgerHead {
     return Math.max(getCertifiedHeight(), manifest == null ? 0 : manifest.header().height());
   }
 
+  @Override
   public @Nullable Certificate findCertificate() {
     return certificate;
   }
 
+  @Override
   public @Nullable UpdateId findId(long height) {
     Execution execution = recent.get(height);
     if (execution != null) {
@@ -230,6 +238,7 @@ public final class LedgerHead {
     return header == null ? null : header.computeId();
   }
 
+  @Override
   public @Nullable Header findHeader(long height) {
     Execution execution = recent.get(height);
     if (execution != null) {
@@ -250,17 +259,64 @@ public final class LedgerHead {
     return own == null || own.equals(update);
   }
 
-  /** Returns the operator's attestation of the stored update at height. */
+  /** Returns the proposal of the stored update at height. It costs a check per participant. */
   public @Nullable SignedAttestation findProposal(long height) {
     LedgerLog.SignedHeader signed = height < 1 ? null : log.findHeader(height);
-    EpochRecord epoch =
-        signed == null ? null : context.chain().findEpoch(ledgerId, signed.header().epoch());
-    if (signed == null || epoch == null) {
-      return null;
-    }
-    return SignedAttestation.createProposal(
-        signed.header().computeId(), epoch.operator(), signed.signature());
+    EpochRecord epoch = signed == null ? null : epochs.findEpoch(signed.header().epoch());
+    return signed == null || epoch == null ? null : context.findProposal(signed.header(), signed.signature(), epoch.listParticipants());
   }
+
+  /** Treats every request's signature in the uncommitted updates as unchecked, as after a start. */
+  public void resetChecks() {
+    for (long height = getFinalHeight() + 1; ledger != null && height <= getHeight(); height++) {
+      Update stored = getStoredUpdate(height);
+      unchecked.addChecks(stored, UncheckedSignatures.listRequestChecks(stored));
+    }
+  }
+
+  public UncheckedSignatures getUncheckedSignatures() {
+    return unchecked;
+  }
+
+  @Override
+  public long getCheckedHeight() {
+    return unchecked.getCheckedHeight(getHeight());
+  }
+
+  public CertificatesAhead getCertificatesAhead() {
+    return certificatesAhead;
+  }
+
+  /** Returns the height of the highest verified certificate, in the log or ahead of it. */
+  public long getProvenHeight() {
+    return Math.max(getCertifiedHeight(), certificatesAhead.getMaxHeight());
+  }
+
+  public boolean hasHistory() {
+    return ledger != null && log.getState().backfillHeight() == 0;
+  }
+
+  /** Returns whether the update after the head belongs to epoch. */
+  public boolean isNextIn(EpochRecord epoch) {
+    if (ledger == null) {
+      return false;
+    }
+    UpdateId own = ledger.getHeadId();
+    Header header = ledger.getHead();
+    int handoverEpoch = header == null ? 0 : header.handoverEpoch();
+    UpdateId end = epochs.findFinalUpdate(epoch);
+    if (end != null && own.height() >= end.height()) {
+      return false;
+    }
+    if (own.epoch() == epoch.epoch()) {
+      return handoverEpoch == 0;
+    }
+    if (epoch.state() == EpochRecord.State.REGISTERED) {
+      return handoverEpoch == epoch.epoch() && getCertifiedHeight() == own.height();
+    }
+    return epoch.state() != EpochRecord.State.CANCELLED && own.equals(epoch.start());
+  }
+
 
   public @Nullable HeaderProof findHeaderProof(long height) {
     if (certificate == null || height > certificate.header().height()) {
@@ -298,6 +354,7 @@ public final class LedgerHead {
   /** Records that this node has left the ledger, which outstanding callbacks must check. */
   public void closeLog() {
     isClosed = true;
+    unchecked.discardAbove(0);
   }
 
   public boolean isClosed() {

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.message;
 
+import org.tarnwell.protocol.chain.SignedAccusation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Configuration;
@@ -31,6 +32,7 @@ public sealed interface PeerMessage {
    *
    * @param echo the newest incarnation that the sender has heard from the recipient
    * @param ready whether the sender is able to propose or vote
+   * @param hasHistory whether the sender holds every update since the genesis
    * @param yourAttestation the recipient's newest signature of this epoch that the sender holds
    * @param yourReport the recipient's report of this epoch, if the sender holds it
    */
@@ -43,9 +45,7 @@ public sealed interface PeerMessage {
       long chainHeight,
       UpdateId head,
       long certifiedHeight,
-      boolean ready,
-      boolean amnesia,
-      boolean resigning,
+      boolean ready, boolean hasLostState, boolean canLead, boolean hasHistory, int loadPercent, int view,
       @Nullable SignedAttestation yourAttestation,
       @Nullable SignedReport yourReport)
       implements PeerMessage {}
@@ -66,7 +66,7 @@ public sealed interface PeerMessage {
   @Tag(40)
   record RequestLock(int ledger, int epoch, long throughHeight) implements PeerMessage {}
 
-  /** The sender's own prevote, vote or co-signature; or the operator's, to expose a fork. */
+  /** The sender's own prevote, vote or co-signature; or a proposal, to expose a fork. */
   @Tag(3)
   record Attest(int ledger, SignedAttestation attestation, List<ChannelTags> tags)
       implements PeerMessage {
@@ -122,9 +122,7 @@ public sealed interface PeerMessage {
   @Tag(51)
   record KeyGrant(int ledger, Hash key) implements PeerMessage {}
 
-  /** An operator-signed update with an invalid signature in a delivery's certificate. */
-  @Tag(52)
-  record InvalidDelivery(int ledger, Update update) implements PeerMessage {}
+  
 
   /** An unverified hint that source has saved messages up to sequence for ledger. */
   @Tag(12)
@@ -134,13 +132,13 @@ public sealed interface PeerMessage {
   @Tag(13)
   record ChannelPull(int ledger, int destination, long afterSequence) implements PeerMessage {}
 
-  /** An escalated request or read nonce, from a member to the operator. */
+  /** An escalated request or read nonce, from a member to the leader. */
   @Tag(14)
   record Forward(int ledger, List<SignedRequest> requests, List<ReadNonce> nonces)
       implements PeerMessage {}
 
   @Tag(15)
-  record Accuse(int ledger, List<Accusation.Signed> accusations) implements PeerMessage {}
+  record Accuse(int ledger, List<SignedAccusation> accusations) implements PeerMessage {}
 
   /** Two conflicting attestations of one signer. */
   @Tag(16)
@@ -148,26 +146,41 @@ public sealed interface PeerMessage {
 
   /** An update that the sender found invalid, with its signature on the {@link FraudVerdict}. */
   @Tag(17)
-  record Invalid(int ledger, Update update, Signature verdictSignature) implements PeerMessage {}
+  record Invalid(int ledger, Update update, boolean isProposerOnly, Signature verdictSignature) implements PeerMessage {}
 
   @Tag(18)
   record Reports(int ledger, List<SignedReport> reports) implements PeerMessage {}
 
-  /** Asks the recipient to accept a seat in epoch. */
-  @Tag(19)
-  record Invite(int ledger, int epoch) implements PeerMessage {}
+  /** Shows that the sender leads view, while it has nothing to propose. */
+  @Tag(60)
+  record Beacon(int ledger, int epoch, int view) implements PeerMessage {}
 
-  @Tag(20)
-  record Accept(int ledger, List<SignedAcceptance> acceptances) implements PeerMessage {}
+  @Tag(61)
+  record Suspect(int ledger, int epoch, Suspicion.Signed suspicion) implements PeerMessage {}
 
-  /** The sender's endorsement, to all participants. */
-  @Tag(21)
-  record Endorse(int ledger, Configuration configuration, Signature signature)
-      implements PeerMessage {}
+  /** Asks the members for view: the leader names its successor, or the operator itself. */
+  @Tag(62)
+  record RequestView(int ledger, int epoch, int view) implements PeerMessage {}
 
-  /** Says that the sender has submitted a claim that carries every report of epoch. */
-  @Tag(22)
-  record Claimed(int ledger, int epoch) implements PeerMessage {}
+  /** Moves the recipient to a view. suffix is the sender's, for the leader, once it is able to vote. */
+  @Tag(63)
+  record ViewChange(int ledger, ViewCertificate justification, @Nullable LogSuffix suffix) implements PeerMessage {}
+
+  /** Starts a view from its leader's log. */
+  @Tag(64)
+  record NewView(int ledger, ViewCertificate justification, LogSuffix suffix) implements PeerMessage {}
+
+  /** Names a ledger's leader to all operators. certificate shows that a pending epoch has begun. */
+  @Tag(65)
+  record Announce(int ledger, ViewCertificate justification, QuorumProof.@Nullable Certificate certificate) implements PeerMessage {}
+
+  /** A participant's unverified hint that its ledger commits no updates. */
+  @Tag(66)
+  record StallNotice(int ledger) implements PeerMessage {}
+
+  /** Asks for the recipient's newest certificate, as {@link Certified}. */
+  @Tag(67)
+  record FetchCertificate(int ledger) implements PeerMessage {}
 
   @Tag(23)
   record FetchBlocks(int ledger, long fromHeight) implements PeerMessage {}

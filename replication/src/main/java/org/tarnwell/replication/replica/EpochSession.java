@@ -1,355 +1,518 @@
 package org.tarnwell.replication.replica;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.protocol.chain.Configuration;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.update.Thresholds;
-import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.consensus.EpochState;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.replication.failover.Failover;
+import org.tarnwell.replication.detection.FraudMonitor;
+import org.tarnwell.replication.consensus.Handshake;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.failover.LeadPolicy;
+import org.tarnwell.replication.detection.LeaderMonitor;
+import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.log.LedgerHead;
+import java.util.List;
+import org.tarnwell.replication.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.detection.QuorumMonitor;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.replication.consensus.Ready;
 import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.replication.consensus.SignatureCollector;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.takeover.TakeoverCoordinator;
+import org.tarnwell.replication.log.UncheckedSignatures;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.sync.UpdateJudge;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.replication.failover.ViewChanger;
+/**
+ * A node's part in one epoch. It routes events to the signing rules and the monitors, and it is the
+ * driver: {@link #advanceRules} alone persists what the rules return, syncs, and then sends.
+ */
+final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Listener, FraudMonitor.Listener {
+  /** What a session asks of its replica. */
+  interface Owner extends UncheckedSignatures.Listener {
+    void onLeadershipChanged();
+  }
 
-/** A node's part, as operator or member, in one epoch of a ledger. */
-final class EpochSession {
-  final Replica replica;
-  final NodeContext context;
-  final int epoch;
-  final int operator;
-  final List<Integer> members;
-  final List<Integer> participants;
-  final Thresholds thresholds;
-  final Roster roster;
+  final SigningRules rules;
+  final HeartbeatTracker heartbeats;
+  final QuorumMonitor quorum;
   final FraudMonitor fraud;
-  final Freezer freezer;
-  final SignatureCollector collector;
-  final @Nullable Proposer proposer;
-  final @Nullable Voter voter;
-  final @Nullable FaultDetector detector;
-  final Reconfigurer reconfigurer;
-  final Claimant claimant;
+  final TakeoverCoordinator takeover;
+  final Failover failover;
+
+  private final ReplicaParts parts;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final Owner owner;
   private final Rows rows;
-  private EpochRecord record;
-  private EpochState state;
-  private long certifiedHeight;
-  private boolean announced;
-  private long attestedHeight;
-  private boolean closed;
+  private final int epoch;
+  private final SignatureCollector collector;
+  private final LeaderMonitor leaderMonitor;
+  private final LeadPolicy leadPolicy;
+  private final ViewChanger viewChanger;
+  private final MemberSession member;
+
+  /** Non-null while this node leads a view that has started. */
+  private @Nullable LeaderSession leader;
+
+  private boolean wasReady;
+  private boolean isIsolated;
+  private boolean isClosed;
   private int tickCount;
 
-  EpochSession(Replica replica, EpochRecord record) {
-    this.replica = replica;
-    this.context = replica.context;
-    this.record = record;
+  EpochSession(ReplicaParts parts, EpochRecord record, Owner owner) {
+    this.parts = parts;
+    this.context = parts.context();
+    this.log = parts.log();
+    this.owner = owner;
     epoch = record.epoch();
-    operator = record.operator();
-    members = record.listMembers();
-    participants = record.listParticipants();
-    thresholds = record.getThresholds();
     rows = new Rows(context.store());
-    EpochState stored = rows.findRow(EpochState.class, createKey());
-    state = stored == null ? new EpochState(false, false, null, null, null, 0) : stored;
-    if (record.registeredAt() <= context.amnesiaHeight()) {
-      state = state.withAmnesia();
+    EpochState stored = Objects.requireNonNullElse(rows.findRow(EpochState.class, createKey()), EpochState.INITIAL);
+    rules = new SigningRules(record, context.self(), context.settings().signer(), log, stored);
+    if (record.registeredAt() <= context.lostStateHeight()) {
+      rules.markStateLost();
     }
-    certifiedHeight = replica.head.getCertifiedHeight();
-    boolean isOperator = operator == context.self();
-    roster = new Roster(this);
-    fraud = new FraudMonitor(this);
-    collector = new SignatureCollector(this);
-    freezer = new Freezer(this);
-    proposer = isOperator ? new Proposer(this) : null;
-    voter = isOperator ? null : new Voter(this);
-    detector = isOperator ? null : new FaultDetector(this);
-    reconfigurer = new Reconfigurer(this);
-    claimant = new Claimant(this);
+    heartbeats = new HeartbeatTracker(context, log, record, stored.proof());
+    collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
+    quorum = new QuorumMonitor(context, log, rules, heartbeats, collector);
+    fraud = new FraudMonitor(context, log, record, collector, parts.inboundTags(), this);
+    takeover = new TakeoverCoordinator(context, log, rules, heartbeats, quorum, this);
+    leaderMonitor = new LeaderMonitor(context, log, rules, heartbeats);
+    leadPolicy = new LeadPolicy(context, log, rules, heartbeats);
+    viewChanger = new ViewChanger(context, log, rules, heartbeats, parts.synchronizer(), parts.writer()::offerProof, this);
+    failover = new Failover(context, rules, leaderMonitor, parts.operatorMonitor(), leadPolicy, viewChanger);
+    member = new MemberSession(parts, rules);
+    leader = rules.isChangingView() ? null : createLeaderSession();
   }
 
   private byte[] createKey() {
-    return Table.EPOCH_STATE.createKey(replica.id, epoch);
+    return Table.EPOCH_STATE.createKey(log.getLedgerId(), epoch);
   }
 
-  EpochRecord getRecord() {
-    return record;
+  private @Nullable LeaderSession createLeaderSession() {
+    return rules.getLeader() == context.self() ? new LeaderSession(parts, rules, heartbeats, failover::isYielding, this::advanceRules) : null;
   }
 
-  EpochState getState() {
-    return state;
+  /** Carries out whatever the rules call for now. It must end every event that changed them or the log. */
+  void advanceRules() {
+    if (isClosed) {
+      return;
+    }
+    Ready ready = rules.takeReady();
+    if (ready.state() != null) {
+      rows.putRow(EpochState.class, createKey(), ready.state());
+    }
+    if (ready.hasSignatures()) {
+      context.host().syncStore(() -> sendSignatures(ready));
+    }
+    if (ready.needsChecks()) {
+      log.getUncheckedSignatures().startChecks(owner);
+    }
+    if (isReady() != wasReady) {
+      wasReady = !wasReady;
+      failover.setReady(wasReady);
+      broadcastStatus();
+    }
+    scheduleProposal();
+    owner.onLeadershipChanged();
   }
 
-  /** Writes the state. It is durable after the next sync. */
-  void setState(EpochState next) {
-    state = next;
-    rows.putRow(EpochState.class, createKey(), next);
+  private void sendSignatures(Ready ready) {
+    if (isClosed) {
+      return;
+    }
+    if (leader != null) {
+      ready.proposals().forEach(leader::sendProposal);
+    }
+    for (SignedAttestation signed : ready.attestations()) {
+      member.sendAttestation(signed);
+      collectAttestation(signed, true);
+    }
+    if (ready.report() != null) {
+      takeover.onOwnReport(ready.report());
+    }
   }
 
-  boolean isMember() {
-    return voter != null;
+  void scheduleProposal() {
+    if (leader != null) {
+      leader.scheduleProposal();
+    }
   }
 
-  boolean isClosed() {
-    return closed;
-  }
-
-  boolean isFrozen() {
-    return state.freeze() != null || record.state() == EpochRecord.State.FROZEN;
-  }
-
-  /** Returns whether this node may propose, vote or co-sign. */
-  boolean canAttest() {
-    return !closed
-        && !state.amnesia()
-        && !isFrozen()
-        && (roster.countAnswers() >= thresholds.voteThreshold()
-            // No earlier process can have signed in such an epoch. Waiting for answers would let
-            // members stall it by ignoring the operator, which the others cannot observe.
-            || context.chain().isRegisteredSinceStart(record));
-  }
-
-  /** Returns whether it may attest and holds the state that the epoch needs. */
+  /** Returns whether this node may sign, and holds the state that the epoch needs. */
   boolean isReady() {
-    return canAttest()
-        && (record.start() == null
-            ? replica.head.findLedger() != null
-            : replica.head.getId().epoch() == epoch || replica.head.containsUpdate(record.start()));
+    UpdateId start = rules.getRecord().start();
+    return rules.canAttest() && (start == null ? log.findLedger() != null : log.getId().epoch() == epoch || log.containsUpdate(start));
   }
 
-  /** Returns whether updates are due in this epoch, which a pending epoch's are not yet. */
-  boolean hasStarted() {
-    return record.state() != EpochRecord.State.REGISTERED
-        || replica.head.getId().epoch() == epoch
-        || replica.isNextIn(record);
+  /** Returns whether the epoch has begun, which a pending one does with its predecessor's handover. */
+  boolean hasBegun() {
+    return rules.getRecord().state() != EpochRecord.State.REGISTERED || log.getId().epoch() == epoch || log.isNextIn(rules.getRecord());
   }
 
-  /** Returns whether the epoch's handover is saved, so that no more updates are due. */
-  boolean hasHandedOver() {
-    return state.proof() instanceof Certificate certificate
-        && certificate.header().handoverEpoch() != 0;
+  private boolean areUpdatesDue() {
+    return hasBegun() && !rules.hasHandedOver() && !rules.isFrozen();
   }
 
-  @Nullable QuorumProof findProof() {
-    return state.proof();
+  /** See {@link Leadership#getLeader}. */
+  int getLeader() {
+    boolean isServing = rules.getLeader() == context.self() ? wasReady && rules.canPropose() && !isIsolated : !failover.isLeaderSuspected();
+    return isServing && !rules.isFrozen() ? rules.getLeader() : Leadership.NO_LEADER;
   }
 
-  /** Returns the height of the highest lock or certificate; the epoch's start counts as one. */
-  long getProofHeight() {
-    QuorumProof proof = state.proof();
-    return proof != null ? proof.header().height() : getStartHeight();
+  UpdateJudge.Permission getPermission(Header header, SignedAttestation proposal) {
+    if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
+      return proposal.signer() == rules.getLeader() ? UpdateJudge.Permission.HOLD : UpdateJudge.Permission.DROP;
+    }
+    Header head = log.findHeader(log.getHeight());
+    if (!rules.isFrozen() && !parts.timeBounds().isTimely(header, head == null ? 0 : head.timeMillis(), context.clock().getEpochMillis())) {
+      return UpdateJudge.Permission.HOLD;
+    }
+    // This bounds what a dishonest leader can make this node store.
+    return header.height() <= Math.max(rules.getProofHeight(), log.getProvenHeight()) + LedgerHead.WINDOW ? UpdateJudge.Permission.APPEND : UpdateJudge.Permission.HOLD;
   }
 
-  /** Returns the height of the highest certificate; the epoch's start counts as one. */
-  long getCertifiedHeight() {
-    return Math.max(certifiedHeight, getStartHeight());
+  List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
+    EpochRecord record = rules.getRecord();
+    return rules.isMember() && !rules.isFrozen() && !rules.needsVote(header.height()) && context.settings().tuning().sharedChecks()
+        ? UncheckedSignatures.takeDeferrable(checks, header.height(), record.listMembers().indexOf(context.self()), record.getThresholds())
+        : List.of();
   }
 
-  private long getStartHeight() {
-    UpdateId start = record.start();
-    return start != null ? start.height() : replica.head.getCertifiedHeight();
-  }
-
-  SignedAttestation signAttestation(Attestation.Kind kind, UpdateId update) {
-    attestedHeight = Math.max(attestedHeight, update.height());
-    Attestation attestation = new Attestation(kind, update);
-    return new SignedAttestation(attestation, context.self(), context.signRecord(attestation));
-  }
-
-  /** Returns the highest height that this process has attested in this epoch, or 0. */
-  long getAttestedHeight() {
-    return attestedHeight;
-  }
-
-  void enterAmnesia(String reason) {
-    if (!state.amnesia()) {
-      context.host().logEvent("amnesia", replica.id, "epoch=" + epoch + " reason=" + reason);
-      setState(state.withAmnesia());
-      roster.broadcastStatus();
+  /** Handles a verified proposal that the log lacks. */
+  void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival) {
+    inspectOwnSignature(proposal);
+    heartbeats.recordSignature(proposal);
+    fraud.inspectProposal(proposal);
+    if (rival != null) {
+      fraud.inspectPair(rival, proposal);
     }
   }
 
-  boolean resignLedger() {
-    if (proposer == null) {
-      return false;
+  void onAppended(Execution execution, SignedAttestation proposal) {
+    leaderMonitor.onProgress();
+    if (proposal.signer() == rules.getLeader()) {
+      parts.operatorMonitor().onProposed(proposal.signer());
     }
-    setState(state.withResigning());
-    roster.broadcastStatus();
-    return true;
-  }
-
-  void onChainAdvanced(EpochRecord next) {
-    record = next;
-    if (!announced) {
-      announced = true;
-      roster.broadcastStatus();
+    advanceRules();
+    assembleProof(execution.id().height());
+    if (rules.isChangingView()) {
+      context.host().scheduleTask(0, viewChanger::tryStartView);
     }
-    freezer.onChainAdvanced();
-    claimant.submitEndorsed();
-    if (proposer != null) {
-      proposer.onChainAdvanced();
-    }
-    resumeSession();
-    reconfigurer.onChainAdvanced();
-  }
-
-  /** Does whatever a changed precondition may have made possible. */
-  void resumeSession() {
-    replica.checkLeader();
-    if (voter != null) {
-      voter.sendVotes();
-      freezer.signReport();
-    }
-    if (proposer != null) {
-      proposer.scheduleProposal();
-    }
-  }
-
-  void onAppended(Execution execution) {
-    fraud.onAppended(execution.id());
-    if (voter != null && detector != null) {
-      detector.onProgress(execution.header());
-      voter.sendVotes();
-    }
-    collector.assembleProof(execution.id().height());
   }
 
   /** Applies a verified lock or certificate of this epoch. */
   void onProof(QuorumProof proof) {
-    long height = proof.header().height();
-    boolean isCertificate = proof instanceof Certificate;
-    boolean isHigher = state.proof() == null || height > getProofHeight();
-    if (isHigher || (height == getProofHeight() && isCertificate)) {
-      setState(state.withProof(proof));
-    }
-    if (isCertificate && height > certifiedHeight) {
-      certifiedHeight = height;
-      collector.discardThrough(height);
-      if (detector != null) {
-        detector.onSaved();
-      }
-      if (proposer != null) {
-        proposer.onCertified((Certificate) proof);
+    long certifiedHeight = rules.getCertifiedHeight();
+    boolean isFirst = !(rules.getState().proof() instanceof Certificate);
+    rules.applyProof(proof);
+    if (proof instanceof Certificate certificate && proof.header().height() + (isFirst && rules.getRecord().start() == null ? 1 : 0) > certifiedHeight) {
+      collector.discardThrough(proof.header().height());
+      quorum.onCommitted();
+      leaderMonitor.onProgress();
+      parts.timeBounds().onCommitted(context.chain().getHeight(), context.clock().getEpochMillis());
+      if (leader != null) {
+        leader.onCertified(certificate);
       }
     }
-    if (detector != null && isHigher) {
-      detector.onProgress(proof.header());
+    advanceRules();
+  }
+
+  private void collectAttestation(SignedAttestation signed, boolean isVerified) {
+    heartbeats.recordVote(signed);
+    long height = signed.attestation().update().height();
+    if (height > rules.getCertifiedHeight() && height <= log.getHeight() + LedgerHead.WINDOW) {
+      SignedAttestation conflicting = collector.addAttestation(signed, isVerified);
+      if (conflicting != null) {
+        fraud.inspectPair(conflicting, signed);
+      }
+      assembleProof(height);
     }
-    resumeSession();
+  }
+
+  private void assembleProof(long height) {
+    UpdateId id = height <= rules.getCertifiedHeight() ? null : log.findId(height);
+    if (id == null || id.epoch() != epoch) {
+      return;
+    }
+    Header header = Objects.requireNonNull(log.findHeader(height));
+    Certificate certificate = collector.assembleCertificate(header, id, leader != null);
+    QuorumProof.Lock lock = certificate == null && rules.isMember() && height > rules.getProofHeight() ? collector.assembleLock(header, id) : null;
+    if (certificate != null) {
+      parts.writer().addCertificate(certificate);
+    } else if (lock != null) {
+      onProof(lock);
+    }
   }
 
   void onMessage(int peer, PeerMessage message) {
+    if (isClosed || !rules.listParticipants().contains(peer)) {
+      return;
+    }
     switch (message) {
-      case PeerMessage.Accept accept -> reconfigurer.onAcceptances(accept.acceptances());
-      case PeerMessage.Endorse endorse -> {
-        if (members.contains(peer) && endorse.configuration().previousEpoch() == epoch) {
-          claimant.onEndorsement(peer, endorse.configuration(), endorse.signature());
-          reconfigurer.onAcceptances(endorse.configuration().members());
-        }
+      case PeerMessage.Status status when status.epoch() == epoch -> onStatus(peer, status);
+      case PeerMessage.Attest attest -> onAttestation(peer, attest);
+      case PeerMessage.Propose propose when propose.update().header().epoch() == epoch -> onLeaderMessage(peer);
+      case PeerMessage.Beacon beacon when beacon.epoch() == epoch && beacon.view() == rules.getView().view() -> onLeaderMessage(peer);
+      case PeerMessage.RequestLock request when request.epoch() == epoch && peer == rules.getLeader() -> {
+        rules.requestLock(request.throughHeight());
+        advanceRules();
       }
-      default -> {
-        if (participants.contains(peer)) {
-          onParticipantMessage(peer, message);
-        }
+      case PeerMessage.Suspect suspect when suspect.epoch() == epoch -> viewChanger.onSuspicion(peer, suspect.suspicion());
+      case PeerMessage.RequestView request when request.epoch() == epoch -> failover.onViewRequest(peer, request.view());
+      case PeerMessage.ViewChange change when change.justification().epoch() == epoch -> viewChanger.onViewChange(peer, change);
+      case PeerMessage.NewView newView when newView.justification().epoch() == epoch -> viewChanger.onNewView(peer, newView);
+      case PeerMessage.Accuse accuse -> takeover.onAccusations(accuse.accusations());
+      case PeerMessage.Reports reports -> takeover.onReports(reports.reports());
+      case PeerMessage.Conflict conflict -> fraud.inspectPair(conflict.evidence().first(), conflict.evidence().second());
+      case PeerMessage.Invalid invalid when invalid.update().header().epoch() == epoch && rules.getRecord().findSeat(peer) != null -> {
+        fraud.onVerdict(peer, invalid);
+        parts.synchronizer().offerPushedUpdate(peer, invalid.update(), -1, Bytes.EMPTY);
+        log.getUncheckedSignatures().startChecks(owner);
       }
+      default -> {}
     }
   }
 
-  private void onParticipantMessage(int peer, PeerMessage message) {
-    switch (message) {
-      case PeerMessage.Status status when status.epoch() == epoch -> roster.onStatus(peer, status);
-      case PeerMessage.Attest attest -> onAttestation(peer, attest);
-      case PeerMessage.Forward forward when proposer != null ->
-          replica.queue.onForward(peer, forward);
-      case PeerMessage.RequestLock request
-          when request.epoch() == epoch && peer == operator && voter != null ->
-          voter.requestLock(request.throughHeight());
-      case PeerMessage.Accuse accuse -> freezer.onAccusations(accuse.accusations());
-      case PeerMessage.Reports reports -> freezer.onReports(reports.reports());
-      case PeerMessage.Claimed claimed when claimed.epoch() == epoch -> freezer.onClaimed(peer);
-      case PeerMessage.Conflict conflict -> fraud.onEvidence(conflict.evidence());
-      case PeerMessage.Invalid invalid -> fraud.onVerdict(peer, invalid);
-      case PeerMessage.InvalidDelivery invalid -> fraud.inspectDeliveries(invalid.update());
-      default -> {}
+  private void onLeaderMessage(int peer) {
+    if (peer == rules.getLeader() && !rules.isChangingView()) {
+      leaderMonitor.onLeaderHeard();
+      owner.onLeadershipChanged();
     }
   }
 
   private void onAttestation(int peer, PeerMessage.Attest attest) {
     SignedAttestation signed = attest.attestation();
     UpdateId update = signed.attestation().update();
-    if (update.ledger() != replica.id || update.epoch() != epoch) {
+    if (update.ledger() != log.getLedgerId() || update.epoch() != epoch) {
       return;
     }
-    if (signed.attestation().kind() != Attestation.Kind.PROPOSE
-        && signed.signer() == peer
-        && peer != operator) {
-      roster.onAttestation(signed);
-      replica.synchronizer.recordClaim(peer, update.height());
-      replica.outbound.tags.addTags(signed, attest.tags());
-      collector.addAttestation(signed);
-      // A member that is stuck will soon name those that have not voted, so they vote at once.
-      // A convicted one could keep the ledger on the locked path until its seat is rotated.
-      if (signed.attestation().kind() == Attestation.Kind.VOTE
-          && voter != null
-          && !voter.needsVote(update.height())
-          && update.height() > getCertifiedHeight()
-          && update.height() <= replica.head.getHeight() + LedgerHead.WINDOW
-          && !context.duties().isConvicted(peer)) {
-        voter.requestLock(update.height());
+    if (signed.attestation().kind() == Attestation.Kind.PROPOSE) {
+      fraud.inspectProposal(signed);
+    } else if (signed.signer() == peer && rules.getRecord().findSeat(peer) != null) {
+      if (rules.isMember()) {
+        parts.synchronizer().recordClaim(peer, update.height());
       }
+      parts.outbound().tags.addTags(signed, attest.tags());
+      collectAttestation(signed, false);
+      // A member that is stuck will soon name those that have not voted, so they vote at once.
+      // A convicted one could keep the ledger on the locked path until its seat is redrawn.
+      if (signed.attestation().kind() == Attestation.Kind.VOTE
+          && !rules.needsVote(update.height())
+          && update.height() > rules.getCertifiedHeight()
+          && update.height() <= log.getHeight() + LedgerHead.WINDOW
+          && !context.isConvicted(peer)) {
+        rules.requestLock(update.height());
+        advanceRules();
+      }
+      fraud.inspectVote(signed);
     }
-    fraud.inspectAttestation(peer, signed);
   }
 
-  /** Handles an endorsement by this node itself. */
-  void onOwnEndorsement(Configuration configuration, Signature signature) {
-    claimant.onEndorsement(context.self(), configuration, signature);
+  private void onStatus(int peer, PeerMessage.Status status) {
+    boolean isRestarted = heartbeats.recordStatus(peer, status);
+    SignedAttestation own = status.yourAttestation();
+    if (own != null) {
+      inspectOwnSignature(own);
+    }
+    if (status.yourReport() != null && rules.getState().report() == null) {
+      takeover.onReports(List.of(status.yourReport()));
+    }
+    // The view goes before the answer, so that a restarted leader does not resume a view that is over.
+    if (status.view() < rules.getView().view() && !rules.isFrozen()) {
+      viewChanger.sendView(peer);
+    }
+    if (isRestarted || status.echo() != context.settings().incarnation()) {
+      context.sendMessage(peer, createStatus(peer));
+    }
+    long height = rules.isMember() ? status.head().height() : status.certifiedHeight();
+    if (isRestarted || rules.isFrozen()) {
+      parts.synchronizer().fetchNow(peer, height);
+    } else {
+      parts.synchronizer().recordClaim(peer, height);
+    }
+    Certificate certificate = log.findCertificate();
+    if (certificate != null && status.certifiedHeight() < certificate.header().height()) {
+      context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), certificate));
+    }
+    fraud.compareHead(peer, status.head());
+    isIsolated &= !heartbeats.isConnected();
+    applyHandshake();
+  }
+
+  private void applyHandshake() {
+    rules.applyHandshake(new Handshake(heartbeats.countAnswers(), context.chain().isRegisteredSinceStart(rules.getRecord()),
+        rules.getState().hasLostState() && heartbeats.hasRecovered()));
+    advanceRules();
+  }
+
+  /** After a takeover's base is decided, a log rightly lacks its void updates. */
+  private void inspectOwnSignature(SignedAttestation signed) {
+    UpdateId update = signed.attestation().update();
+    if (signed.signer() == context.self()
+        && update.ledger() == log.getLedgerId()
+        && update.epoch() == epoch
+        && !rules.getState().hasLostState()
+        && !rules.isExplained(update)
+        && log.getEpochs().findFinalUpdate(rules.getRecord()) == null
+        && context.verifyAttestation(signed)) {
+      markStateLost("a peer holds its signature at height=" + update.height());
+    }
+  }
+
+  private void markStateLost(String reason) {
+    context.host().logEvent("amnesia", log.getLedgerId(), "epoch=" + epoch + " reason=" + reason);
+    rules.markStateLost();
+    advanceRules();
+  }
+
+  private PeerMessage.Status createStatus(int recipient) {
+    boolean isParticipant = rules.listParticipants().contains(recipient);
+    PeerMessage.Status heard = isParticipant ? heartbeats.findStatus(recipient) : null;
+    return new PeerMessage.Status(log.getLedgerId(), epoch, context.settings().incarnation(), heard == null ? 0 : heard.incarnation(),
+        context.chain().getHeight(), log.getId(), log.getCertifiedHeight(), isReady(), rules.getState().hasLostState(),
+        failover.canLead(), log.hasHistory(), leadPolicy.getLoadPercent(), rules.getView().view(),
+        isParticipant ? heartbeats.findNewestSignature(recipient, rules.getState().proof()) : null, takeover.findReport(recipient));
+  }
+
+  /** A pending epoch's heartbeats also go to the current one, whose leader decides on the handover. */
+  void broadcastStatus() {
+    boolean isPending = rules.getRecord().state() == EpochRecord.State.REGISTERED;
+    for (int peer : isPending ? log.getEpochs().listParticipants() : rules.listParticipants()) {
+      if (peer != context.self()) {
+        context.sendMessage(peer, createStatus(peer));
+      } else if (isPending) {
+        parts.handoverPolicy().onStatus(peer, createStatus(peer));
+      }
+    }
+  }
+
+  @Override
+  public void onViewEntered() {
+    leader = null;
+    failover.onViewEntered();
+    advanceRules();
+    failover.checkLeader();
+    viewChanger.tryStartView();
+  }
+
+  @Override
+  public void onViewStarted() {
+    leaderMonitor.onLeaderHeard();
+    member.repeatAttestations(List.of(rules.getLeader()));
+    leader = createLeaderSession();
+    if (leader != null) {
+      leader.lockUncommittedUpdates();
+    }
+    advanceRules();
+  }
+
+  /** The heartbeats make every member fetch the longest chain before it reports. */
+  @Override
+  public void onFrozen() {
+    broadcastStatus();
+  }
+
+  @Override
+  public void onRulesChanged() {
+    advanceRules();
+  }
+
+  @Override
+  public void onReportedProof(QuorumProof proof) {
+    parts.writer().offerProof(proof);
+  }
+
+  /** Any other cheater cannot have split the members, and could otherwise freeze all its quorums for free. */
+  @Override
+  public void onFraud(int cheater, @Nullable UpdateId invalidUpdate) {
+    if (cheater == rules.getRecord().operator() && (invalidUpdate != null || cheater == rules.getLeader() || !context.isConvicted(cheater))) {
+      takeover.freezeEpoch(Verdict.FRAUD, invalidUpdate);
+    } else if (cheater == rules.getLeader() || invalidUpdate != null) {
+      takeover.freezeEpoch(Verdict.BLAMELESS, null);
+    }
+  }
+
+  @Override
+  public void onOwnConflict() {
+    if (!rules.getState().hasLostState()) {
+      markStateLost("a peer holds two conflicting signatures of its key");
+    }
+  }
+
+  void onChainAdvanced(EpochRecord record) {
+    takeover.onChainAdvanced(record);
+    if (leader != null) {
+      leader.onChainAdvanced();
+    }
+    applyHandshake();
+    failover.checkLeader();
+  }
+
+  void onPeerReset(int peer) {
+    if (rules.listParticipants().contains(peer)) {
+      heartbeats.setUnreachable(peer, true);
+      if (leader != null) {
+        leader.onPeerReset(peer);
+      } else if (peer == rules.getLeader()) {
+        failover.checkLeader();
+      }
+      advanceRules();
+    }
+  }
+
+  void onPoll(long elapsedMicros) {
+    if (rules.isFrozen() || rules.hasHandedOver()) {
+      return;
+    }
+    leaderMonitor.onPoll(elapsedMicros, wasReady && areUpdatesDue());
+    failover.onPoll();
+    if (leader != null) {
+      leader.onPoll(wasReady);
+    }
   }
 
   void onTick(long elapsedMicros) {
     boolean isHeartbeat = ++tickCount % 2 == 0;
     if (isHeartbeat) {
-      roster.broadcastStatus();
+      broadcastStatus();
       fraud.repeatEvidence();
-      if (voter != null) {
-        voter.sharePrevote();
-      }
+      member.shareAttestation();
+      failover.onHeartbeat();
     }
-    if (voter != null && detector != null) {
-      voter.retryStuckUpdates();
-      detector.onTick(elapsedMicros, isHeartbeat);
+    isIsolated = tickCount > HeartbeatTracker.ALIVE_TICKS && !heartbeats.isConnected();
+    member.onTick();
+    quorum.onTick(elapsedMicros, areUpdatesDue());
+    if (quorum.isStalled()) {
+      takeover.accuseParticipant(rules.getRecord().operator(), Accusation.Kind.STALL);
     }
-    if (proposer != null) {
-      proposer.onTick();
+    if (leader != null) {
+      leader.onTick();
     }
-    // The next epoch certifies nothing without its newcomer's vote, so until then the base is the
-    // only new state whose snapshot can be proven.
-    if (isMember() && isFrozen() && thresholds.voteThreshold() == members.size()) {
-      replica.snapshotter.snapshotHead();
+    if (leadPolicy.isTooSmall()) {
+      rules.markResigning();
     }
-    freezer.onTick(isHeartbeat);
-    reconfigurer.onTick(isHeartbeat);
-    claimant.onTick();
-  }
-
-  NodeStatus.Phase getPhase() {
-    if (isFrozen()) {
-      return NodeStatus.Phase.FROZEN;
-    }
-    if (state.amnesia()) {
-      return NodeStatus.Phase.AMNESIA;
-    }
-    return isReady() ? NodeStatus.Phase.SERVING : NodeStatus.Phase.SYNCING;
+    takeover.onTick(elapsedMicros, isHeartbeat);
+    applyHandshake();
   }
 
   void closeSession() {
-    closed = true;
+    isClosed = true;
+    leader = null;
+    rules.closeEpoch();
     rows.deleteRow(createKey());
   }
 }

@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.log.LedgerEpochs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,14 +45,19 @@ public final class PeerRequests {
 
   /** Handles message if it is a request or a key, and returns whether it is one. */
   public boolean handleRequest(int peer, PeerMessage message, @Nullable Replica replica) {
-    switch (message) {
-      case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
+    if (!isPermitted(peer, message)) {
+      return true;
+    }
+    switch (message) { case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
       case PeerMessage.FetchUpdates fetch ->
           respondAfterSync(peer, () -> archive.getUpdates(fetch));
       case PeerMessage.FetchHistory fetch ->
           respondAfterSync(peer, () -> archive.findHistory(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
-      case PeerMessage.Invite invite -> sendResponse(peer, () -> findAcceptance(peer, invite));
+      case PeerMessage.FetchCertificate fetch -> sendResponse(peer, () -> {
+        Certificate certificate = replica == null ? null : replica.log.findCertificate();
+        return certificate == null ? null : new PeerMessage.Certified(fetch.ledger(), certificate);
+      });
       case PeerMessage.ChannelPull pull ->
           sendResponse(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
       case PeerMessage.FetchKey _ ->
@@ -61,6 +68,19 @@ public final class PeerRequests {
       }
     }
     return true;
+  }
+
+  /** A ledger's data goes only to its current and next participants, and a channel's to its destination's. */
+  private boolean isPermitted(int peer, PeerMessage message) {
+    return switch (message) {
+      case PeerMessage.FetchUpdates _, PeerMessage.FetchHistory _, PeerMessage.FetchSnapshot _ -> isParticipant(peer, message.ledger());
+      case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
+      default -> true;
+    };
+  }
+
+  private boolean isParticipant(int peer, int ledger) {
+    return context.chain().listOpenEpochs(ledger).stream().anyMatch(epoch -> LedgerEpochs.isParticipant(epoch, peer));
   }
 
   public void sendBlocks(int peer, long fromHeight) {
@@ -98,20 +118,7 @@ public final class PeerRequests {
     }
   }
 
-  private @Nullable PeerMessage findAcceptance(int peer, PeerMessage.Invite invite) {
-    LedgerRecord ledger = context.chain().findLedger(invite.ledger());
-    EpochRecord epoch = context.chain().findCurrentEpoch(invite.ledger());
-    if (ledger == null
-        || epoch == null
-        || epoch.findSeat(peer) == null
-        || invite.epoch() != ledger.nextEpoch()) {
-      return null;
-    }
-    SignedAcceptance acceptance =
-        Lottery.acceptSeat(
-            context.settings().signer(), context.self(), ledger.id(), invite.epoch());
-    return new PeerMessage.Accept(ledger.id(), List.of(acceptance));
-  }
+
 
   private void sendResponse(int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = createWithinBudget(peer, createResponse);

@@ -1,193 +1,202 @@
 package org.tarnwell.replication.replica;
 
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Health;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.Takeover;
-import org.tarnwell.protocol.crypto.Signature;
-import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.Totals;
-import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.sync.Backfill;
 import org.tarnwell.replication.call.CallHandler;
-import org.tarnwell.replication.call.Escalations;
-import org.tarnwell.replication.call.PendingCalls;
-import org.tarnwell.replication.call.RequestQueue;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.takeover.CertificateSubmitter;
+import java.util.function.Consumer;
 import org.tarnwell.replication.channel.DeliveryChecks;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.channel.InboundTags;
-import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.context.Leadership;
-import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.replication.log.Snapshotter;
+import java.util.List;
+import org.tarnwell.replication.sync.LogWriter;
+import java.util.NavigableMap;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.NodeStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.tarnwell.replication.detection.OperatorMonitor;
+import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.message.PeerMessage;
-
-/** A node's copy of one ledger. It connects the parts that outlive an epoch to the epochs. */
-public final class Replica implements Leadership {
-  private static final int MAX_CERTIFICATES_AHEAD = 64;
-
-  final NodeContext context;
-  final int id;
-  final LedgerHead head;
-  final UpdateIngest ingest;
-  final DeferredChecks deferredChecks;
-  final Synchronizer synchronizer;
-  final PredictedBase predictedBase;
+import org.tarnwell.replication.call.PendingCalls;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.replication.call.RequestQueue;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.sync.SnapshotDownload;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.log.Snapshotter;
+import org.tarnwell.replication.sync.Synchronizer;
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.replication.consensus.TimeBounds;
+import java.util.TreeMap;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.sync.UpdateIngest;
+import org.tarnwell.replication.sync.UpdateJudge;
+/** A node's copy of one ledger. It is the only writer of the log, and routes events to its parts and epochs. */
+public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochSession.Owner {
+  final LedgerHead log;
   final Snapshotter snapshotter;
-  final SnapshotDownload download;
   final OutboundChannels outbound;
-  final InboundChannels inbound;
-  final InboundTags inboundTags;
-  final PendingCalls pendingCalls;
-  final Escalations escalations;
-  final RequestQueue queue;
-  long operatorMicros;
-  private int knownLeader = NO_LEADER;
-  private final DeliveryChecks deliveryChecks;
-  private final CallHandler calls;
+
+  private final NodeContext context;
+  private final int id;
+  private final ReplicaParts parts;
+  private final Synchronizer synchronizer;
+  private final UpdateIngest ingest;
+  private final SnapshotDownload download;
   private final Backfill backfill;
-  private final Anchorer anchorer;
+  private final InboundChannels inbound;
+  private final DeliveryChecks deliveryChecks;
+  private final PendingCalls pendingCalls;
+  private final Escalations escalations;
+  private final CallHandler calls;
+  private final CertificateSubmitter certificateSubmitter;
   private final NavigableMap<Integer, EpochSession> sessions = new TreeMap<>();
-  private final NavigableMap<Long, Certificate> certificatesAhead = new TreeMap<>();
-  private List<Integer> participants = List.of();
-  private long provenHeight;
-  private boolean closed;
+  private Lead knownLead = new Lead(0, 0, NO_LEADER);
+  private boolean isLeadCheckScheduled;
+  private boolean isStopping;
+  private int tickCount;
+  private int stalledTickCount;
+
+  private record Lead(int epoch, int view, int leader) {}
 
   public Replica(NodeContext context, int id) {
     this.context = context;
     this.id = id;
-    head = new LedgerHead(context, id);
-    ingest = new UpdateIngest(this);
-    deferredChecks = new DeferredChecks(this);
-    synchronizer = new Synchronizer(this);
-    predictedBase = new PredictedBase(this);
-    snapshotter = new Snapshotter(context, head);
-    outbound = new OutboundChannels(context, head, this);
-    inbound = new InboundChannels(context, head, this);
-    inboundTags = new InboundTags(context);
-    pendingCalls = new PendingCalls(context, head);
-    escalations = new Escalations(context, head, this, inbound);
-    queue = new RequestQueue(context, head, this, pendingCalls);
-    deliveryChecks = new DeliveryChecks(context, head, inbound);
-    calls = new CallHandler(context, head, this, inbound, pendingCalls, escalations, queue);
-    download = new SnapshotDownload(this);
-    backfill = new Backfill(this);
-    anchorer = new Anchorer(this);
+    log = new LedgerHead(context, id);
+    snapshotter = new Snapshotter(context, log);
+    outbound = new OutboundChannels(context, log, this);
+    inbound = new InboundChannels(context, log, this);
+    deliveryChecks = new DeliveryChecks(context, log, inbound);
+    pendingCalls = new PendingCalls(context, log);
+    escalations = new Escalations(context, log, this, inbound);
+    RequestQueue queue = new RequestQueue(context, log, this, pendingCalls);
+    calls = new CallHandler(context, log, this, inbound, pendingCalls, escalations, queue);
+    InboundTags inboundTags = new InboundTags(context);
+    download = new SnapshotDownload(context, log, this);
+    backfill = new Backfill(context, log, this);
+    synchronizer = new Synchronizer(context, log, this, download, inboundTags, this);
+    ingest = synchronizer.getIngest();
+    certificateSubmitter = new CertificateSubmitter(context, log, this);
+    parts = new ReplicaParts(context, log, synchronizer, inbound, inboundTags, outbound, queue,
+        new OperatorMonitor(context, log, escalations), new HandoverPolicy(context, log), new TimeBounds(), this);
     reloadState();
+    log.resetChecks();
   }
 
   /** Applies the chain's current records of this ledger. Called at start and after blocks. */
   public void onChainAdvanced() {
     List<EpochRecord> open = context.chain().listOpenEpochs(id);
-    participants =
-        open.stream().flatMap(epoch -> epoch.listParticipants().stream()).distinct().toList();
-    for (EpochSession session : List.copyOf(sessions.values())) {
-      if (open.stream().noneMatch(epoch -> epoch.epoch() == session.epoch)) {
+    boolean isResigning = sessions.values().stream().anyMatch(session -> session.rules.getState().isResigning());
+    for (EpochSession session : listSessions()) {
+      if (open.stream().noneMatch(epoch -> epoch.epoch() == session.rules.getRecord().epoch())) {
         session.closeSession();
-        sessions.remove(session.epoch);
+        sessions.remove(session.rules.getRecord().epoch());
       }
     }
+    log.getCertificatesAhead().discardVoid(log.getEpochs());
     discardVoidUpdates();
     snapshotter.commitIfSaved();
-    predictedBase.onChainAdvanced();
     UpdateId start = open.getFirst().start();
-    if (start != null && head.containsUpdate(start)) {
-      deferredChecks.discardThrough(start.height());
+    if (start != null && log.containsUpdate(start)) {
+      log.getUncheckedSignatures().discardThrough(start.height());
     }
+    parts.handoverPolicy().onChainAdvanced();
     for (EpochRecord epoch : open) {
       if (LedgerEpochs.isParticipant(epoch, context.self())) {
-        sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(this, epoch));
-      }
-    }
-    for (EpochRecord epoch : open) {
-      EpochSession session = sessions.get(epoch.epoch());
-      if (session != null) {
+        boolean isNew = !sessions.containsKey(epoch.epoch());
+        EpochSession session = sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(parts, epoch, this));
+        if (isResigning && epoch.operator() == context.self()) {
+          session.rules.markResigning();
+        }
+        if (isNew) {
+          session.broadcastStatus();
+        }
         session.onChainAdvanced(epoch);
       }
     }
     ingest.drainCandidates();
     synchronizer.fetchIfBehindChain();
     download.onChainAdvanced();
-    anchorer.onChainAdvanced();
+    EpochSession current = sessions.get(open.getFirst().epoch());
+    certificateSubmitter.onChainAdvanced(current == null ? null : current.rules.getState().proof());
     inbound.onChainAdvanced();
+  }
+
+  private List<EpochSession> listSessions() {
+    return List.copyOf(sessions.values());
   }
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
   private void discardVoidUpdates() {
-    while (true) {
-      UpdateId own = head.getId();
-      EpochRecord epoch = context.chain().findEpoch(id, own.epoch());
-      UpdateId end = epoch == null ? null : findFinalUpdate(epoch);
-      if (epoch != null && epoch.state() == EpochRecord.State.CANCELLED) {
-        rollBack(Math.min(own.height() - 1, head.getFinalHeight()));
-      } else if (end == null || own.height() < end.height() || own.equals(end)) {
-        return;
-      } else if (head.containsUpdate(end)) {
-        rollBack(end.height());
-      } else {
-        rollBack(Math.min(end.height() - 1, head.getFinalHeight()));
-      }
+    while (log.getId().epoch() > 0 && log.getEpochs().isVoid(log.getId())) {
+      EpochRecord epoch = Objects.requireNonNull(log.getEpochs().findEpoch(log.getId().epoch()));
+      UpdateId end = epoch.state() == EpochRecord.State.CANCELLED ? null : log.getEpochs().findFinalUpdate(epoch);
+      rollBack(end != null && log.containsUpdate(end) ? end.height() : Math.min((end == null ? log.getHeight() : end.height()) - 1, log.getFinalHeight()));
     }
   }
 
-  /** Returns the last update of an epoch once the chain has decided it. */
-  @Nullable UpdateId findFinalUpdate(EpochRecord epoch) {
-    if (epoch.state() == EpochRecord.State.FROZEN) {
-      Takeover takeover = getRecord().takeover();
-      return takeover == null || takeover.outcome() == null ? null : takeover.outcome().base();
+  @Override
+  public void abandonFork(long conflictHeight) {
+    EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
+    EpochSession session = sessions.get(log.getId().epoch());
+    // Without a session, or after the chain has decided the epoch, no report depends on the fork.
+    if (epoch != null && log.getFinalHeight() < log.getHeight()
+        && (session == null || log.getEpochs().findFinalUpdate(epoch) != null || session.rules.abandonFork(conflictHeight))) {
+      UpdateId start = epoch.start();
+      boolean keepsStart = start != null && start.height() < log.getHeight() && log.containsUpdate(start);
+      rollBack(Math.max(log.getFinalHeight(), start != null && keepsStart ? start.height() : 0));
     }
-    return epoch.end();
   }
 
-  /** Returns whether the chain shows update as the end of the genesis or of an epoch. */
-  boolean isRecordedOnChain(UpdateId update) {
-    EpochRecord epoch = context.chain().findEpoch(id, Math.max(1, update.epoch()));
-    return epoch != null
-        && update.equals(update.epoch() == 0 ? epoch.start() : findFinalUpdate(epoch));
-  }
-
-  void rollBack(long height) {
-    context.host().logEvent("rollback", id, "from=" + head.getHeight() + " to=" + height);
-    head.truncateLog(height);
-    certificatesAhead.clear();
-    pendingCalls.failAll("the node rolled back unsaved updates");
+  private void rollBack(long height) {
+    context.host().logEvent("rollback", id, "from=" + log.getHeight() + " to=" + height);
+    log.truncateLog(height);
+    pendingCalls.failAll("the node rolled back uncommitted updates");
     reloadState();
+    listSessions().forEach(EpochSession::advanceRules);
   }
 
-  /** Rebuilds the state from storage. */
-  void reloadState() {
+  @Override
+  public void reloadState() {
     snapshotter.resetSnapshot();
     outbound.resetChannels();
-    head.loadState(
-        execution -> {
-          snapshotter.countUpdate(execution);
-          inbound.onExecuted(execution);
-          outbound.onExecuted(execution);
-        });
-    deferredChecks.clearChecks();
+    log.loadState(execution -> {
+      snapshotter.countUpdate(execution);
+      outbound.onExecuted(execution);
+      inbound.onExecuted(execution);
+    });
     outbound.onCertified();
-    provenHeight = Math.max(provenHeight, head.getCertifiedHeight());
   }
 
-  /** Records an update that the state has just executed. */
-  void appendUpdate(Execution execution, Signature signature) {
-    head.appendUpdate(execution, signature);
+  @Override
+  public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
+    snapshotter.resetSnapshot();
+    outbound.resetChannels();
+    if (manifest.proof() != null) {
+      addCertificate(manifest.proof().certificate());
+    }
+    synchronizer.fetchNow(peer, Long.MAX_VALUE);
+    onChainAdvanced();
+  }
+
+  @Override
+  public void appendUpdate(Execution execution, SignedAttestation proposal) {
+    log.appendUpdate(execution, proposal.signature());
     snapshotter.onAppended(execution);
     download.onAppended(execution);
     outbound.onExecuted(execution);
@@ -196,24 +205,22 @@ public final class Replica implements Leadership {
     pendingCalls.onExecuted(execution);
     EpochSession session = sessions.get(execution.header().epoch());
     if (session != null) {
-      session.onAppended(execution);
+      session.onAppended(execution, proposal);
     }
-    Certificate certificate = certificatesAhead.remove(execution.id().height());
+    Certificate certificate = log.getCertificatesAhead().findCertificate(execution.id().height());
     if (certificate != null) {
       addCertificate(certificate);
     }
   }
 
-  /** Verifies and applies a peer's lock or certificate if it is news. */
-  void offerProof(QuorumProof proof) {
+  @Override
+  public void offerProof(QuorumProof proof) {
     Header header = proof.header();
     EpochSession session = sessions.get(header.epoch());
-    boolean isNew =
-        proof instanceof Certificate
-            ? header.height() > head.getCertifiedHeight()
-                && !certificatesAhead.containsKey(header.height())
-            : session != null && header.height() > session.getProofHeight();
-    if (header.ledger() != id || !isNew || !context.verifyProof(proof)) {
+    boolean isNew = proof instanceof Certificate
+        ? header.height() > log.getCertifiedHeight() && log.getCertificatesAhead().findCertificate(header.height()) == null
+        : session != null && header.height() > session.rules.getProofHeight();
+    if (header.ledger() != id || !isNew || log.getEpochs().isVoid(header.computeId()) || !context.verifyProof(proof)) {
       return;
     }
     if (proof instanceof Certificate certificate) {
@@ -224,112 +231,99 @@ public final class Replica implements Leadership {
     }
   }
 
-  /** Applies a verified certificate. */
-  void addCertificate(Certificate certificate) {
+  @Override
+  public void addCertificate(Certificate certificate) {
     Header header = certificate.header();
-    provenHeight = Math.max(provenHeight, header.height());
-    if (header.height() > head.getHeight()) {
-      certificatesAhead.put(header.height(), certificate);
-      if (certificatesAhead.size() > MAX_CERTIFICATES_AHEAD) {
-        certificatesAhead.remove(certificatesAhead.higherKey(certificatesAhead.firstKey()));
-      }
-    } else if (header.height() > head.getCertifiedHeight()
-        && header.equals(head.findHeader(header.height()))) {
-      List<Execution> saved = head.applyCertificate(certificate, findProposer() != null);
-      deferredChecks.discardThrough(header.height());
-      certificatesAhead.headMap(header.height(), true).clear();
+    boolean isNew = header.height() > log.getCertifiedHeight();
+    boolean isHeld = header.equals(log.findHeader(header.height()));
+    if (isNew && isHeld) {
+      List<Execution> committed = log.applyCertificate(certificate, isLeading());
       outbound.onCertified();
-      pendingCalls.onCertified(saved);
+      pendingCalls.onCertified(committed);
       snapshotter.commitIfSaved();
+    } else if (isNew) {
+      log.getCertificatesAhead().addCertificate(certificate);
+      ingest.markCommitted(Hashing.hashRecord(header));
     }
     EpochSession session = sessions.get(header.epoch());
     if (session != null) {
       session.onProof(certificate);
     }
+    if (isNew && !isHeld && header.height() <= log.getHeight()) {
+      abandonFork(header.height());
+      context.host().scheduleTask(0, synchronizer::fetchIfBehindChain);
+    }
     if (header.handoverEpoch() != 0) {
-      anchorer.onHandover(certificate);
-      EpochSession successor = sessions.get(header.handoverEpoch());
-      if (successor != null) {
-        successor.resumeSession();
-      }
+      certificateSubmitter.onHandover(certificate);
+      listSessions().forEach(EpochSession::advanceRules);
     }
   }
 
-  /** Returns whether a verified certificate above the head names update. */
-  boolean isKnownSaved(UpdateId update) {
-    Certificate certificate = certificatesAhead.get(update.height());
-    return certificate != null && certificate.header().computeId().equals(update);
+  @Override
+  public Permission getPermission(Header header, SignedAttestation proposal) {
+    EpochSession session = sessions.get(header.epoch());
+    return session == null ? Permission.HOLD : session.getPermission(header, proposal);
   }
 
-  /** Returns whether the update after the head belongs to epoch. */
-  boolean isNextIn(EpochRecord epoch) {
-    Ledger ledger = head.findLedger();
-    if (ledger == null) {
-      return false;
+  @Override
+  public List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
+    EpochSession session = sessions.get(header.epoch());
+    return session == null ? List.of() : session.takeDeferrable(header, checks);
+  }
+
+  @Override
+  public void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival) {
+    EpochSession session = sessions.get(proposal.attestation().update().epoch());
+    if (session != null) {
+      session.onProposal(proposal, rival);
     }
-    UpdateId own = ledger.getHeadId();
-    Header header = ledger.getHead();
-    int handoverEpoch = header == null ? 0 : header.handoverEpoch();
-    UpdateId end = findFinalUpdate(epoch);
-    if (end != null && own.height() >= end.height()) {
-      return false;
+  }
+
+  @Override
+  public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
+    EpochSession session = sessions.get(update.header().epoch());
+    if (session != null) {
+      session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
     }
-    if (own.epoch() == epoch.epoch()) {
-      return handoverEpoch == 0;
+  }
+
+  @Override
+  public void onChecked(Update update, boolean isValid) {
+    if (!isValid) {
+      long height = update.header().height();
+      SignedAttestation proposal = Objects.requireNonNull(log.findProposal(height));
+      sessions.values().forEach(session -> session.rules.recordTruncation());
+      rollBack(height - 1);
+      ingest.rejectUpdate(update, proposal, false, "an entry's signature is invalid");
     }
-    if (epoch.state() == EpochRecord.State.REGISTERED) {
-      return handoverEpoch == epoch.epoch() && head.getCertifiedHeight() == own.height();
-    }
-    return epoch.state() != EpochRecord.State.CANCELLED && own.equals(epoch.start());
+    listSessions().forEach(EpochSession::advanceRules);
   }
 
   public void onMessage(int peer, PeerMessage message) {
+    boolean isParticipant = log.getEpochs().listParticipants().contains(peer);
     switch (message) {
-      case PeerMessage.Propose propose -> {
+      case PeerMessage.Propose propose when isParticipant -> {
         if (propose.certificate() != null) {
           offerProof(propose.certificate());
         }
-        offerPushedUpdate(peer, propose.update(), inboundTags.takeProposalTags(peer));
+        synchronizer.offerPushedUpdate(peer, propose.update(), peer, parts.inboundTags().takeProposalTags(peer));
       }
-      case PeerMessage.ProposalTags tags when participants.contains(peer) ->
-          inboundTags.onProposalTags(peer, tags.tags());
+      case PeerMessage.ProposalTags tags when isParticipant -> parts.inboundTags().onProposalTags(peer, tags.tags());
+      case PeerMessage.Forward forward when isParticipant && isLeading() -> parts.queue().onForward(peer, forward);
+      case PeerMessage.Status status -> parts.handoverPolicy().onStatus(peer, status);
       case PeerMessage.Certified certified -> offerProof(certified.proof());
-      case PeerMessage.Updates updates -> onUpdates(peer, updates);
+      case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);
       case PeerMessage.History history -> backfill.onHistory(peer, history);
       case PeerMessage.Deliver deliver -> {
-        inboundTags.onDeliver(peer, deliver);
+        parts.inboundTags().onDeliver(peer, deliver);
         deliveryChecks.addDelivery(peer, deliver.delivery());
       }
-      case PeerMessage.ChannelNotice notice ->
-          inbound.expectMessages(notice.source(), notice.sequence(), peer);
-
-      default -> {
-        for (EpochSession session : List.copyOf(sessions.values())) {
-          session.onMessage(peer, message);
-        }
-      }
+      case PeerMessage.ChannelNotice notice -> inbound.expectMessages(notice.source(), notice.sequence(), peer);
+      default -> {}
     }
-  }
-
-  private void onUpdates(int peer, PeerMessage.Updates response) {
-    synchronizer.onUpdates(peer, response);
-    EpochSession session = sessions.get(getRecord().currentEpoch());
-    if (session != null
-        && session.members.contains(peer)
-        && predictedBase.onUpdates(peer, response.updates())) {
-      session.claimant.submitEndorsed();
-    }
-  }
-
-  /**
-   * Ingests an update that nobody asked for, unless its epoch's end is decided. A deposed operator
-   * could otherwise keep pushing a fork to a replica that is fetching the base.
-   */
-  void offerPushedUpdate(int peer, Update update, Bytes tags) {
-    EpochRecord epoch = context.chain().findEpoch(id, update.header().epoch());
-    if (epoch != null && findFinalUpdate(epoch) == null) {
-      ingest.offerUpdate(peer, update, false, tags);
+    if (isParticipant) {
+      listSessions().forEach(session -> session.onMessage(peer, message));
     }
   }
 
@@ -339,10 +333,7 @@ public final class Replica implements Leadership {
 
   public void onPeerReset(int peer) {
     outbound.onPeerReset(peer);
-    Proposer proposer = findProposer();
-    if (proposer != null) {
-      proposer.onPeerReset(peer);
-    }
+    listSessions().forEach(session -> session.onPeerReset(peer));
   }
 
   /** Reacts to a change of any ledger's epoch. */
@@ -350,154 +341,160 @@ public final class Replica implements Leadership {
     outbound.onEpochChanged(epoch);
   }
 
-  /** Runs the timers. elapsedMicros excludes time in which the process did not run. */
+  /** Reacts to a new leader of any ledger. */
+  public void onLeaderAnnounced(int ledger) {
+    outbound.repeatPush(ledger);
+  }
+
+  /** Runs the failover timers. elapsedMicros excludes time in which the process did not run. */
+  public void onPoll(long elapsedMicros) {
+    listSessions().forEach(session -> session.onPoll(elapsedMicros));
+    inbound.onPoll();
+    calls.expireHeldCalls(context.getTimeMicros());
+    onLeadershipChanged();
+  }
+
+  /** Runs the timers that count in blocks. elapsedMicros excludes time in which the process did not run. */
   public void onTick(long elapsedMicros) {
-    for (EpochSession session : List.copyOf(sessions.values())) {
-      session.onTick(elapsedMicros);
+    boolean isHeartbeat = ++tickCount % 2 == 0;
+    parts.timeBounds().onTick();
+    listSessions().forEach(session -> session.onTick(elapsedMicros));
+    EpochSession live = Objects.requireNonNull(findLiveSession());
+    parts.operatorMonitor().onTick(elapsedMicros, live.rules, live.heartbeats, live.quorum);
+    if (isHeartbeat) {
+      escalations.forwardAll();
+      submitAccusations();
+    }
+    // The next epoch certifies nothing without its newcomer's vote, so until then the base is the
+    // only new state whose snapshot can be proven.
+    Thresholds thresholds = live.rules.getRecord().getThresholds();
+    if (live.rules.isMember() && live.rules.isFrozen() && thresholds.voteThreshold() == thresholds.memberCount()) {
+      snapshotter.snapshotHead();
+    }
+    stalledTickCount = live.isReady() && live.quorum.isOverdue() ? stalledTickCount + 1 : 0;
+    if (stalledTickCount % NodeContext.TICKS_PER_BLOCK == 1) {
+      context.leaders().announceStall(context, id);
     }
     synchronizer.onTick();
     download.onTick();
     backfill.onTick();
-    checkLeader();
-    inbound.onPoll();
     inbound.onTick();
-    queue.onTick();
-    calls.expireHeldCalls(context.getTimeMicros());
     outbound.onTick();
+    parts.queue().onTick();
     pendingCalls.expireWaiters();
     escalations.onTick();
-    anchorer.onTick();
+    certificateSubmitter.onTick();
+  }
+
+  /** Only the current epoch's members can accuse, also a newcomer of a pending one. */
+  private void submitAccusations() {
+    EpochSession current = sessions.get(log.getEpochs().getRecord().currentEpoch());
+    if (current == null || current.rules.hasHandedOver()) {
+      return;
+    }
+    Accusation.Kind fault = parts.operatorMonitor().findFault();
+    if (fault != null) {
+      current.takeover.accuseParticipant(current.rules.getRecord().operator(), fault);
+    }
+    EpochSession newest = sessions.lastEntry().getValue();
+    for (int member : newest.quorum.listAbsentMembers()) {
+      current.takeover.accuseParticipant(member, Accusation.Kind.ABSENCE);
+    }
+  }
+
+  /** Defers the reaction to an event of its own, because a session may call it in the middle of an update. */
+  @Override
+  public void onLeadershipChanged() {
+    if (!isLeadCheckScheduled && !getLead().equals(knownLead)) {
+      isLeadCheckScheduled = true;
+      context.host().scheduleTask(0, this::applyLead);
+    }
+  }
+
+  private Lead getLead() {
+    EpochSession session = findLiveSession();
+    return session == null ? new Lead(0, 0, NO_LEADER) : new Lead(session.rules.getRecord().epoch(), session.rules.getView().view(), session.getLeader());
+  }
+
+  private void applyLead() {
+    isLeadCheckScheduled = false;
+    EpochSession session = findLiveSession();
+    int previousLeader = knownLead.leader();
+    knownLead = getLead();
+    if (session != null && isLeading() && session.hasBegun()) {
+      context.leaders().announceLead(context, new PeerMessage.Announce(id, session.rules.getView(), log.findCertificate()));
+    }
+    calls.onLeaderChanged();
+    if (knownLead.leader() != previousLeader) {
+      inbound.onLeaderChanged();
+      outbound.onLeaderChanged();
+    }
+  }
+
+  /** Yields the lead. Returns whether this node has nothing left to yield, or nobody to yield to. */
+  public boolean prepareStop() {
+    boolean isDone = true;
+    for (EpochSession session : listSessions()) {
+      isDone &= !session.failover.prepareStop();
+      if (!isStopping) {
+        session.broadcastStatus();
+      }
+    }
+    isStopping = true;
+    return isDone;
   }
 
   public boolean resignLedger() {
-    EpochSession session = sessions.get(getRecord().currentEpoch());
-    return session != null && session.resignLedger();
+    EpochSession session = sessions.get(log.getEpochs().getRecord().currentEpoch());
+    if (session == null || session.rules.getRecord().operator() != context.self()) {
+      return false;
+    }
+    session.rules.markResigning();
+    session.advanceRules();
+    return true;
   }
 
   public void closeReplica() {
-    closed = true;
-    head.closeLog();
-    calls.expireHeldCalls(Long.MAX_VALUE);
+    log.closeLog();
     sessions.values().forEach(EpochSession::closeSession);
     sessions.clear();
     download.stopDownload();
     snapshotter.resetSnapshot();
+    calls.expireHeldCalls(Long.MAX_VALUE);
     pendingCalls.failAll("the node left the ledger");
-  }
-
-  boolean isClosed() {
-    return closed;
   }
 
   public boolean hasSession(int epoch) {
     return sessions.containsKey(epoch);
   }
 
-  @Nullable EpochSession findSession(int epoch) {
-    return sessions.get(epoch);
-  }
-
   /** Returns the session that the next update belongs to, or else the oldest one. */
-  @Nullable EpochSession findLiveSession() {
-    if (sessions.size() > 1 && isNextIn(sessions.lastEntry().getValue().getRecord())) {
-      return sessions.lastEntry().getValue();
+  private @Nullable EpochSession findLiveSession() {
+    if (sessions.size() > 1) {
+      for (EpochSession session : sessions.descendingMap().values()) {
+        if (session.hasBegun()) {
+          return session;
+        }
+      }
     }
     return sessions.isEmpty() ? null : sessions.firstEntry().getValue();
-  }
-
-  /** Returns the proposer if this node is the operator that makes the next update. */
-  @Nullable Proposer findProposer() {
-    EpochSession session = findLiveSession();
-    return session == null ? null : session.proposer;
-  }
-
-  LedgerRecord getRecord() {
-    return Objects.requireNonNull(context.chain().findLedger(id));
-  }
-
-  /** Returns the operators and members of the current and the pending epoch. */
-  List<Integer> listParticipants() {
-    return participants;
-  }
-
-  /** Returns the height of the highest verified certificate, in the log or ahead of it. */
-  long getProvenHeight() {
-    return provenHeight;
-  }
-
-  /** Returns the state at the head, which the caller must not modify. */
-  public @Nullable Ledger findLedger() {
-    return head.findLedger();
-  }
-
-  /** Returns an independent copy of the state at the head. */
-  public @Nullable Ledger copyLedger() {
-    Ledger ledger = head.findLedger();
-    Header header = ledger == null ? null : ledger.getHead();
-    if (ledger == null || header == null) {
-      return ledger == null ? null : Ledger.createEmpty(id);
-    }
-    return Ledger.restoreLedger(header, ledger.createSnapshot());
-  }
-
-  public NodeStatus.ReplicaStatus getStatus() {
-    EpochSession session = Objects.requireNonNull(findLiveSession());
-    Ledger ledger = head.findLedger();
-    NodeStatus.Role role = NodeStatus.Role.MEMBER;
-    if (session.proposer != null) {
-      role = NodeStatus.Role.OPERATOR;
-    } else if (session.getRecord().state() == EpochRecord.State.REGISTERED) {
-      role = NodeStatus.Role.NEWCOMER;
-    }
-    int votingCount = (int) session.members.stream().filter(session.roster::isAlive).count();
-    return new NodeStatus.ReplicaStatus(
-        id,
-        session.epoch,
-        role,
-        session.getPhase(),
-        head.getHeight(),
-        head.getCertifiedHeight(),
-        Math.max(0, provenHeight - head.getHeight()),
-        ledger == null ? 0 : ledger.getWalletCount(),
-        ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(),
-        ledger == null ? 0 : ledger.getMaxChannelBacklog(),
-        session.freezer.countAccusers(),
-        head.getStorage().getState().backfillHeight(),
-        getLeader() == NO_LEADER || votingCount < session.thresholds.voteThreshold()
-            ? Health.STALLED
-            : votingCount < session.members.size() ? Health.DEGRADED : Health.SERVING,
-        getLeader(),
-        0,
-        votingCount);
-  }
-
-  void checkLeader() {
-    int leader = getLeader();
-    if (leader != knownLeader) {
-      knownLeader = leader;
-      operatorMicros = 0;
-      calls.onLeaderChanged();
-      inbound.onLeaderChanged();
-      outbound.onLeaderChanged();
-    }
   }
 
   @Override
   public @Nullable EpochRecord findLiveEpoch() {
     EpochSession session = findLiveSession();
-    return session == null ? null : session.getRecord();
+    return session == null ? null : session.rules.getRecord();
   }
 
   @Override
   public int getLeader() {
     EpochSession session = findLiveSession();
-    return session == null
-            || session.isFrozen()
-            || (session.proposer != null
-                ? !session.isReady() || session.hasHandedOver()
-                : !session.roster.isAlive(session.operator))
-        ? NO_LEADER
-        : session.operator;
+    if (session != null && session.hasBegun() && !session.rules.hasHandedOver()) {
+      return session.getLeader();
+    }
+    // This node has no part in the epoch of the next update.
+    int announced = context.leaders().getLeader(id);
+    return announced == context.self() ? NO_LEADER : announced;
   }
 
   @Override
@@ -508,7 +505,7 @@ public final class Replica implements Leadership {
   @Override
   public boolean isFrozen() {
     EpochSession session = findLiveSession();
-    return session != null && session.isFrozen();
+    return session != null && session.rules.isFrozen();
   }
 
   @Override
@@ -519,9 +516,18 @@ public final class Replica implements Leadership {
 
   @Override
   public void scheduleProposal() {
-    Proposer proposer = findProposer();
-    if (proposer != null) {
-      proposer.scheduleProposal();
+    EpochSession session = findLiveSession();
+    if (session != null) {
+      session.scheduleProposal();
     }
+  }
+
+  /** Returns the state at the head, which the caller must not modify. */
+  public @Nullable Ledger findLedger() {
+    return log.findLedger();
+  }
+
+  public NodeStatus.ReplicaStatus getStatus() {
+    return StatusReader.createStatus(context, log, Objects.requireNonNull(findLiveSession()), getLeader());
   }
 }

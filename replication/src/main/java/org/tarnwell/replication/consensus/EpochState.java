@@ -1,0 +1,55 @@
+package org.tarnwell.replication.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.encoding.Since;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.replication.message.ViewCertificate;
+/**
+ * What a node must remember about an epoch across restarts. Only {@link SigningRules} changes it.
+ *
+ * @param hasLostState whether the node may have signed more in this epoch than its disk shows
+ * @param proof its highest verified lock or certificate
+ * @param freeze non-null once it has stopped voting for good
+ * @param maxSignedHeight how far it may have signed updates that it has since dropped; else 0
+ * @param view null in view 0
+ */
+public record EpochState(
+    boolean hasLostState, boolean isResigning, @Nullable QuorumProof proof, @Nullable Freeze freeze,
+    @Nullable SignedReport report, long maxSignedHeight, @Since(2) @Nullable ViewCertificate view) {
+  public static final EpochState INITIAL = new EpochState(false, false, null, null, null, 0, null);
+
+  /** What the member had observed when it froze. */
+  public record Freeze(Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
+
+  EpochState withLostState() {
+    return new EpochState(true, isResigning, proof, freeze, report, maxSignedHeight, view);
+  }
+
+  EpochState withResigning() {
+    return new EpochState(hasLostState, true, proof, freeze, report, maxSignedHeight, view);
+  }
+
+  EpochState withProof(QuorumProof next) {
+    return new EpochState(hasLostState, isResigning, next, freeze, report, maxSignedHeight, view);
+  }
+
+  EpochState withFreeze(Freeze next) {
+    return new EpochState(hasLostState, isResigning, proof, next, report, maxSignedHeight, view);
+  }
+
+  EpochState withReport(SignedReport next) {
+    return new EpochState(hasLostState, isResigning, proof, freeze, next, maxSignedHeight, view);
+  }
+
+  EpochState withMaxSignedHeight(long next) {
+    return new EpochState(hasLostState, isResigning, proof, freeze, report, next, view);
+  }
+
+  EpochState withView(ViewCertificate next) {
+    return new EpochState(hasLostState, isResigning, proof, freeze, report, maxSignedHeight, next);
+  }
+}

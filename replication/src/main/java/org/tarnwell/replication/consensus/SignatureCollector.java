@@ -1,0 +1,119 @@
+package org.tarnwell.replication.consensus;
+
+import java.util.ArrayList;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import java.util.Comparator;
+import org.tarnwell.protocol.update.Header;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
+import java.util.stream.Stream;
+import org.tarnwell.protocol.update.Thresholds;
+import java.util.TreeMap;
+import org.tarnwell.protocol.update.UpdateId;
+/** Assembles members' votes into locks, and their co-signatures or prevotes into certificates. */
+public final class SignatureCollector {
+  private static final class Received {
+    final SignedAttestation signed;
+    boolean isVerified;
+
+    Received(SignedAttestation signed, boolean isVerified) {
+      this.signed = signed;
+      this.isVerified = isVerified;
+    }
+  }
+
+  private final Thresholds thresholds;
+  private final Predicate<SignedAttestation> verifier;
+  private final NavigableMap<Long, Map<Integer, Received>> prevotes = new TreeMap<>();
+  private final NavigableMap<Long, Map<Integer, Received>> votes = new TreeMap<>();
+  private final NavigableMap<Long, Map<Integer, Received>> cosignatures = new TreeMap<>();
+
+  public SignatureCollector(Thresholds thresholds, Predicate<SignedAttestation> verifier) {
+    this.thresholds = thresholds;
+    this.verifier = verifier;
+  }
+
+  /**
+   * Adds an attestation that came from its signer, whose signature is checked only when needed.
+   * Returns that signer's earlier attestation of another update at the same height, if any.
+   */
+  public @Nullable SignedAttestation addAttestation(SignedAttestation signed, boolean isVerified) {
+    NavigableMap<Long, Map<Integer, Received>> table =
+        switch (signed.attestation().kind()) {
+          case PREVOTE -> prevotes;
+          case VOTE -> votes;
+          case COSIGN, PROPOSE -> cosignatures;
+        };
+    Received earlier = table.computeIfAbsent(signed.attestation().update().height(), _ -> new TreeMap<>())
+        .putIfAbsent(signed.signer(), new Received(signed, isVerified));
+    return earlier == null || earlier.signed.attestation().equals(signed.attestation()) ? null : earlier.signed;
+  }
+
+  /** Only the leader is sent every prevote, so only it counts them. */
+  public @Nullable Certificate assembleCertificate(Header header, UpdateId id, boolean countsPrevotes) {
+    List<NodeSignature> signatures = collectSignatures(cosignatures, id, thresholds.majority());
+    if (signatures == null && countsPrevotes) {
+      signatures = collectSignatures(prevotes, id, thresholds.memberCount());
+    }
+    return signatures == null ? null : new Certificate(header, signatures);
+  }
+
+  public QuorumProof.@Nullable Lock assembleLock(Header header, UpdateId id) {
+    List<NodeSignature> signatures = collectSignatures(votes, id, thresholds.voteThreshold());
+    return signatures == null ? null : new QuorumProof.Lock(header, signatures);
+  }
+
+  /** Returns requiredCount valid signatures on id, or null. Invalid ones are dropped. */
+  private @Nullable List<NodeSignature> collectSignatures(
+      Map<Long, Map<Integer, Received>> table, UpdateId id, int requiredCount) {
+    Map<Integer, Received> bySigner = table.get(id.height());
+    if (bySigner == null || bySigner.size() < requiredCount) {
+      return null;
+    }
+    List<Received> matching = new ArrayList<>();
+    for (Received received : bySigner.values()) {
+      if (received.signed.attestation().update().equals(id)) {
+        matching.add(received);
+      }
+    }
+    if (matching.size() < requiredCount) {
+      return null;
+    }
+    matching.sort(Comparator.comparing(received -> !received.isVerified));
+    List<NodeSignature> signatures = new ArrayList<>();
+    for (Received received : matching) {
+      if (received.isVerified || verifier.test(received.signed)) {
+        received.isVerified = true;
+        signatures.add(new NodeSignature(received.signed.signer(), received.signed.signature()));
+        if (signatures.size() == requiredCount) {
+          signatures.sort(Comparator.comparingInt(NodeSignature::signer));
+          return signatures;
+        }
+      } else {
+        bySigner.remove(received.signed.signer());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the members' unverified attestations of update. */
+  public List<SignedAttestation> listAttestations(UpdateId update) {
+    return Stream.of(votes, cosignatures)
+        .flatMap(table -> table.getOrDefault(update.height(), Map.of()).values().stream())
+        .map(received -> received.signed)
+        .filter(signed -> signed.attestation().update().equals(update))
+        .toList();
+  }
+
+  public void discardThrough(long height) {
+    prevotes.headMap(height, true).clear();
+    votes.headMap(height, true).clear();
+    cosignatures.headMap(height, true).clear();
+  }
+}

@@ -1,0 +1,406 @@
+package org.tarnwell.replication.consensus;
+
+import java.util.ArrayList;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import java.util.EnumMap;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.Limits;
+import java.util.List;
+import org.tarnwell.replication.message.LogSuffix;
+import org.tarnwell.replication.log.LogView;
+import org.tarnwell.settlement.Lottery;
+import java.util.Map;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.replication.message.ViewCertificate;
+/**
+ * Decides everything that a node signs about the updates of one epoch (docs/protocol.md). The
+ * caller applies events, and then carries out {@link #takeReady}.
+ *
+ * <p>Safety rests on the log alone: a node signs only updates in it, and drops a signed update only
+ * for a proof of another chain or because it is invalid. Views only decide whose updates enter it.
+ */
+public final class SigningRules {
+  /** Bounds the headers between an update and its certificate, which a proof must carry. */
+  public static final int MAX_UPDATES_PAST_CERTIFICATE = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
+
+  private final int self;
+  private final Signer signer;
+  private final LogView log;
+  private final List<Integer> participants;
+  private final Thresholds thresholds;
+  private final boolean isMember;
+  private final Map<Attestation.Kind, Long> attestedHeights = new EnumMap<>(Attestation.Kind.class);
+  private final List<Update> proposals = new ArrayList<>();
+
+  private EpochRecord record;
+  private EpochState state;
+  private EpochState storedState;
+  private Stage stage;
+  private Handshake handshake = new Handshake(0, false, false);
+  private boolean isReportOnChain;
+  private long certifiedHeight;
+  private long lockRequestedHeight;
+
+  /** Updates fetched since the start explain no signature until this process has signed them. */
+  private long explainedHeight;
+
+  public SigningRules(EpochRecord record, int self, Signer signer, LogView log, EpochState stored) {
+    this.record = record;
+    this.self = self;
+    this.signer = signer;
+    this.log = log;
+    participants = record.listParticipants();
+    thresholds = record.getThresholds();
+    isMember = record.findSeat(self) != null;
+    state = stored;
+    storedState = stored;
+    certifiedHeight = log.getCertifiedHeight();
+    explainedHeight = log.getId().height();
+    if (stored.report() != null) {
+      stage = new Stage.Reported();
+    } else if (stored.freeze() != null) {
+      stage = new Stage.Frozen(stored.freeze(), true);
+    } else {
+      stage = stored.view() == null ? new Stage.InView(null) : new Stage.ChangingView(null);
+    }
+  }
+
+  public EpochRecord getRecord() {
+    return record;
+  }
+
+  public EpochState getState() {
+    return state;
+  }
+
+  public List<Integer> listParticipants() {
+    return participants;
+  }
+
+  public boolean isMember() {
+    return isMember;
+  }
+
+  public ViewCertificate getView() {
+    return state.view() == null ? ViewCertificate.createInitial(record.epoch()) : state.view();
+  }
+
+  /** Returns the participant that the view names, whether or not the view has started. */
+  public int getLeader() {
+    return ViewCertificate.getLeader(participants, state.view() == null ? 0 : state.view().view());
+  }
+
+  public boolean isChangingView() {
+    return stage instanceof Stage.ChangingView;
+  }
+
+  public boolean isFrozen() {
+    return state.freeze() != null || record.state() == EpochRecord.State.FROZEN;
+  }
+
+  /** Returns whether the epoch's handover is committed, so that no more updates are due. */
+  public boolean hasHandedOver() {
+    return state.proof() instanceof Certificate certificate && certificate.header().handoverEpoch() != 0;
+  }
+
+  /** Returns the height of the highest lock or certificate; the epoch's start counts as one. */
+  public long getProofHeight() {
+    return state.proof() != null ? state.proof().header().height() : getStartHeight();
+  }
+
+  /** Returns the height of the highest certificate; the epoch's start counts as one. */
+  public long getCertifiedHeight() {
+    return Math.max(certifiedHeight, getStartHeight());
+  }
+
+  private long getStartHeight() {
+    return record.start() != null ? record.start().height() : log.getCertifiedHeight();
+  }
+
+  /** Returns whether this node may propose, vote or co-sign. */
+  public boolean canAttest() {
+    // No earlier process can have signed in a new epoch. Waiting for answers there would let
+    // members stall it by ignoring one participant, which the others cannot observe.
+    return stage instanceof Stage.Open && !state.hasLostState() && !isFrozen()
+        
+        && (handshake.answerCount() >= thresholds.voteThreshold() || handshake.isNewEpoch());
+  }
+
+  /** Returns whether the next update would be above every one that this node signed and dropped. */
+  public boolean isPastDroppedUpdates() {
+    return log.getId().height() >= state.maxSignedHeight();
+  }
+
+  public boolean canPropose() {
+    return stage instanceof Stage.InView && getLeader() == self && canAttest() && isPastDroppedUpdates();
+  }
+
+  /** Returns whether the update at height takes the locked path. */
+  public boolean needsVote(long height) { return height <= lockRequestedHeight; }
+
+  /** Returns whether the log may take an uncommitted update that a participant proposed. */
+  public boolean mayAppend(UpdateId update, int proposer) {
+    // A node that signs nothing waits for the certificate, which spares it the signature checks.
+    if (!isMember && getLeader() != self) {
+      return false;
+    }
+    return switch (stage) {
+      case Stage.ChangingView(LogSuffix adopted) -> adopted != null && update.hash().equals(adopted.findHash(update.height()));
+      case Stage.InView(LogSuffix inherited) ->
+          inherited != null && update.height() <= inherited.getLastHeight()
+              ? update.hash().equals(inherited.findHash(update.height()))
+              : proposer == getLeader();
+      // Reports that name the same head close the report window sooner.
+      case Stage.Frozen _, Stage.Reported _ -> true;
+      case Stage.Closed _ -> false;
+    };
+  }
+
+  /** Returns the log's uncommitted updates of this epoch. */
+  public LogSuffix createSuffix() {
+    long firstHeight = Math.max(log.getCertifiedHeight(), getStartHeight()) + 1;
+    List<Hash> hashes = new ArrayList<>();
+    for (UpdateId id = log.findId(firstHeight);
+        id != null && id.epoch() == record.epoch() && hashes.size() < LogSuffix.MAX_HASHES;
+        id = log.findId(id.height() + 1)) {
+      hashes.add(id.hash());
+    }
+    return new LogSuffix(log.findCertificate(), firstHeight, hashes);
+  }
+
+  /** isReported is whether the chain holds this node's report, or takes no more reports. */
+  public void applyRecord(EpochRecord next, boolean isReported) {
+    record = next;
+    isReportOnChain = isReported;
+  }
+
+  public void applyHandshake(Handshake next) {
+    handshake = next;
+  }
+
+  /** Applies a verified lock or certificate of this epoch. */
+  public void applyProof(QuorumProof proof) {
+    long height = proof.header().height();
+    boolean isCertificate = proof instanceof Certificate;
+    if (state.proof() == null || height > getProofHeight() || (height == getProofHeight() && isCertificate)) {
+      state = state.withProof(proof);
+    }
+    if (isCertificate) {
+      certifiedHeight = Math.max(certifiedHeight, height);
+    }
+  }
+
+  public void requestLock(long throughHeight) {
+    lockRequestedHeight = Math.max(lockRequestedHeight, throughHeight);
+  }
+
+  /** Returns whether this node's disk accounts for a signature of its own on update. */
+  public boolean isExplained(UpdateId update) {
+    UpdateId own = log.findId(update.height());
+    return update.height() <= state.maxSignedHeight()
+        || (update.height() <= explainedHeight && (own == null || own.equals(update)));
+  }
+
+  /** Stops signing updates, because this node may have signed others at the same positions. */
+  public void markStateLost() {
+    if (!state.hasLostState()) {
+      state = state.withLostState();
+    }
+  }
+
+  public void markResigning() {
+    state = state.withResigning();
+  }
+
+  /**
+   * Returns whether the log may drop its uncommitted updates, given that the committed chain differs
+   * from it at or below conflictHeight. Until a proof covers that height, a report needs them.
+   */
+  public boolean abandonFork(long conflictHeight) {
+    if (state.proof() == null || getProofHeight() < conflictHeight) {
+      return false;
+    }
+    recordTruncation();
+    return true;
+  }
+
+  /** Must precede, in the same event, any removal of this epoch's updates from the log. */
+  public void recordTruncation() {
+    state = state.withMaxSignedHeight(Math.max(state.maxSignedHeight(), explainedHeight));
+  }
+
+  /** Leaves the current leader for a later, verified view. Returns whether it did. */
+  public boolean enterView(ViewCertificate view) {
+    if (!(stage instanceof Stage.Open) || isFrozen() || view.view() <= getView().view()) {
+      return false;
+    }
+    state = state.withView(view);
+    stage = new Stage.ChangingView(null);
+    lockRequestedHeight = Math.min(lockRequestedHeight, log.getId().height());
+    return true;
+  }
+
+  /** Lets the leader of a view that has not started append a member's suffix. */
+  public void adoptSuffix(LogSuffix suffix) {
+    if (isChangingView() && getLeader() == self) {
+      stage = new Stage.ChangingView(suffix);
+    }
+  }
+
+  public void startView(LogSuffix inherited) {
+    if (isChangingView()) {
+      stage = new Stage.InView(inherited);
+    }
+  }
+
+  /** Stops signing updates for good. A later call can only raise the verdict of an unsigned report. */
+  public void freezeEpoch(EpochState.Freeze observed) {
+    EpochState.Freeze freeze = observed;
+    boolean isReportDue = false;
+    if (stage instanceof Stage.Reported || stage instanceof Stage.Closed) { return; } else if (stage instanceof Stage.Frozen frozen) {
+      if (frozen.freeze().verdict().compareTo(observed.verdict()) >= 0) {
+        return;
+      }
+      freeze = new EpochState.Freeze(observed.verdict(), observed.invalidUpdate(), frozen.freeze().notVoting());
+      isReportDue = frozen.isReportDue();
+    }
+    state = state.withFreeze(freeze);
+    stage = new Stage.Frozen(freeze, isReportDue);
+  }
+
+  /** Ends all signing, because the chain has ended or cancelled the epoch. */
+  public void closeEpoch() {
+    stage = new Stage.Closed();
+  }
+
+  public void markReportDue() {
+    if (stage instanceof Stage.Frozen frozen) {
+      stage = new Stage.Frozen(frozen.freeze(), true);
+    }
+  }
+
+  /** Takes back from a peer the report that a rolled-back disk lacks, so that it signs no second. */
+  public void restoreReport(SignedReport report) {
+    freezeEpoch(new EpochState.Freeze(Verdict.BLAMELESS, null, List.of()));
+    state = state.withReport(report);
+    stage = new Stage.Reported();
+  }
+
+  /** Signs the update that the caller appends to the log before it takes the next {@link Ready}. */
+  public Update signProposal(Header header, UpdateId id, UpdateBody body) {
+    
+    if (!canPropose() || id.height() <= Math.max(state.maxSignedHeight(), getAttestedHeight(Attestation.Kind.PROPOSE))) {
+      throw new IllegalStateException("this node may not propose " + id + " in " + stage + " with " + state);
+    }
+    Update update = new Update(header, signAttestation(Attestation.Kind.PROPOSE, id).signature(), body);
+    proposals.add(update);
+    return update;
+  }
+
+  /** Signs whatever has become due, and returns all effects since the last call. */
+  public Ready takeReady() {
+    List<SignedAttestation> attestations = new ArrayList<>();
+    SignedReport report = null;
+    boolean needsChecks = false;
+    if (stage instanceof Stage.Frozen frozen) {
+      needsChecks = log.getCheckedHeight() < log.getId().height();
+      if (frozen.isReportDue() && !needsChecks && canReport()) {
+        report = signReport(frozen.freeze());
+      }
+    } else if (isMember && canAttest() && log.getId().epoch() == record.epoch()) {
+      needsChecks = signDueAttestations(attestations);
+    }
+    Ready ready = new Ready(state.equals(storedState) ? null : state, List.copyOf(proposals), attestations, report, needsChecks);
+    storedState = state;
+    proposals.clear();
+    return ready;
+  }
+
+  /** Prevotes or votes up to the head and co-signs up to the lock. Returns whether checks are due. */
+  private boolean signDueAttestations(List<SignedAttestation> signed) {
+    QuorumProof proof = state.proof();
+    Header own = proof == null ? null : log.findHeader(proof.header().height());
+    boolean holdsProof = proof != null && proof.header().equals(own);
+    // A proof of another fork opens no window.
+    long proofHeight = own != null && !holdsProof ? getCertifiedHeight() : getProofHeight();
+    long lastHeight = Math.min(log.getId().height(),
+        Math.min(proofHeight + Limits.MAX_UNCERTIFIED_UPDATES, getCertifiedHeight() + MAX_UPDATES_PAST_CERTIFICATE));
+    long voteHeight = Math.min(lastHeight, lockRequestedHeight);
+    signThrough(Attestation.Kind.VOTE, Math.min(voteHeight, log.getCheckedHeight()), signed);
+    if (!needsVote(lastHeight)) {
+      signThrough(Attestation.Kind.PREVOTE, lastHeight, signed);
+    }
+    if (holdsProof) {
+      signThrough(Attestation.Kind.COSIGN, getProofHeight(), signed);
+    }
+    return log.getCheckedHeight() < voteHeight;
+  }
+
+  private void signThrough(Attestation.Kind kind, long lastHeight, List<SignedAttestation> signed) {
+    // A committed head still gets a vote, so that a slow member does not count as absent.
+    long firstHeight = kind == Attestation.Kind.COSIGN ? getCertifiedHeight() + 1 : Math.min(getCertifiedHeight() + 1, lastHeight);
+    firstHeight = Math.max(firstHeight, Math.max(getAttestedHeight(kind), state.maxSignedHeight()) + 1);
+    firstHeight = Math.max(firstHeight, lastHeight - Limits.MAX_UNCERTIFIED_UPDATES);
+    if (kind == Attestation.Kind.PREVOTE) {
+      firstHeight = Math.max(firstHeight, getAttestedHeight(Attestation.Kind.VOTE) + 1);
+    }
+    for (long height = firstHeight; height <= lastHeight; height++) {
+      UpdateId id = log.findId(height);
+      if (id != null && id.epoch() == record.epoch()) {
+        signed.add(signAttestation(kind, id));
+      }
+    }
+  }
+
+  private long getAttestedHeight(Attestation.Kind kind) {
+    return attestedHeights.getOrDefault(kind, 0L);
+  }
+
+  private SignedAttestation signAttestation(Attestation.Kind kind, UpdateId update) {
+    attestedHeights.put(kind, update.height());
+    explainedHeight = Math.max(explainedHeight, update.height());
+    Attestation attestation = new Attestation(kind, update);
+    return new SignedAttestation(attestation, self, signer.signRecord(attestation));
+  }
+
+  private boolean canReport() {
+    return isMember
+        && !isReportOnChain
+        && handshake.answerCount() >= thresholds.majority()
+        && (!state.hasLostState() || handshake.hasRecovered());
+  }
+
+  private SignedReport signReport(EpochState.Freeze freeze) {
+    Header last = state.proof() == null ? null : state.proof().header();
+    UpdateId parent = last != null ? last.computeId() : record.start();
+    List<Hash> hashes = new ArrayList<>();
+    while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
+      Header header = log.findHeader(getProofHeight() + hashes.size() + 1);
+      if (header == null || header.epoch() != record.epoch() || (parent != null && !header.parent().equals(parent.hash()))) {
+        break;
+      }
+      last = header;
+      parent = header.computeId();
+      hashes.add(parent.hash());
+    }
+    Report report = new Report(record.ledger(), record.epoch(), self, state.proof(), hashes,
+        last != null && last.handoverEpoch() != 0 ? last : null,
+        freeze.verdict(), freeze.invalidUpdate(), freeze.notVoting(), state.hasLostState(),
+        Lottery.deriveSecret(signer, record.ledger(), record.epoch()));
+    SignedReport signed = new SignedReport(report, signer.signRecord(report));
+    restoreReport(signed);
+    return signed;
+  }
+}

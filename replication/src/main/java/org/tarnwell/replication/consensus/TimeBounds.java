@@ -1,0 +1,41 @@
+package org.tarnwell.replication.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.Limits;
+/**
+ * A member's bounds on the chain height and the time that a leader stamps on an update. Updates that
+ * were in flight when an outage began are rightly old, so staleness is measured from the last moment
+ * at which the member saw the ledger commit, and not from now.
+ */
+public final class TimeBounds {
+  static final int MAX_STALE_BLOCKS = 2;
+
+  /** After the first commit that follows an outage, the older updates may be fetched for this long. */
+  static final int DELAY_TICKS = 5;
+
+  private record Moment(long chainHeight, long epochMillis) {}
+
+  private final Deque<Moment> recentCommits = new ArrayDeque<>();
+  private Moment lastCommit = new Moment(0, 0);
+  private Moment floor = lastCommit;
+
+  public void onCommitted(long chainHeight, long epochMillis) {
+    lastCommit = new Moment(chainHeight, epochMillis);
+  }
+
+  public void onTick() {
+    recentCommits.addLast(lastCommit);
+    if (recentCommits.size() > DELAY_TICKS) {
+      floor = recentCommits.removeFirst();
+    }
+  }
+
+  /** parentMillis is the time of the log's head, which an update cannot precede. */
+  public boolean isTimely(Header header, long parentMillis, long nowMillis) {
+    return header.chainHeight() >= floor.chainHeight() - MAX_STALE_BLOCKS
+        && header.timeMillis() >= Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS
+        && header.timeMillis() <= Math.max(parentMillis, nowMillis + Limits.MAX_CLOCK_SKEW_MILLIS);
+  }
+}

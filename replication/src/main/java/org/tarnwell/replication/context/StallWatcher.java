@@ -1,0 +1,63 @@
+package org.tarnwell.replication.context;
+
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.chain.ChainView;
+import java.util.HashMap;
+import org.tarnwell.protocol.update.Header;
+import java.util.Map;
+import org.tarnwell.replication.message.PeerMessage;
+import java.util.TreeMap;
+/**
+ * Finds out whether other ledgers commit updates. A hint only starts a watch, which any one
+ * participant ends with a newer certificate, so no minority can make a serving ledger look stalled.
+ */
+public final class StallWatcher {
+  /** An idle ledger commits an update every 3 ticks. */
+  private static final int STALLED_TICKS = 6;
+
+  private final ChainView chain;
+  private final Map<Integer, Integer> watchedTickCounts = new TreeMap<>();
+  private final Map<Integer, Long> certifiedHeights = new HashMap<>();
+
+  StallWatcher(ChainView chain) {
+    this.chain = chain;
+  }
+
+  boolean isStalled(int ledger) {
+    return watchedTickCounts.getOrDefault(ledger, 0) >= STALLED_TICKS;
+  }
+
+  void watchLedger(int ledger) {
+    watchedTickCounts.putIfAbsent(ledger, 0);
+  }
+
+  public void onNotice(int peer, int ledger) {
+    if (chain.listOpenEpochs(ledger).stream().anyMatch(epoch -> epoch.listParticipants().contains(peer))) {
+      watchLedger(ledger);
+    }
+  }
+
+  public void onCertificate(NodeContext context, Certificate certificate) {
+    Header header = certificate.header();
+    Integer tickCount = watchedTickCounts.get(header.ledger());
+    if (tickCount != null
+        && header.height() > certifiedHeights.getOrDefault(header.ledger(), 0L)
+        && context.verifyProof(certificate)) {
+      certifiedHeights.put(header.ledger(), header.height());
+      // The answers to the first request only give the height that later ones must pass.
+      if (tickCount > 1) {
+        watchedTickCounts.remove(header.ledger());
+      }
+    }
+  }
+
+  void onTick(NodeContext context) {
+    watchedTickCounts.replaceAll((_, tickCount) -> Math.min(tickCount + 1, STALLED_TICKS));
+    for (int ledger : watchedTickCounts.keySet()) {
+      chain.listOpenEpochs(ledger).stream()
+          .flatMap(epoch -> epoch.listParticipants().stream())
+          .distinct()
+          .forEach(peer -> context.sendMessage(peer, new PeerMessage.FetchCertificate(ledger)));
+    }
+  }
+}

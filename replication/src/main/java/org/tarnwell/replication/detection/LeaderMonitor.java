@@ -1,0 +1,101 @@
+package org.tarnwell.replication.detection;
+
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.consensus.SigningRules;
+/** A participant's timers for the leader of its view. They follow the failover timeout, not the blocks. */
+public final class LeaderMonitor {
+  /** After its own start a node waits this many timeouts for a leader that it has not heard yet. */
+  private static final int START_GRACE_TIMEOUTS = 20;
+
+  private static final int MAX_DOUBLINGS = 3;
+
+  /** One doubling is undone after this many timeouts without a suspicion. */
+  private static final int DECAY_TIMEOUTS = 8;
+
+  /** An idle ledger gets an update every 3 ticks. */
+  private static final int IDLE_SLACK_TICKS = 3;
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final SigningRules rules;
+  private final HeartbeatTracker heartbeats;
+  private long unheardMicros;
+  private long idleMicros;
+  private long calmMicros;
+  private int doublingCount;
+
+  public LeaderMonitor(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
+    this.context = context;
+    this.log = log;
+    this.rules = rules;
+    this.heartbeats = heartbeats;
+    // The leader of a new epoch may get its block later than this node.
+    unheardMicros = -context.getTickMicros();
+  }
+
+  public void onLeaderHeard() {
+    unheardMicros = 0;
+    heartbeats.setUnreachable(rules.getLeader(), false);
+  }
+
+  /** Handles a new update or certificate. */
+  public void onProgress() {
+    idleMicros = 0;
+  }
+
+  public void onViewEntered() {
+    if (unheardMicros >= getTimeoutMicros()) {
+      doublingCount = Math.min(doublingCount + 1, MAX_DOUBLINGS);
+      calmMicros = 0;
+    }
+    unheardMicros = 0;
+    idleMicros = 0;
+  }
+
+  private long getTimeoutMicros() {
+    return context.settings().failoverTimeoutMicros() << doublingCount;
+  }
+
+  /** areUpdatesDue is whether the epoch has begun and this node follows its updates. */
+  public void onPoll(long elapsedMicros, boolean areUpdatesDue) {
+    calmMicros += elapsedMicros;
+    if (calmMicros >= DECAY_TIMEOUTS * getTimeoutMicros()) {
+      doublingCount = Math.max(0, doublingCount - 1);
+      calmMicros = 0;
+    }
+    boolean wasOverdue = unheardMicros >= getTimeoutMicros();
+    unheardMicros = rules.getLeader() == context.self() || isInStartGrace() ? 0 : unheardMicros + elapsedMicros;
+    if (!wasOverdue && unheardMicros >= getTimeoutMicros()) {
+      heartbeats.setUnreachable(rules.getLeader(), true);
+    }
+    // A leader is never suspected for the votes that its updates lack.
+    boolean isIdle = areUpdatesDue && rules.isMember() && log.getHeight() == rules.getCertifiedHeight();
+    idleMicros = isIdle && !isInStartGrace() ? idleMicros + elapsedMicros : 0;
+  }
+
+  private boolean isInStartGrace() {
+    PeerMessage.Status status = heartbeats.findStatus(rules.getLeader());
+    return (status == null || (!status.ready() && !status.hasLostState()))
+        && rules.getView().view() == 0
+        && rules.getRecord().registeredAt() <= context.startChainHeight()
+        && context.getTimeMicros() - context.startedAtMicros() < START_GRACE_TIMEOUTS * context.settings().failoverTimeoutMicros();
+  }
+
+  /** Returns why this node suspects the leader, or null. */
+  public @Nullable String findSuspicion() {
+    if (rules.getLeader() == context.self()) {
+      return null;
+    }
+    if (unheardMicros >= getTimeoutMicros()) {
+      return "timeout";
+    }
+    if (heartbeats.isUnreachable(rules.getLeader()) && !isInStartGrace()) {
+      return "disconnected";
+    }
+    long idleSlackMicros = IDLE_SLACK_TICKS * context.getTickMicros();
+    return idleMicros >= idleSlackMicros + Math.max(idleSlackMicros, getTimeoutMicros()) ? "no_updates" : null;
+  }
+}

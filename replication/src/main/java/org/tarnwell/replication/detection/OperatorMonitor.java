@@ -1,0 +1,104 @@
+package org.tarnwell.replication.detection;
+
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.consensus.SigningRules;
+/**
+ * A member's timers for the operator's silence and for a leader's censorship. They outlast views and
+ * epochs, which a dishonest participant can change again and again.
+ */
+public final class OperatorMonitor {
+  /** A leader hands over within this many blocks of a registration, whether or not the newcomers are ready. */
+  public static final int HANDOVER_BLOCKS = 10;
+
+  private static final int HANDOVER_SLACK_BLOCKS = 3;
+
+  /** The time that a new leader gets for work that was overdue under its predecessor. */
+  private static final int NEW_LEADER_TICKS = 3;
+
+  /** The next leader ends the censorship, so the accusation must outlast the observation. */
+  private static final int CENSORSHIP_MEMORY_BLOCKS = 2;
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final Escalations escalations;
+  private int operator = -1;
+  private int leader = -1;
+  private long unheardMicros;
+  private long notLeadingMicros;
+  private long leaderMicros;
+  private long censoredThroughHeight = -1;
+  private boolean isWorkOverdue;
+
+  public OperatorMonitor(NodeContext context, LedgerHead log, Escalations escalations) {
+    this.context = context;
+    this.log = log;
+    this.escalations = escalations;
+  }
+
+  /** Handles an update that proposer has just proposed as the leader. */
+  public void onProposed(int proposer) {
+    if (proposer == operator) {
+      unheardMicros = 0;
+      notLeadingMicros = 0;
+    }
+  }
+
+  /** Advances the timers with the state of the epoch that makes the next update. */
+  public void onTick(long elapsedMicros, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum) {
+    if (operator != rules.getRecord().operator()) {
+      operator = rules.getRecord().operator();
+      censoredThroughHeight = -1;
+      onProposed(operator);
+    }
+    if (leader != rules.getLeader()) {
+      leader = rules.getLeader();
+      leaderMicros = 0;
+    }
+    boolean isConnected = heartbeats.isConnected() && !rules.isFrozen();
+    long watchedMicros = isConnected && quorum.isCommitting() && log.getHeight() >= rules.getCertifiedHeight() ? elapsedMicros : 0;
+    unheardMicros += isConnected && !heartbeats.isAlive(operator) ? elapsedMicros : 0;
+    notLeadingMicros += watchedMicros;
+    leaderMicros += watchedMicros;
+    long waitMicros = escalations.advanceTimers(watchedMicros);
+    isWorkOverdue = waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue(rules.getRecord());
+    // An unheard operator may not have been sent the escalation, so it only loses the lead.
+    if (watchedMicros > 0
+        && leader == operator
+        && heartbeats.isAlive(operator)
+        && Math.min(waitMicros, leaderMicros) > escalations.getTimeoutMicros()) {
+      censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
+    }
+  }
+
+  private boolean isHandoverOverdue(EpochRecord current) {
+    return context.chain().listOpenEpochs(log.getLedgerId()).stream()
+        .anyMatch(epoch -> epoch.epoch() > current.epoch()
+            && current.state() == EpochRecord.State.ACTIVE
+            && context.chain().getHeight() > epoch.registeredAt() + HANDOVER_BLOCKS + HANDOVER_SLACK_BLOCKS);
+  }
+
+  /** Returns whether an escalation or a handover is overdue, under whichever leaders. */
+  public boolean isWorkOverdue() {
+    return isWorkOverdue;
+  }
+
+  /** Returns whether participant has led for long enough to have done the overdue work. */
+  public boolean isNeglectedBy(int participant) {
+    return isWorkOverdue && participant == leader && leaderMicros > NEW_LEADER_TICKS * context.getTickMicros();
+  }
+
+  /** Returns what this member holds against the operator now. */
+  public Accusation.@Nullable Kind findFault() {
+    long silenceMicros = context.chain().getParameters().silenceBlocks() * context.getBlockMicros();
+    if (context.chain().getHeight() <= censoredThroughHeight) {
+      return Accusation.Kind.CENSORSHIP;
+    }
+    // An operator that has returned gets as long again to catch up and take the lead.
+    return unheardMicros >= silenceMicros || notLeadingMicros >= 2 * silenceMicros ? Accusation.Kind.SILENCE : null;
+  }
+}

@@ -1,0 +1,178 @@
+package org.tarnwell.replication.failover;
+
+import java.util.Comparator;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.log.LedgerHead;
+import java.util.List;
+import org.tarnwell.replication.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.replication.message.ViewCertificate;
+/** Decides who should lead next: after a suspicion, when the leader yields, and when the operator returns. */
+public final class LeadPolicy {
+  private static final int OVERLOADED_PERCENT = 90;
+  private static final int SPARE_CAPACITY_PERCENT = 65;
+
+  /** A leader yields after this many consecutive polls of overload. */
+  private static final int OVERLOADED_POLLS = 4;
+
+  /** A leader that has yielded reports itself as fully loaded for this long, doubled each time. */
+  private static final int YIELD_BLOCKS = 2;
+
+  /** An operator resigns when it has yielded this often in a row to a member that can carry the load. */
+  private static final int RESIGNING_YIELDS = 4;
+
+  /** A process that has just started runs interpreted code, and would lead slowly. */
+  private static final int WARM_UP_TIMEOUTS = 6;
+
+  private static final int MAX_GRANT_DOUBLINGS = 10;
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final SigningRules rules;
+  private final HeartbeatTracker heartbeats;
+  private int overloadedPollCount;
+  private int yieldCount;
+  private long yieldedAtMicros;
+  private int operatorLossCount;
+  private boolean wasOperatorLeading;
+
+  /** When the operator last gained or lost the lead. */
+  private long operatorChangedAtMicros;
+
+  public LeadPolicy(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
+    this.context = context;
+    this.log = log;
+    this.rules = rules;
+    this.heartbeats = heartbeats;
+    wasOperatorLeading = rules.getLeader() == getOperator();
+    operatorChangedAtMicros = context.getTimeMicros();
+  }
+
+  private int getOperator() {
+    return rules.getRecord().operator();
+  }
+
+  private long getSilenceMicros() {
+    return context.chain().getParameters().silenceBlocks() * context.getBlockMicros();
+  }
+
+  public void onViewEntered() {
+    boolean isOperatorLeading = rules.getLeader() == getOperator();
+    long now = context.getTimeMicros();
+    if (wasOperatorLeading && !isOperatorLeading) {
+      boolean hasLedForLong = now - operatorChangedAtMicros > getSilenceMicros() / 4;
+      operatorLossCount = hasLedForLong ? 0 : Math.min(operatorLossCount + 1, MAX_GRANT_DOUBLINGS);
+    }
+    if (wasOperatorLeading != isOperatorLeading) {
+      operatorChangedAtMicros = now;
+    }
+    wasOperatorLeading = isOperatorLeading;
+    overloadedPollCount = 0;
+  }
+
+  /** Returns whether the chain bars participant from leading: it is convicted or deposed. */
+  public boolean isBarred(int participant) {
+    Vacancy vacancy = log.getEpochs().getRecord().vacancy();
+    EpochRecord current = Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()));
+    return context.isConvicted(participant)
+        || (vacancy != null && vacancy.cause() != Vacancy.Cause.RESIGNATION && participant == current.operator());
+  }
+
+  private boolean isCandidate(int participant) {
+    PeerMessage.Status status = heartbeats.findLiveStatus(participant);
+    return participant != rules.getLeader() && !isBarred(participant) && status != null && status.canLead();
+  }
+
+  /** Returns the first view after the current one that participant leads. */
+  public int getNextViewOf(int participant) {
+    int view = rules.getView().view() + 1;
+    List<Integer> participants = rules.listParticipants();
+    return view + Math.floorMod(participants.indexOf(participant) - view, participants.size());
+  }
+
+  /** Returns the first view whose leader seems able to lead, on which members agree without talking. */
+  public int chooseNextView(boolean canSelfLead) {
+    return rules.listParticipants().stream()
+        .filter(participant -> participant == context.self() ? canSelfLead && participant != rules.getLeader() : isCandidate(participant))
+        .mapToInt(this::getNextViewOf)
+        .min()
+        .orElse(rules.getView().view() + 1);
+  }
+
+  /** Returns the peer to yield to, with the whole history and the least load, or null. */
+  public @Nullable Integer findSuccessor(int maxLoadPercent) {
+    return rules.listParticipants().stream()
+        .filter(participant -> isCandidate(participant) && getStatus(participant).loadPercent() <= maxLoadPercent)
+        .min(Comparator.<Integer, Boolean>comparing(participant -> !getStatus(participant).hasHistory())
+            .thenComparing(participant -> getStatus(participant).loadPercent()))
+        .orElse(null);
+  }
+
+  private PeerMessage.Status getStatus(int participant) {
+    return Objects.requireNonNull(heartbeats.findStatus(participant));
+  }
+
+  /** Returns a peer with spare capacity if this leader has been overloaded for a while. Called once per poll. */
+  public @Nullable Integer pollOverload() {
+    overloadedPollCount = context.host().getLoadPercent() >= OVERLOADED_PERCENT ? overloadedPollCount + 1 : 0;
+    Integer successor = overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(SPARE_CAPACITY_PERCENT);
+    if (successor != null) {
+      long now = context.getTimeMicros();
+      yieldCount = now - yieldedAtMicros > getSilenceMicros() ? 1 : Math.min(yieldCount + 1, RESIGNING_YIELDS);
+      yieldedAtMicros = now;
+      overloadedPollCount = 0;
+    }
+    return successor;
+  }
+
+  /** Returns the load to report. A node that could not carry this ledger must not get it straight back. */
+  public int getLoadPercent() {
+    boolean hasJustYielded = yieldCount > 0
+        && context.getTimeMicros() - yieldedAtMicros < (YIELD_BLOCKS * context.getBlockMicros() << (yieldCount - 1));
+    return hasJustYielded ? 100 : context.host().getLoadPercent();
+  }
+
+  /** Returns whether this node is an operator that cannot carry a load which its leader can. */
+  public boolean isTooSmall() {
+    PeerMessage.Status leader = heartbeats.findLiveStatus(rules.getLeader());
+    long sinceYieldMicros = context.getTimeMicros() - yieldedAtMicros;
+    return context.self() == getOperator()
+        && yieldCount == RESIGNING_YIELDS
+        && sinceYieldMicros > context.getBlockMicros()
+        && getLoadPercent() == 100
+        && leader != null
+        && leader.loadPercent() < OVERLOADED_PERCENT;
+  }
+
+  /** Returns whether this node is the operator and should ask for the lead. */
+  public boolean shouldRequestLead() {
+    long now = context.getTimeMicros();
+    return context.self() == getOperator()
+        && !wasOperatorLeading
+        && !isBarred(context.self())
+        && log.getEpochs().getRecord().vacancy() == null
+        && log.getHeight() >= log.getProvenHeight()
+        // However loaded it is, it must lead before the members take it for silent.
+        && (now - operatorChangedAtMicros > getSilenceMicros() / 2
+            || (getLoadPercent() <= SPARE_CAPACITY_PERCENT
+                && now - context.startedAtMicros() >= WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros()));
+  }
+
+  /** Returns whether a member should support peer's request for view. */
+  public boolean shouldGrant(int peer, int view) {
+    int currentView = rules.getView().view();
+    if (view <= currentView || view - currentView >= rules.listParticipants().size()) {
+      return false;
+    }
+    int successor = ViewCertificate.getLeader(rules.listParticipants(), view);
+    long backoffMicros = Math.min(2 * context.settings().failoverTimeoutMicros() << operatorLossCount, getSilenceMicros() / 4);
+    return !isBarred(successor)
+        && (peer == rules.getLeader()
+            || (peer == getOperator() && successor == peer && context.getTimeMicros() - operatorChangedAtMicros >= backoffMicros));
+  }
+}

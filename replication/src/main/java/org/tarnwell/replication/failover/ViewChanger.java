@@ -1,0 +1,239 @@
+package org.tarnwell.replication.failover;
+
+import org.tarnwell.replication.consensus.BaseChoice;
+import java.util.function.Consumer;
+import java.util.HashSet;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.LogSuffix;
+import java.util.Map;
+import org.tarnwell.replication.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.protocol.update.QuorumProof;
+import java.util.Set;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.message.Suspicion;
+import org.tarnwell.replication.sync.Synchronizer;
+import org.tarnwell.protocol.update.Thresholds;
+import java.util.TreeMap;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.ViewCertificate;
+/**
+ * Moves an epoch to the view that a majority asks for, and starts it (docs/protocol.md). None of its
+ * messages bears on safety: a false one can only stall the epoch, which a freeze resolves.
+ */
+public final class ViewChanger {
+  /** Receives the steps of a view change. */
+  public interface Listener {
+    void onViewEntered();
+
+    void onViewStarted();
+  }
+
+  private static final int SUSPICION_LIFETIME_TIMEOUTS = 2;
+
+  /** A new leader waits this fraction of the timeout for a live member's suffix. */
+  private static final int STRAGGLER_WAIT_DIVISOR = 8;
+
+  /** It waits this fraction for the vote threshold, which a minority could withhold, or for updates. */
+  private static final int THRESHOLD_WAIT_DIVISOR = 2;
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final SigningRules rules;
+  private final HeartbeatTracker heartbeats;
+  private final Synchronizer synchronizer;
+  private final Consumer<QuorumProof> proofSink;
+  private final Listener listener;
+  private final int epoch;
+  private final SuspicionTally suspicions;
+  private final Map<Integer, LogSuffix> suffixes = new TreeMap<>();
+
+  /** The members whose suffixes could not be fetched in this view. */
+  private final Set<Integer> excludedMembers = new HashSet<>();
+
+  private Suspicion.@Nullable Signed ownSuspicion;
+  private long enteredAtMicros;
+  private int fetchedMember = -1;
+  private long fetchedAtMicros;
+
+  public ViewChanger(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats,
+      Synchronizer synchronizer, Consumer<QuorumProof> proofSink, Listener listener) {
+    this.context = context;
+    this.log = log;
+    this.rules = rules;
+    this.heartbeats = heartbeats;
+    this.synchronizer = synchronizer;
+    this.proofSink = proofSink;
+    this.listener = listener;
+    epoch = rules.getRecord().epoch();
+    suspicions = new SuspicionTally(epoch, rules.getRecord().getThresholds().majority());
+    enteredAtMicros = context.getTimeMicros();
+  }
+
+  /** Asks for targetView, if this node is a member. The request expires unless it is repeated. */
+  public void suspectLeader(int targetView, String reason) {
+    if (!rules.isMember() || rules.isFrozen()) {
+      return;
+    }
+    if (ownSuspicion == null || ownSuspicion.targetView() != targetView) {
+      context.host().logEvent("suspicion", log.getLedgerId(), "epoch=%d view=%d reason=%s".formatted(epoch, rules.getView().view(), reason));
+      ownSuspicion = new Suspicion.Signed(context.self(), targetView, context.signRecord(new Suspicion(log.getLedgerId(), epoch, targetView)));
+    }
+    context.broadcastMessage(rules.listParticipants(), new PeerMessage.Suspect(log.getLedgerId(), epoch, ownSuspicion));
+    addSuspicion(ownSuspicion);
+  }
+
+  public void onSuspicion(int peer, Suspicion.Signed signed) {
+    if (signed.signer() == peer
+        && rules.getRecord().findSeat(peer) != null
+        && signed.targetView() > rules.getView().view()
+        && (suspicions.containsSuspicion(signed)
+            || context.verifySignature(peer, new Suspicion(log.getLedgerId(), epoch, signed.targetView()), signed.signature()))) {
+      addSuspicion(signed);
+    }
+  }
+
+  private void addSuspicion(Suspicion.Signed signed) {
+    long now = context.getTimeMicros();
+    suspicions.addSuspicion(signed, now + SUSPICION_LIFETIME_TIMEOUTS * getTimeoutMicros());
+    ViewCertificate view = suspicions.findView(now);
+    if (view != null) {
+      enterView(view);
+    }
+  }
+
+  private long getTimeoutMicros() {
+    return context.settings().failoverTimeoutMicros();
+  }
+
+  /** Enters the view if it is later and valid. Returns whether it is then the current one. */
+  private boolean offerView(ViewCertificate view) {
+    if (view.view() > rules.getView().view() && view.isValid(rules.getRecord(), context.settings().verifier())) {
+      enterView(view);
+    }
+    return view.view() == rules.getView().view() && !rules.isFrozen();
+  }
+
+  private void enterView(ViewCertificate view) {
+    if (!rules.enterView(view)) {
+      return;
+    }
+    context.host().logEvent("leader_change", log.getLedgerId(), "epoch=%d view=%d leader=%d".formatted(epoch, view.view(), rules.getLeader()));
+    suffixes.clear();
+    excludedMembers.clear();
+    fetchedMember = -1;
+    enteredAtMicros = context.getTimeMicros();
+    rules.listParticipants().forEach(this::sendView);
+    context.host().scheduleTask(getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR, this::tryStartView);
+    listener.onViewEntered();
+  }
+
+  /** Sends peer the justification of the view, and the leader this member's suffix. */
+  public void sendView(int peer) {
+    if (peer != context.self()) {
+      boolean hasSuffix = peer == rules.getLeader() && rules.isMember() && rules.isChangingView();
+      context.sendMessage(peer, new PeerMessage.ViewChange(log.getLedgerId(), rules.getView(), hasSuffix ? rules.createSuffix() : null));
+    }
+  }
+
+  public void onViewChange(int peer, PeerMessage.ViewChange change) {
+    LogSuffix suffix = change.suffix();
+    if (!offerView(change.justification()) || rules.getLeader() != context.self()) {
+      return;
+    }
+    if (!rules.isChangingView()) {
+      context.sendMessage(peer, createNewView());
+    } else if (suffix != null && suffix.isWellFormed() && rules.getRecord().findSeat(peer) != null && !excludedMembers.contains(peer)) {
+      suffixes.put(peer, suffix);
+      offerCertificate(suffix);
+      if (log.getProvenHeight() > log.getHeight() && suffix.firstHeight() > log.getHeight() + 1) {
+        synchronizer.fetchUpdates(peer);
+      }
+      tryStartView();
+    }
+  }
+
+  private void offerCertificate(LogSuffix suffix) {
+    if (suffix.certificate() != null) {
+      proofSink.accept(suffix.certificate());
+    }
+  }
+
+  private PeerMessage createNewView() {
+    return new PeerMessage.NewView(log.getLedgerId(), rules.getView(), rules.createSuffix());
+  }
+
+  /** Starts the view if this node leads it, and holds a base that extends enough members' logs. */
+  public void tryStartView() {
+    if (!rules.isChangingView() || rules.getLeader() != context.self() || !rules.canAttest() || log.isClosed()) {
+      return;
+    }
+    LogSuffix own = rules.createSuffix();
+    UpdateId committed = log.findLedger() == null ? null : log.findId(own.firstHeight() - 1);
+    if (committed == null || committed.height() < rules.getCertifiedHeight()) {
+      return;
+    }
+    if (rules.isMember()) {
+      suffixes.put(context.self(), own);
+    }
+    BaseChoice base = BaseChoice.chooseBase(context.self(), committed, own, suffixes);
+    if (!hasEnoughSupport(base)) {
+      return;
+    }
+    if (base.holder() != context.self()) {
+      fetchBase(base);
+      return;
+    }
+    rules.startView(own);
+    context.broadcastMessage(rules.listParticipants(), createNewView());
+    listener.onViewStarted();
+  }
+
+  private boolean hasEnoughSupport(BaseChoice base) {
+    Thresholds thresholds = rules.getRecord().getThresholds();
+    long waitedMicros = context.getTimeMicros() - enteredAtMicros;
+    boolean haveAllAnswered = rules.getRecord().listMembers().stream()
+        .allMatch(member -> suffixes.containsKey(member) || heartbeats.findLiveStatus(member) == null);
+    return base.supportCount() >= thresholds.voteThreshold()
+        ? haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR
+        : base.supportCount() >= thresholds.majority() && waitedMicros >= getTimeoutMicros() / THRESHOLD_WAIT_DIVISOR;
+  }
+
+  private void fetchBase(BaseChoice base) {
+    if (fetchedMember != base.holder()) {
+      fetchedMember = base.holder();
+      fetchedAtMicros = context.getTimeMicros();
+      rules.adoptSuffix(base.suffix());
+      synchronizer.fetchUpdates(base.holder());
+      synchronizer.getIngest().drainCandidates();
+    } else if (context.getTimeMicros() - fetchedAtMicros >= getTimeoutMicros() / NodeContext.POLLS_PER_TIMEOUT) {
+      suffixes.remove(fetchedMember);
+      excludedMembers.add(fetchedMember);
+      tryStartView();
+    }
+  }
+
+  public void onNewView(int peer, PeerMessage.NewView newView) {
+    LogSuffix suffix = newView.suffix();
+    if (!offerView(newView.justification()) || peer != rules.getLeader() || !rules.isChangingView() || !suffix.isWellFormed()) {
+      return;
+    }
+    rules.startView(suffix);
+    offerCertificate(suffix);
+    synchronizer.getIngest().drainCandidates();
+    if (rules.isMember() && log.getHeight() < suffix.getLastHeight()) {
+      synchronizer.fetchUpdates(peer);
+    }
+    listener.onViewStarted();
+  }
+
+  /** Repeats what a view that has not started waits for. */
+  public void onPoll() {
+    if (rules.isChangingView() && !rules.isFrozen()) {
+      sendView(rules.getLeader());
+      tryStartView();
+    }
+  }
+}

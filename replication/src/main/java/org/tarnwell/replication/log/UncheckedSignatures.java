@@ -1,0 +1,102 @@
+package org.tarnwell.replication.log;
+
+import java.util.ArrayList;
+import org.tarnwell.protocol.update.Entry;
+import java.util.List;
+import java.util.NavigableMap;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Thresholds;
+import java.util.TreeMap;
+import org.tarnwell.protocol.update.Update;
+/**
+ * The checks of requests' signatures that a member left to the others. On the unanimous path every
+ * member prevotes, so it suffices that each signature is checked by some majority, which has an
+ * honest member. A vote or a report vouches for an update alone, and needs all of its checks first.
+ */
+public final class UncheckedSignatures {
+  /** Receives the result of an update's remaining checks. */
+  @FunctionalInterface
+  public interface Listener {
+    void onChecked(Update update, boolean isValid);
+  }
+
+  private static final class Deferred {
+    final Update update;
+    final List<SignatureCheck> checks;
+    boolean isStarted;
+
+    Deferred(Update update, List<SignatureCheck> checks) {
+      this.update = update;
+      this.checks = checks;
+    }
+  }
+
+  private final NodeHost host;
+  private final NavigableMap<Long, Deferred> byHeight = new TreeMap<>();
+
+  UncheckedSignatures(NodeHost host) {
+    this.host = host;
+  }
+
+  public static List<SignatureCheck> listRequestChecks(Update update) {
+    List<SignatureCheck> checks = new ArrayList<>();
+    for (Entry entry : update.body().entries()) {
+      if (entry instanceof Entry.Submission submission) {
+        checks.add(submission.request().createCheck());
+      }
+    }
+    return checks;
+  }
+
+  /** Removes from checks, and returns, those outside the share of the member at seatIndex. */
+  public static List<SignatureCheck> takeDeferrable(List<SignatureCheck> checks, long height, int seatIndex, Thresholds thresholds) {
+    List<SignatureCheck> all = List.copyOf(checks);
+    List<SignatureCheck> deferred = new ArrayList<>();
+    checks.clear();
+    for (int index = 0; index < all.size(); index++) {
+      boolean isOwn = (height + seatIndex + index) % thresholds.memberCount() < thresholds.majority();
+      (isOwn ? checks : deferred).add(all.get(index));
+    }
+    return deferred;
+  }
+
+  public void addChecks(Update update, List<SignatureCheck> checks) {
+    if (!checks.isEmpty()) {
+      byHeight.put(update.header().height(), new Deferred(update, checks));
+    }
+  }
+
+  /** Forgets the checks of updates that are committed, or that the chain has made part of a base. */
+  public void discardThrough(long height) {
+    byHeight.headMap(height, true).clear();
+  }
+
+  void discardAbove(long height) {
+    byHeight.tailMap(height, false).clear();
+  }
+
+  long getCheckedHeight(long headHeight) {
+    return byHeight.isEmpty() ? headHeight : byHeight.firstKey() - 1;
+  }
+
+  /** Starts all outstanding checks. An update that fails stays unchecked until it is removed. */
+  public void startChecks(Listener listener) {
+    for (Deferred deferred : byHeight.values()) {
+      if (!deferred.isStarted) {
+        deferred.isStarted = true;
+        host.verifySignatures(deferred.checks, passed -> onChecked(deferred, passed.cardinality() == deferred.checks.size(), listener));
+      }
+    }
+  }
+
+  private void onChecked(Deferred deferred, boolean isValid, Listener listener) {
+    long height = deferred.update.header().height();
+    if (byHeight.get(height) == deferred) {
+      if (isValid) {
+        byHeight.remove(height);
+      }
+      listener.onChecked(deferred.update, isValid);
+    }
+  }
+}

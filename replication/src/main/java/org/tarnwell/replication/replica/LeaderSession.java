@@ -1,0 +1,281 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import java.util.Deque;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.ledger.Execution;
+import java.util.HashMap;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.replication.log.LedgerHead;
+import java.util.List;
+import java.util.Map;
+import org.tarnwell.replication.context.NodeContext;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.ledger.UpdateBuilder;
+/** The leader's role in one view: turns waiting work into signed updates. */
+final class LeaderSession {
+  private static final int MAX_UPDATES_IN_FLIGHT = 12;
+
+  /** More would only queue at a disk or member, ahead of the next escalated request. */
+  private static final int MAX_FULL_UPDATES_IN_FLIGHT = 2;
+
+  /** Members verify only every so many certificates; that keeps their voting window open. */
+  private static final int CERTIFICATE_STRIDE = 12;
+
+  /** Keeping an update of this size in memory costs a member more than checking a certificate. */
+  private static final int LARGE_UPDATE_ENTRIES = 128;
+
+  /** An idle ledger commits an empty update after this many ticks. */
+  private static final int IDLE_TICKS = 3;
+
+  private static final int MAX_ACKNOWLEDGEMENTS_PER_TICK = 64;
+
+  private final ReplicaParts parts;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final SigningRules rules;
+  private final HeartbeatTracker heartbeats;
+  private final BooleanSupplier isYielding;
+  private final Runnable onRulesChanged;
+  private final List<Integer> members;
+  private final int epoch;
+  private final int view;
+  private final Pacer pacer;
+  private final Deque<Long> fullUpdateHeights = new ArrayDeque<>();
+
+  /** The members' tags for each proposal that waits for its sync. */
+  private final Map<Long, Map<Integer, Bytes>> unsentTags = new HashMap<>();
+
+  private long chainHeight;
+  private long scheduledAtMicros = Long.MAX_VALUE;
+  private long passedOnHeight;
+  private long lockRequestedHeight;
+  private long minCosignedHeight = 1;
+  private boolean isLocking = true;
+  private boolean isEmptyUpdateDue = true;
+  private boolean areAcknowledgementsDue;
+  private boolean hasProposedSincePoll;
+  private int idleTickCount;
+
+  LeaderSession(ReplicaParts parts, SigningRules rules, HeartbeatTracker heartbeats, BooleanSupplier isYielding, Runnable onRulesChanged) {
+    this.parts = parts;
+    this.context = parts.context();
+    this.log = parts.log();
+    this.rules = rules;
+    this.heartbeats = heartbeats;
+    this.isYielding = isYielding;
+    this.onRulesChanged = onRulesChanged;
+    members = rules.getRecord().listMembers();
+    epoch = rules.getRecord().epoch();
+    view = rules.getView().view();
+    pacer = new Pacer(context);
+    chainHeight = context.chain().getHeight();
+  }
+
+  /** Has the inherited updates committed, which may fill the window or end the epoch. */
+  void commitInheritedUpdates() {
+    if (log.getId().epoch() == epoch && log.getHeight() > rules.getCertifiedHeight()) {
+      requestLock(log.getHeight());
+    }
+  }
+
+  private boolean isCurrent() {
+    return rules.getView().view() == view && rules.canPropose() && !log.isClosed();
+  }
+
+  void onChainAdvanced() {
+    // Members cannot execute an update before they hold its block, so they get a head start.
+    long height = context.chain().getHeight();
+    chainHeight = Math.max(chainHeight, height - 1);
+    context.host().scheduleTask(context.getTickMicros() / 2, () -> {
+      isEmptyUpdateDue |= height > chainHeight;
+      chainHeight = Math.max(chainHeight, height);
+      scheduleProposal();
+    });
+  }
+
+  /** isReady is whether this node holds the state that the epoch needs. */
+  void onPoll(boolean isReady) {
+    if (isReady && isCurrent() && !hasProposedSincePoll && !isYielding.getAsBoolean()) {
+      context.broadcastMessage(rules.listParticipants(), new PeerMessage.Beacon(log.getLedgerId(), epoch, view));
+    }
+    hasProposedSincePoll = false;
+  }
+
+  void onTick() {
+    pacer.onTick();
+    Certificate certificate = log.getId().epoch() == epoch ? takeCertificate(1) : null;
+    if (certificate != null) {
+      broadcastCertificate(certificate);
+    }
+    isEmptyUpdateDue |= ++idleTickCount >= IDLE_TICKS;
+    areAcknowledgementsDue = true;
+    scheduleProposal();
+  }
+
+  private void broadcastCertificate(Certificate certificate) {
+    context.broadcastMessage(log.getEpochs().listParticipants(), new PeerMessage.Certified(log.getLedgerId(), certificate));
+  }
+
+  /** Schedules the next update, at the earliest after the events that are already queued. */
+  void scheduleProposal() {
+    long now = context.getTimeMicros();
+    long delayMicros =
+        pacer.getDelayMicros(
+            parts.queue().getLength() + parts.inbound().getMessageCount(), isLocking);
+    // A growing queue shortens the delay; the timer is replaced only when that halves it.
+    boolean isEarlier =
+        scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
+    if (isEarlier && canPropose() && hasWork()) {
+      long dueMicros = now + delayMicros;
+      scheduledAtMicros = dueMicros;
+      context
+          .host()
+          .scheduleTask(
+              delayMicros,
+              () -> {
+                if (scheduledAtMicros == dueMicros) {
+                  scheduledAtMicros = Long.MAX_VALUE;
+                  proposeUpdate();
+                }
+              });
+    }
+  }
+
+  private boolean canPropose() {
+    return isCurrent()
+        && !isYielding.getAsBoolean()
+        && log.getHeight() >= rules.getCertifiedHeight()
+        && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
+        && (fullUpdateHeights.size() < MAX_FULL_UPDATES_IN_FLIGHT || fullUpdateHeights.getFirst() <= rules.getCertifiedHeight())
+        && log.isNextIn(rules.getRecord());
+  }
+
+  private boolean hasWork() {
+    return isEmptyUpdateDue
+        || !parts.queue().isEmpty()
+        || parts.inbound().hasDeliveries(chainHeight)
+        || parts.handoverPolicy().findDueSuccessor(epoch, chainHeight) != 0;
+  }
+
+  /** Returns whether a majority has blocks that this node lacks, so that it would stamp a stale height. */
+  private boolean isBehindChain() {
+    int aheadCount = 0;
+    for (int member : members) {
+      PeerMessage.Status status = heartbeats.findStatus(member);
+      aheadCount += status != null && status.chainHeight() > chainHeight + 2 ? 1 : 0;
+    }
+    return aheadCount > members.size() / 2;
+  }
+
+  private void proposeUpdate() {
+    Ledger ledger = log.findLedger();
+    if (ledger == null || !canPropose() || !hasWork() || isBehindChain()) {
+      return;
+    }
+    chainHeight = Math.max(chainHeight, ledger.getChainHeight());
+    int handoverEpoch = parts.handoverPolicy().findDueSuccessor(epoch, chainHeight);
+    List<Integer> acknowledgements = areAcknowledgementsDue ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK) : List.of();
+    UpdateBuilder builder = ledger.beginUpdate(epoch, chainHeight, parts.inbound().chooseTimeMillis(), context.macKeys().createSalt(ledger.getHeadId()), context.chain());
+    parts.queue().addEscalatedRequests(builder);
+    parts.inbound().addDeliveries(builder, chainHeight);
+    acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
+    parts.queue().addOtherRequests(builder);
+    Execution execution = builder.finishUpdate(parts.queue().takeNonces(), handoverEpoch);
+    long height = execution.id().height();
+    if (EntryChecks.isMostlyFull(execution.body().entries())) {
+      fullUpdateHeights.addLast(height);
+      if (fullUpdateHeights.size() > MAX_FULL_UPDATES_IN_FLIGHT) {
+        fullUpdateHeights.removeFirst();
+      }
+    }
+    isEmptyUpdateDue = false;
+    areAcknowledgementsDue = false;
+    idleTickCount = 0;
+    isLocking = !pacer.mayTryUnanimity() || (isLocking && !areAllMembersCosigning());
+    if (isLocking) {
+      requestLock(height);
+    }
+    Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
+    unsentTags.put(height, parts.inboundTags().takeMemberTags(update, members));
+    pacer.onProposed(height);
+    parts.writer().appendUpdate(execution, SignedAttestation.createProposal(execution.id(), context.self(), update.signature()));
+    scheduleProposal();
+  }
+
+  /** Sends a proposal of this view, which is now durable. */
+  void sendProposal(Update update) {
+    long height = update.header().height();
+    Map<Integer, Bytes> tags = unsentTags.remove(height);
+    if (tags == null) {
+      return;
+    }
+    hasProposedSincePoll = true;
+    if (height > lockRequestedHeight) {
+      context.host().scheduleTask(pacer.getUnanimityTimeoutMicros(), () -> onUnanimityTimeout(height));
+    }
+    tags.forEach((member, own) -> context.broadcastMessage(List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
+    int stride = update.body().entries().size() < LARGE_UPDATE_ENTRIES ? CERTIFICATE_STRIDE : 1;
+    context.broadcastMessage(log.getEpochs().listParticipants(), new PeerMessage.Propose(log.getLedgerId(), update, takeCertificate(stride)));
+  }
+
+  private void onUnanimityTimeout(long height) {
+    if (height > Math.max(rules.getCertifiedHeight(), lockRequestedHeight) && isCurrent()) {
+      pacer.onUnanimityTimeout();
+      List<Integer> slowMembers = members.stream().filter(member -> heartbeats.getVotedHeight(member) < height).toList();
+      context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + slowMembers);
+      isLocking = true;
+      requestLock(log.getHeight());
+      onRulesChanged.run();
+    }
+  }
+
+  /** A member whose connection closed may have stopped, so the timeout is not waited out. */
+  void onPeerReset(int peer) {
+    if (members.contains(peer)) {
+      minCosignedHeight = log.getHeight() + 1;
+      if (!isLocking) {
+        lockUncommittedUpdates();
+      }
+      isLocking = true;
+    }
+  }
+
+  private void requestLock(long height) {
+    lockRequestedHeight = Math.max(lockRequestedHeight, height);
+    rules.requestLock(height);
+    context.broadcastMessage(members, new PeerMessage.RequestLock(log.getLedgerId(), epoch, height));
+  }
+
+  /** Returns whether the locked path shows that no member is dead or lagging. */
+  private boolean areAllMembersCosigning() {
+    long expectedHeight = Math.max(minCosignedHeight, rules.getCertifiedHeight() - 1);
+    return members.stream().allMatch(member -> heartbeats.getVotedHeight(member) >= expectedHeight);
+  }
+
+  /** Returns the newest certificate if it is at least stride updates past the last one passed on. */
+  private @Nullable Certificate takeCertificate(int stride) {
+    Certificate certificate = log.findCertificate();
+    if (certificate == null || certificate.header().height() < passedOnHeight + stride) {
+      return null;
+    }
+    passedOnHeight = certificate.header().height();
+    return certificate;
+  }
+
+  void onCertified(Certificate certificate) {
+    pacer.onCertified(certificate.header().height());
+    if (certificate.header().handoverEpoch() != 0) {
+      broadcastCertificate(certificate);
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package org.tarnwell.replication.sync;
+
+import org.tarnwell.replication.channel.InboundTags;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Fetches the updates that a replica lacks. */
+public final class Synchronizer {
+
+  private static final int NO_PEER = -1;
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final LogWriter writer;
+  private final SnapshotDownload download;
+  private final UpdateIngest ingest;
+
+  /** Unverified heights that peers claim. Each is dropped when used, and renewed by heartbeats. */
+  private final NavigableMap<Integer, Long> claimedHeights = new TreeMap<>();
+
+  private Map<Integer, Long> claimedAtLastTick = Map.of();
+  private int awaitedPeer = NO_PEER;
+  private long requestedAtMicros;
+  private int continuationPeer = NO_PEER;
+  private int tickCount;
+  private int holderIndex;
+  private int lastTickPeer = NO_PEER;
+
+  /** The peers that owe a response. Updates from any other peer are ignored. */
+  private final Set<Integer> requestedPeers = new HashSet<>();
+
+  public Synchronizer(NodeContext context, LedgerHead log, LogWriter writer, SnapshotDownload download, InboundTags inboundTags, UpdateJudge judge) {
+    this.ingest = new UpdateIngest(context, log, inboundTags, writer, judge, this::onAdvanced);
+    this.context = context;
+    this.log = log;
+    this.writer = writer;
+    this.download = download;
+  }
+
+  public UpdateIngest getIngest() {
+    return ingest;
+  }
+
+  /**
+   * Ingests an update that nobody asked for, unless its epoch's end is decided. A deposed leader
+   * could otherwise keep pushing a fork to a replica that is fetching the base.
+   *
+   * @param proposer the only participant that may have signed it, or -1 for any
+   */
+  public void offerPushedUpdate(int peer, Update update, int proposer, Bytes tags) {
+    EpochRecord epoch = log.getEpochs().findEpoch(update.header().epoch());
+    if (epoch != null && log.getEpochs().findFinalUpdate(epoch) == null && ingest.offerUpdate(update, proposer, false, tags)) {
+      fetchNow(peer, update.header().height());
+    }
+  }
+
+  /** Notes a peer's height. It is fetched if the head is still below it a tick later. */
+  public void recordClaim(int peer, long height) {
+    if (height > log.getHeight() && isHolder(peer)) {
+      claimedHeights.merge(peer, height, Math::max);
+    }
+  }
+
+  private boolean isHolder(int peer) {
+    return log.getEpochs().listParticipants().contains(peer)
+        || log.getEpochs().listHolders().contains(peer);
+  }
+
+  /** Fetches from peer now if it claims more than the head and no fetch is outstanding. */
+  public void fetchNow(int peer, long height) {
+    recordClaim(peer, height);
+    if (height > log.getHeight()
+        && !isAwaiting()
+        && !ingest.isBusy()
+        && isHolder(peer)) {
+      fetchUpdates(peer);
+    }
+  }
+
+  /** Fetches towards a base or epoch start that the chain has decided and the head lacks. */
+  public void fetchIfBehindChain() {
+    if (!isAwaiting() && isBehindChain() && !ingest.isBusy()) {
+      fetchFromNextHolder();
+    }
+  }
+
+  private void fetchFromNextHolder() {
+    List<Integer> holders = log.getEpochs().listHolders();
+    fetchUpdates(holders.get(Math.floorMod(holderIndex++, holders.size())));
+  }
+
+  private boolean isBehindChain() {
+    EpochRecord epoch = Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()));
+    UpdateId end = log.getEpochs().findFinalUpdate(epoch);
+    UpdateId target = end == null ? epoch.start() : end;
+    long height = Math.max(log.getProvenHeight(), target == null ? 0 : target.height());
+    return height > log.getHeight();
+  }
+
+  public void onTick() {
+    ingest.onTick();
+    long headHeight = log.getHeight();
+    claimedHeights.values().removeIf(height -> height <= headHeight);
+    NavigableSet<Integer> ahead = new TreeSet<>();
+    claimedAtLastTick.forEach(
+        (peer, height) -> {
+          if (height > headHeight) {
+            ahead.add(peer);
+          }
+        });
+    claimedAtLastTick = new TreeMap<>(claimedHeights);
+    if (ingest.isBusy()) {
+      return;
+    }
+    // The tick takes the peers in turn and ignores an outstanding fetch, so that a peer that only
+    // claims to be ahead cannot keep the replica from the other sources.
+    if (isBehindChain() && (ahead.isEmpty() || ++tickCount % 3 == 0)) {
+      fetchFromNextHolder();
+    } else if (!ahead.isEmpty()) {
+      lastTickPeer = Objects.requireNonNullElse(ahead.higher(lastTickPeer), ahead.first());
+      fetchUpdates(lastTickPeer);
+    }
+  }
+
+  private boolean isAwaiting() {
+    return awaitedPeer != NO_PEER
+        && context.getTimeMicros() - requestedAtMicros < context.getTickMicros() * 9 / 10;
+  }
+
+  /** Fetches from peer even if another fetch is outstanding. */
+  public void fetchUpdates(int peer) {
+    // Updates that the snapshot covers would only take time from its download.
+    if (log.findLedger() == null || download.isTransferring()) {
+      return;
+    }
+    requestedPeers.add(peer);
+    awaitedPeer = peer;
+    requestedAtMicros = context.getTimeMicros();
+    claimedHeights.remove(peer);
+    context.sendMessage(
+        peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
+  }
+
+  public void onUpdates(int peer, PeerMessage.Updates response) {
+    List<Update> updates = response.updates();
+    if (!requestedPeers.remove(peer) || updates.size() > LedgerHead.WINDOW) {
+      return;
+    }
+    if (response.certificate() != null) {
+      writer.offerProof(response.certificate());
+    }
+    boolean[] saved = new boolean[updates.size()];
+    for (int index = updates.size() - 1; index >= 0; index--) {
+      UpdateId id = updates.get(index).header().computeId();
+      saved[index] =
+          log.getCertificatesAhead().isCertified(id)
+              || (index + 1 < saved.length
+                  && saved[index + 1]
+                  && updates.get(index + 1).header().parent().equals(id.hash()));
+    }
+    long heightBefore = log.getHeight();
+    for (int index = 0; index < updates.size(); index++) {
+      ingest.offerUpdate(updates.get(index), -1, saved[index], Bytes.EMPTY);
+    }
+    if (peer == awaitedPeer && (log.getHeight() != heightBefore || ingest.isBusy())) {
+      awaitedPeer = NO_PEER;
+      continuationPeer = peer;
+      onAdvanced();
+    }
+  }
+
+  /** Continues with the peer whose last response advanced the head, until it has no more. */
+  private void onAdvanced() {
+    if (continuationPeer != NO_PEER && !ingest.isBusy()) {
+      int peer = continuationPeer;
+      continuationPeer = NO_PEER;
+      fetchUpdates(peer);
+    }
+  }
+
+
+}

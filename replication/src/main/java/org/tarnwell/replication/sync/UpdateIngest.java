@@ -1,0 +1,329 @@
+package org.tarnwell.replication.sync;
+
+import java.util.ArrayList;
+import org.tarnwell.protocol.encoding.Bytes;
+import java.util.Collections;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.protocol.crypto.Hash;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.replication.channel.InboundTags;
+import org.tarnwell.ledger.InvalidUpdateException;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.replication.log.LedgerHead;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.tarnwell.replication.context.NodeContext;
+import java.util.Objects;
+import java.util.Set;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.log.UncheckedSignatures;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.update.UpdateId;
+/** Verifies updates from peers, several at a time, and executes them in order. */
+public final class UpdateIngest {
+  /** Candidates beyond this many count towards a byte limit. */
+  private static final int UNMETERED_CANDIDATES = 6;
+
+  private static final long MAX_METERED_BYTES = 32 << 20;
+
+  /** After this many ticks below a certificate, updates are taken without one that covers them. */
+  private static final int STUCK_TICKS = 3;
+
+  private enum Stage {
+    UNCHECKED,
+    VERIFYING,
+    VERIFIED,
+    /** A verified certificate covers it, so its entries need no checks. */
+    COMMITTED,
+    BAD_SIGNATURE,
+    /** Only a delivery has an invalid signature, which other members may accept by its tag. */
+    BAD_DELIVERY
+  }
+
+  /** An update that a participant signed, whose body matches its header. */
+  private static final class Candidate {
+    final Update update;
+    final SignedAttestation proposal;
+    final Bytes tags;
+    Stage stage;
+    long meteredBytes;
+    List<SignatureCheck> deferredChecks = List.of();
+
+    Candidate(Update update, SignedAttestation proposal, Bytes tags, Stage stage) {
+      this.update = update;
+      this.proposal = proposal;
+      this.tags = tags;
+      this.stage = stage;
+    }
+
+    UpdateId getId() {
+      return proposal.attestation().update();
+    }
+  }
+
+  private record Proposer(int epoch, int operator) {}
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final InboundTags inboundTags;
+  private final LogWriter writer;
+  private final UpdateJudge judge;
+  private final Runnable onAdvanced;
+  private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
+
+  /** An invalid update costs a reload of the state, so each proposer gets one per epoch. */
+  private final Set<Proposer> invalidProposers = new HashSet<>();
+
+  private int lastProposer = -1;
+  private long certifiedHeightAtTick;
+  private int stuckTickCount;
+  private boolean isDraining;
+
+  UpdateIngest(NodeContext context, LedgerHead log, InboundTags inboundTags, LogWriter writer, UpdateJudge judge, Runnable onAdvanced) {
+    this.context = context;
+    this.log = log;
+    this.inboundTags = inboundTags;
+    this.writer = writer;
+    this.judge = judge;
+    this.onAdvanced = onAdvanced;
+  }
+
+  /**
+   * Accepts an update from any peer. Returns whether updates before it are missing.
+   *
+   * @param proposer the only participant that may have signed it, or -1 for any
+   * @param tags see {@link PeerMessage.ProposalTags}
+   */
+  boolean offerUpdate(Update update, int proposer, boolean isCommitted, Bytes tags) {
+    Header header = update.header();
+    EpochRecord epoch = log.getEpochs().findEpoch(header.epoch());
+    if (header.ledger() != log.getLedgerId() || epoch == null || header.height() < 1) {
+      return false;
+    }
+    if (header.height() > log.getHeight() + LedgerHead.WINDOW || log.findLedger() == null) {
+      return true;
+    }
+    UpdateId id = header.computeId();
+    boolean isUnlinked = header.height() == log.getHeight() + 1 && !header.parent().equals(log.getId().hash());
+    Candidate rival = byParent.get(header.parent());
+    if (isUnlinked && (isCommitted || isHeadShortOfEnd())) {
+      writer.abandonFork(header.height());
+    }
+    if (rival != null && rival.getId().equals(id)) {
+      rival.stage = isCommitted ? Stage.COMMITTED : rival.stage;
+      drainCandidates();
+      return false;
+    }
+    if (log.getEpochs().isVoid(id) || id.equals(log.findId(id.height()))) {
+      return false;
+    }
+    SignedAttestation proposal = context.findProposal(header, update.signature(), listProposers(epoch, proposer));
+    if (proposal == null || !update.hasMatchingBody()) {
+      return false;
+    }
+    lastProposer = proposal.signer();
+    judge.onProposal(proposal, rival == null ? null : rival.proposal);
+    Candidate candidate = new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
+    if (header.height() <= log.getHeight() || getPermission(candidate) == UpdateJudge.Permission.DROP || (rival != null && precedes(rival, candidate))) {
+      return false;
+    }
+    holdCandidate(candidate);
+    drainCandidates();
+    return header.height() > log.getHeight()
+        && !header.parent().equals(log.getId().hash())
+        && byParent.values().stream().noneMatch(held -> held.getId().hash().equals(header.parent()));
+  }
+
+  private List<Integer> listProposers(EpochRecord epoch, int proposer) {
+    List<Integer> participants = new ArrayList<>(epoch.listParticipants());
+    if (proposer >= 0) {
+      return participants.contains(proposer) ? List.of(proposer) : List.of();
+    }
+    Collections.rotate(participants, -Math.max(0, participants.indexOf(lastProposer)));
+    return participants;
+  }
+
+  /** A head that has reached its epoch's decided end is never dropped, so the base keeps a holder. */
+  private boolean isHeadShortOfEnd() {
+    EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
+    UpdateId end = epoch == null ? null : log.getEpochs().findFinalUpdate(epoch);
+    return end != null && log.getHeight() < end.height();
+  }
+
+  private UpdateJudge.Permission getPermission(Candidate candidate) {
+    if (candidate.stage == Stage.COMMITTED || log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
+      return UpdateJudge.Permission.APPEND;
+    }
+    if (invalidProposers.contains(new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
+      return UpdateJudge.Permission.DROP;
+    }
+    // The updates up to the next certificate may not fit in one response, and be an earlier leader's.
+    return stuckTickCount >= STUCK_TICKS && candidate.getId().height() <= log.getProvenHeight()
+        ? UpdateJudge.Permission.APPEND
+        : judge.getPermission(candidate.update.header(), candidate.proposal);
+  }
+
+  private EpochRecord getEpoch(Candidate candidate) {
+    return Objects.requireNonNull(log.getEpochs().findEpoch(candidate.getId().epoch()));
+  }
+
+  /** Returns whether held has a better claim than offered, which has the same parent. */
+  private boolean precedes(Candidate held, Candidate offered) {
+    return offered.stage != Stage.COMMITTED
+        && !log.getEpochs().isVoid(held.getId())
+        && (held.stage == Stage.COMMITTED || (log.isNextIn(getEpoch(held)) && !log.isNextIn(getEpoch(offered))));
+  }
+
+  private void holdCandidate(Candidate candidate) {
+    if (byParent.size() >= 2 * LedgerHead.WINDOW
+        || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum() > MAX_METERED_BYTES) {
+      byParent.clear();
+    }
+    if (byParent.size() >= UNMETERED_CANDIDATES) {
+      candidate.meteredBytes = Encoding.encodeValue(UpdateBody.class, candidate.update.body()).length;
+    }
+    byParent.put(candidate.update.header().parent(), candidate);
+    if (log.getCertificatesAhead().isCertified(candidate.getId())) {
+      markCommitted(candidate.getId().hash());
+    }
+    beginChecks(candidate);
+  }
+
+  /** Marks the waiting update with a certified hash, and its waiting ancestors. */
+  public void markCommitted(Hash certified) {
+    Map<Hash, Candidate> byHash = new HashMap<>();
+    byParent.values().forEach(candidate -> byHash.put(candidate.getId().hash(), candidate));
+    for (Candidate candidate = byHash.get(certified); candidate != null; candidate = byHash.get(candidate.update.header().parent())) {
+      candidate.stage = Stage.COMMITTED;
+    }
+  }
+
+  private void beginChecks(Candidate candidate) {
+    if (candidate.stage != Stage.UNCHECKED
+        || candidate.update.header().chainHeight() > context.chain().getHeight()
+        || getPermission(candidate) != UpdateJudge.Permission.APPEND) {
+      return;
+    }
+    List<SignatureCheck> deliveryChecks = inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
+    if (deliveryChecks == null) {
+      candidate.stage = Stage.BAD_SIGNATURE;
+      return;
+    }
+    List<SignatureCheck> checks = UncheckedSignatures.listRequestChecks(candidate.update);
+    candidate.deferredChecks = judge.takeDeferrable(candidate.update.header(), checks);
+    int requestCheckCount = checks.size();
+    checks.addAll(deliveryChecks);
+    if (checks.isEmpty()) {
+      candidate.stage = Stage.VERIFIED;
+      return;
+    }
+    candidate.stage = Stage.VERIFYING;
+    context.host().verifySignatures(checks, passed -> {
+      int firstFailed = passed.nextClearBit(0);
+      if (candidate.stage == Stage.VERIFYING) {
+        Stage failure = firstFailed < requestCheckCount ? Stage.BAD_SIGNATURE : Stage.BAD_DELIVERY;
+        candidate.stage = firstFailed < checks.size() ? failure : Stage.VERIFIED;
+        drainCandidates();
+      }
+    });
+  }
+
+  /** Executes every candidate that is ready and extends the head. */
+  public void drainCandidates() {
+    if (isDraining || log.isClosed()) {
+      return;
+    }
+    isDraining = true;
+    boolean hasAdvanced = false;
+    while (executeNext()) {
+      hasAdvanced = true;
+    }
+    isDraining = false;
+    if (hasAdvanced) {
+      byParent.values().removeIf(candidate -> candidate.getId().height() <= log.getHeight());
+      onAdvanced.run();
+    }
+  }
+
+  private boolean executeNext() {
+    Ledger ledger = log.findLedger();
+    Candidate candidate = byParent.get(log.getId().hash());
+    if (ledger == null || candidate == null) {
+      return false;
+    }
+    Header header = candidate.update.header();
+    if (log.getEpochs().isVoid(candidate.getId())) {
+      byParent.remove(header.parent());
+      return false;
+    }
+    beginChecks(candidate);
+    EpochRecord epoch = getEpoch(candidate);
+    if (candidate.stage == Stage.UNCHECKED
+        || candidate.stage == Stage.VERIFYING
+        || header.chainHeight() > context.chain().getHeight()
+        || !log.isNextIn(epoch)
+        || getPermission(candidate) != UpdateJudge.Permission.APPEND) {
+      return false;
+    }
+    byParent.remove(header.parent());
+    if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
+      rejectUpdate(candidate.update, candidate.proposal, false, "an entry's signature or the handover is invalid");
+      return false;
+    }
+    Execution execution;
+    try {
+      execution = ledger.executeUpdate(candidate.update, context.chain());
+    } catch (InvalidUpdateException exception) {
+      writer.reloadState();
+      rejectUpdate(candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
+      return false;
+    }
+    // It is executed first, or that signature would protect the voters on an update that is invalid
+    // in any way. It may be committed all the same, so the hash chain to a decided end overrules.
+    if (candidate.stage == Stage.BAD_DELIVERY && log.getEpochs().findFinalUpdate(epoch) == null) {
+      writer.reloadState();
+      rejectUpdate(candidate.update, candidate.proposal, true, "a delivery's signature is invalid");
+      return false;
+    }
+    if (candidate.stage != Stage.COMMITTED) {
+      log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredChecks);
+    }
+    writer.appendUpdate(execution, candidate.proposal);
+    return true;
+  }
+
+  private boolean hasValidHandover(Header header) {
+    if (header.handoverEpoch() == 0) {
+      return true;
+    }
+    EpochRecord successor = log.getEpochs().findEpoch(header.handoverEpoch());
+    return successor != null && successor.epoch() > header.epoch() && successor.registeredAt() <= header.chainHeight();
+  }
+
+  public void rejectUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly, String reason) {
+    Header header = update.header();
+    context.host().logEvent("invalid_update", log.getLedgerId(), "height=" + header.height() + " reason=" + reason);
+    invalidProposers.removeIf(proposer -> proposer.epoch() < log.getEpochs().getRecord().currentEpoch());
+    invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));
+    judge.onInvalidUpdate(update, proposal, isProposerOnly);
+  }
+
+  /** Returns whether the update after the head has arrived and is being verified. */
+  boolean isBusy() {
+    Candidate next = byParent.get(log.getId().hash());
+    return next != null && next.stage == Stage.VERIFYING;
+  }
+
+  void onTick() {
+    boolean isStuck = log.getProvenHeight() > log.getHeight() && log.getCertifiedHeight() == certifiedHeightAtTick;
+    stuckTickCount = isStuck ? stuckTickCount + 1 : 0;
+    certifiedHeightAtTick = log.getCertifiedHeight();
+  }
+}

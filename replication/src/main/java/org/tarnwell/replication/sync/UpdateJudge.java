@@ -1,0 +1,29 @@
+package org.tarnwell.replication.sync;
+
+import org.tarnwell.protocol.update.Header;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+/** What the epochs' signing rules say about the updates that peers send. */
+public interface UpdateJudge {
+  /** What may happen to an update that is not known to be committed. */
+  enum Permission {
+    APPEND,
+    /** It is kept until a certificate covers it. */
+    HOLD,
+    DROP
+  }
+
+  Permission getPermission(Header header, SignedAttestation proposal);
+
+  /** Removes from checks, and returns, those that this node may leave to other members. */
+  List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks);
+
+  /** Handles a verified proposal that is not in the log. rival is a waiting one with the same parent. */
+  void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival);
+
+  /** isProposerOnly is whether the only defect is a delivery's signature, which others may accept by its tag. */
+  void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly);
+}

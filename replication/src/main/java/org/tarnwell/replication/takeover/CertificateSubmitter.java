@@ -1,0 +1,80 @@
+package org.tarnwell.replication.takeover;
+
+import java.util.Arrays;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.log.LedgerHead;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.replication.context.NodeContext;
+
+/** Brings a ledger's certificates to the chain: anchors, handovers, and evidence for a takeover. */
+public final class CertificateSubmitter {
+  /** The leader anchors late in a block interval, so that the certificate is fresh. */
+  private static final int ANCHOR_TICK = 7;
+
+  /** Members anchor when something has been due for this many blocks. */
+  private static final int MEMBER_DELAY_BLOCKS = 12;
+
+  private final LedgerHead log;
+  private final Leadership leadership;
+  private final NodeContext context;
+  private int ticksSinceBlock;
+  
+  /** The height of the certificate in which this member first saw what is still due; 0 if nothing is. */
+  private long dueHeight;
+
+  private int dueBlockCount;
+
+  public CertificateSubmitter(NodeContext context, LedgerHead log, Leadership leadership) { this.context = context; this.log = log; this.leadership = leadership; }
+
+  /** proof is the highest lock or certificate of the current epoch, which may be ahead of the log. */
+  public void onChainAdvanced(@Nullable QuorumProof proof) {
+    ticksSinceBlock = 0;
+    for (QuorumProof held : Arrays.asList(log.findCertificate(), proof)) {
+      if (held instanceof Certificate certificate) {
+        onHandover(certificate);
+        context.submitToReportWindow(certificate);
+      }
+    }
+  }
+
+  /** Submits certificate if it is a handover that the chain has not yet recorded. */
+  public void onHandover(Certificate certificate) {
+    EpochRecord successor = log.getEpochs().findEpoch(certificate.header().handoverEpoch());
+    if (successor != null && successor.state() == EpochRecord.State.REGISTERED) {
+      context.host().submitTransaction(new Transaction.AddCertificate(certificate));
+    }
+  }
+
+  public void onTick() {
+    Certificate certificate = log.findCertificate();
+    if (++ticksSinceBlock != ANCHOR_TICK || certificate == null) {
+      return;
+    }
+    Vault vault = log.getEpochs().getRecord().vault();
+    Totals totals = certificate.header().totals();
+    // A creditor anchors on an empty pool too: draws empty it in almost every block, and a queued
+    // anchor ranks by the receivable in its certificate.
+    boolean isDue =
+        totals.paidToPool() > vault.paidToPool()
+            || totals.drawnFromPool() + totals.netPosition() > vault.drawnFromPool();
+    // An anchor of an older certificate settles nothing of what this member saw.
+    if (!isDue || dueHeight <= vault.anchoredHeight()) {
+      dueHeight = isDue ? certificate.header().height() : 0;
+      dueBlockCount = 0;
+    } else {
+      dueBlockCount++;
+    }
+    if (isDue
+        && (leadership.isLeading()
+            || (dueBlockCount > 0
+                && (dueBlockCount + context.self()) % MEMBER_DELAY_BLOCKS == 0))) {
+      context.host().submitTransaction(new Transaction.Anchor(certificate));
+    }
+  }
+}

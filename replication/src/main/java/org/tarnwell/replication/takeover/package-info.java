@@ -1,0 +1,2 @@
+/** What a replica brings to the chain: accusations, reports and certificates. */
+package org.tarnwell.replication.takeover;
