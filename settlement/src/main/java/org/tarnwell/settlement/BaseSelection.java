@@ -1,55 +1,38 @@
 package org.tarnwell.settlement;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** Selects the update from which a frozen ledger resumes, and the length of its report window. */
 final class BaseSelection {
-  static final int AGREEMENT_WINDOW_BLOCKS = 1;
-  static final int UNANIMOUS_WINDOW_BLOCKS = 3;
-  static final int DISAGREEMENT_WINDOW_BLOCKS = 12;
-
-  /** The updates that one report names: its proof, then one hash per height. */
-  private record ReportedChain(UpdateId proven, List<Hash> hashes) {
-    static ReportedChain createChain(EpochRecord epoch, Report report) {
-      QuorumProof proof = report.proof();
-      return new ReportedChain(
-          proof == null ? Objects.requireNonNull(epoch.start()) : proof.header().computeId(),
-          report.hashes());
-    }
-
-    @Nullable Hash findHash(long height) {
-      long offset = height - proven.height();
-      if (offset < 0 || offset > hashes.size()) {
-        return null;
-      }
-      return offset == 0 ? proven.hash() : hashes.get((int) offset - 1);
-    }
-
-    boolean containsUpdate(UpdateId update) {
-      return update.hash().equals(findHash(update.height()));
-    }
-
-    boolean endsAt(UpdateId update) {
-      return proven.height() + hashes.size() == update.height() && containsUpdate(update);
-    }
+  /** How certain it is that the base contains every saved update. */
+  enum Certainty {
+    /** Certain, with no timing assumption. */
+    DECIDED,
+    /** No report suggests a saved update beyond the base. */
+    CONSISTENT,
+    DISPUTED
   }
 
-  private BaseSelection() {}
+  private final EpochRecord epoch;
+  private final List<Report> reports;
 
-  /**
-   * Returns the highest lock or certificate, extended by the longest chain that a majority reports.
-   *
-   * @param certified the highest certificate from outside the reports, or the epoch's start
-   */
-  static UpdateId selectBase(EpochRecord epoch, UpdateId certified, List<Report> reports) {
+  /** The highest lock or certificate, then the longest chain that a majority reports after it. */
+  private final List<UpdateId> path = new ArrayList<>();
+
+  /** certified is the highest certificate from outside the reports, or the epoch's start. */
+  BaseSelection(EpochRecord epoch, UpdateId certified, List<Report> reports) {
+    this.epoch = epoch;
+    this.reports = reports;
     List<ReportedChain> chains =
         reports.stream().map(report -> ReportedChain.createChain(epoch, report)).toList();
     UpdateId highestProof = certified;
@@ -58,59 +41,66 @@ final class BaseSelection {
         highestProof = chain.proven();
       }
     }
-    return extendByMajority(epoch, highestProof, chains);
+    extendPath(highestProof, chains);
   }
 
-  private static UpdateId extendByMajority(
-      EpochRecord epoch, UpdateId base, List<ReportedChain> chains) {
+  private void extendPath(UpdateId update, List<ReportedChain> chains) {
+    path.add(update);
     // Hashes carry no parent link, so a report supports a child only if it also names the parent.
     List<ReportedChain> supporters =
-        chains.stream().filter(chain -> chain.containsUpdate(base)).toList();
+        chains.stream().filter(chain -> chain.containsUpdate(update)).toList();
     for (ReportedChain candidate : supporters) {
-      Hash hash = candidate.findHash(base.height() + 1);
+      Hash hash = candidate.findHash(update.height() + 1);
       if (hash != null) {
-        UpdateId child = new UpdateId(epoch.ledger(), epoch.epoch(), base.height() + 1, hash);
-        long supportCount =
-            supporters.stream().filter(chain -> chain.containsUpdate(child)).count();
-        if (supportCount >= epoch.getThresholds().majority()) {
-          return extendByMajority(epoch, child, supporters);
+        UpdateId child = new UpdateId(epoch.ledger(), epoch.epoch(), update.height() + 1, hash);
+        if (supporters.stream().filter(chain -> chain.containsUpdate(child)).count()
+            >= epoch.getThresholds().majority()) {
+          extendPath(child, supporters);
+          return;
         }
       }
     }
-    return base;
   }
 
-  /** Returns whether every member reported from an intact disk and revealed its secret. */
-  static boolean isComplete(EpochRecord epoch, List<Report> reports) {
-    return reports.size() == epoch.members().size()
-        && reports.stream().allMatch(report -> report.secret() != null && !report.recovered());
+  UpdateId getBase() {
+    return path.getLast();
   }
 
-  /** Returns how many blocks a window with at least a majority of reports stays open. */
-  static int getWindowBlocks(EpochRecord epoch, UpdateId base, List<Report> reports) {
-    List<Report> agreeing =
-        reports.stream()
-            .filter(report -> ReportedChain.createChain(epoch, report).endsAt(base))
-            .toList();
-    long intactCount = agreeing.stream().filter(report -> !report.recovered()).count();
-    if (intactCount >= epoch.getThresholds().agreementThreshold()) {
-      return AGREEMENT_WINDOW_BLOCKS;
+  /** Returns the base's header if a report carries it. */
+  @Nullable Header findBaseHeader() {
+    return reports.stream()
+        .flatMap(
+            report ->
+                Stream.of(
+                    report.handover(), report.proof() == null ? null : report.proof().header()))
+        .filter(header -> header != null && header.computeId().equals(getBase()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Classifies a majority of reports. A convicted member is no honest holder of a saved update. */
+  Certainty computeCertainty(IntPredicate isConvicted) {
+    long convictedCount = epoch.listMembers().stream().filter(isConvicted::test).count();
+    List<Report> unconvicted =
+        reports.stream().filter(report -> !isConvicted.test(report.member())).toList();
+    List<Report> intact = unconvicted.stream().filter(report -> !report.recovered()).toList();
+    Thresholds thresholds = epoch.getThresholds();
+    if (convictedCount + intact.size() == thresholds.memberCount()
+        || convictedCount + intact.stream().filter(this::isConsistent).count()
+            >= thresholds.agreementThreshold()) {
+      return Certainty.DECIDED;
     }
-    return agreeing.size() == reports.size() ? UNANIMOUS_WINDOW_BLOCKS : DISAGREEMENT_WINDOW_BLOCKS;
+    return unconvicted.stream().allMatch(this::isConsistent)
+        ? Certainty.CONSISTENT
+        : Certainty.DISPUTED;
   }
 
-  /** Returns whether base is the handover to pendingEpoch, by a header in one of the reports. */
-  static boolean isHandover(UpdateId base, int pendingEpoch, List<Report> reports) {
-    return pendingEpoch != 0
-        && reports.stream()
-            .flatMap(
-                report ->
-                    Stream.of(
-                        report.handover(), report.proof() == null ? null : report.proof().header()))
+  /** Returns whether report omits the highest proof, or ends between it and the base. */
+  private boolean isConsistent(Report report) {
+    ReportedChain chain = ReportedChain.createChain(epoch, report);
+    return !chain.containsUpdate(path.getFirst())
+        || path.stream()
             .anyMatch(
-                header ->
-                    header != null
-                        && header.handoverEpoch() == pendingEpoch
-                        && header.computeId().equals(base));
+                update -> update.height() == chain.getHeadHeight() && chain.containsUpdate(update));
   }
 }

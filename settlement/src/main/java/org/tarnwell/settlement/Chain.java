@@ -90,15 +90,7 @@ public final class Chain {
           ProblemCode.TOO_LARGE,
           "transaction has " + byteCount + " bytes; the limit is " + Limits.MAX_TRANSACTION_BYTES);
     }
-    // The reports are also queued alone, so that they apply even if the claim fails. They take no
-    // slot if it succeeds, and the claim's result is the caller's answer.
-    if (transaction instanceof Transaction.Claim claim && !claim.reports().isEmpty()) {
-      queueTransaction(new Transaction.Freeze(claim.reports()));
-    }
-    return queueTransaction(transaction);
-  }
 
-  private Answer.@Nullable Problem queueTransaction(Transaction transaction) {
     try {
       mempool.addTransaction(transaction);
       return null;
@@ -109,8 +101,7 @@ public final class Chain {
 
   /** Creates the next block. The caller must make it durable before it publishes it. */
   public SignedBlock createBlock(long timestampMs) {
-    List<Transaction> transactions =
-        state.getHeight() == 0 ? List.of() : mempool.applyTransactions();
+    List<Transaction> transactions = mempool.applyTransactions();
     Set<Integer> awaited = mempool.listAwaitedLedgers();
     List<Integer> deferredLedgers =
         state.ledgers.stream()
@@ -132,7 +123,7 @@ public final class Chain {
   }
 
   /**
-   * Re-executes the next block of this chain's own log.
+   * Re-executes the next block of this chain's own log, or imports it if it has format 1.
    *
    * @throws IllegalArgumentException if it is not the chain's next block; nothing changes
    * @throws IllegalStateException if execution differs from the block; the chain is then unusable
@@ -147,6 +138,11 @@ public final class Chain {
               + " is not the signed child of height="
               + state.getHeight());
     }
+    isMempoolLost = true;
+    if (state.publishedParameters == null && block.parameters() == null) {
+      executor.importBlock(block);
+      return;
+    }
     for (Transaction transaction : block.transactions()) {
       replayTransaction(transaction, block.height());
     }
@@ -158,7 +154,6 @@ public final class Chain {
           "replay diverged: expected " + block + ", actual " + replayed);
     }
     mempool.revalidateEntries();
-    isMempoolLost = true;
   }
 
   private void replayTransaction(Transaction transaction, long height) {

@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
@@ -48,7 +50,9 @@ final class ChainState implements ChainRecords {
       List<VaultEvent> genesisVaultEvents,
       @Since(2) @Nullable NetworkParameters networkParameters,
       @Since(2) long burned,
-      @Since(2) List<AppliedOrder> appliedOrders) {}
+      @Since(2) List<AppliedOrder> appliedOrders,
+      @Since(2) List<OperatorHeight> presences,
+      @Since(2) List<OperatorHeight> absences) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -58,6 +62,13 @@ final class ChainState implements ChainRecords {
   final List<TakeoverOutcome> blockOutcomes = new ArrayList<>();
   final List<StakeEvent> blockStakeEvents = new ArrayList<>();
   final Map<AppliedOrder.Key, AppliedOrder> appliedOrders = new LinkedHashMap<>();
+
+  /** The height at which each operator last proved its presence. */
+  final SortedMap<Integer, Long> presences = new TreeMap<>();
+
+  /** The height at which each absent operator became absent. */
+  final SortedMap<Integer, Long> absences = new TreeMap<>();
+
   long poolBalance;
   long burned;
 
@@ -88,6 +99,8 @@ final class ChainState implements ChainRecords {
     state.burned = snapshot.burned();
     state.publishedParameters = snapshot.networkParameters();
     snapshot.appliedOrders().forEach(order -> state.appliedOrders.put(order.key(), order));
+    OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
+    OperatorHeight.restoreEntries(snapshot.absences(), state.absences);
     snapshot.accounts().forEach(state::putAccount);
     snapshot.operators().forEach(state::putOperator);
     snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restoreState(ledger)));
@@ -114,7 +127,9 @@ final class ChainState implements ChainRecords {
         List.copyOf(blockVaultEvents),
         publishedParameters,
         burned,
-        List.copyOf(appliedOrders.values()));
+        List.copyOf(appliedOrders.values()),
+        OperatorHeight.listEntries(presences),
+        OperatorHeight.listEntries(absences));
   }
 
   NetworkParameters getNetworkParameters() {
@@ -148,6 +163,7 @@ final class ChainState implements ChainRecords {
     return operator >= 0 && operator < operators.size() ? operators.get(operator) : null;
   }
 
+  /** Returns the operator with this node key or account key. */
   @Nullable OperatorRecord findOperatorByKey(PublicKey key) {
     Integer id = operatorIds.get(key);
     return id == null ? null : operators.get(id);
@@ -193,6 +209,27 @@ final class ChainState implements ChainRecords {
     return found;
   }
 
+  /** Returns a seat without a commitment. */
+  Seat createSeat(int operator) {
+    return new Seat(operator, operators.get(operator).key(), Hash.ZERO);
+  }
+
+  PublicKey getAccountKey(int operator) {
+    return operators.get(operator).getAccountKey();
+  }
+
+  /** Returns whether an epoch ended so long ago that its members' signatures count for nothing. */
+  boolean isRetired(EpochRecord epoch) {
+    return epoch.state() == EpochRecord.State.ENDED
+        && getNextHeight()
+            > Math.max(epoch.stoppedAt(), epoch.endedAt()) + Limits.ENDED_EPOCH_BLOCKS;
+  }
+
+  void burnFee(PublicKey account, long fee) {
+    adjustBalance(account, -fee);
+    burned += fee;
+  }
+
   boolean isConvicted(int operator) {
     return operators.get(operator).convicted();
   }
@@ -222,6 +259,7 @@ final class ChainState implements ChainRecords {
   }
 
   void putOperator(OperatorRecord operator) {
+    operatorIds.put(operator.getAccountKey(), operator.id());
     if (operator.id() == operators.size()) {
       operators.add(operator);
       operatorIds.put(operator.key(), operator.id());
@@ -251,18 +289,17 @@ final class ChainState implements ChainRecords {
       List<Transaction> transactions,
       List<Integer> deferredLedgers,
       @Nullable NetworkParameters newParameters) {
+    boolean isFirstOfFormat = publishedParameters == null;
     if (newParameters != null) {
       publishedParameters = newParameters;
     }
-    if (!changedEpochs.isEmpty() || !blockStakeEvents.isEmpty()) {
-      recountOperatorLoads();
-    }
+    recountOperatorLoads();
     checkConservation();
     height++;
     List<LedgerRecord> changedLedgers = new ArrayList<>();
     for (LedgerState ledger : ledgers) {
       LedgerRecord current = ledger.toRecord();
-      if (current.createdAt() == height || !current.equals(ledger.published)) {
+      if (isFirstOfFormat || current.createdAt() == height || !current.equals(ledger.published)) {
         ledger.published = current;
         changedLedgers.add(current);
       }
@@ -282,13 +319,19 @@ final class ChainState implements ChainRecords {
             poolBalance,
             deferredLedgers,
             newParameters);
+    acceptBlock(block);
+    return block;
+  }
+
+  /** Makes block, whose changes have been applied, the last one. */
+  void acceptBlock(Block block) {
+    height = block.height();
     lastBlockHash = Hashing.hashRecord(block);
     changedOperators.clear();
     changedEpochs.clear();
     blockOutcomes.clear();
     blockStakeEvents.clear();
     blockVaultEvents.clear();
-    return block;
   }
 
   Hash getLastBlockHash() {
@@ -301,7 +344,9 @@ final class ChainState implements ChainRecords {
     for (LedgerState ledger : ledgers) {
       EpochRecord current = ledger.getCurrentEpoch();
       // No member monitors the operator of a FORMING ledger yet, so it confers no eligibility.
-      if (ledger.stake > 0 && current.state() != EpochRecord.State.FORMING) {
+      if (ledger.stake == parameters.stakeAmount()
+          && ledger.vacancy == null
+          && !ledger.isForming()) {
         ledgerCounts[current.operator()]++;
       }
       ledger.listOpenEpochs().stream()
@@ -319,7 +364,9 @@ final class ChainState implements ChainRecords {
               operator.apiUrl(),
               operator.convicted(),
               ledgerCounts[operator.id()],
-              seatCounts[operator.id()]));
+              seatCounts[operator.id()],
+              operator.account(),
+              operator.absent()));
     }
   }
 

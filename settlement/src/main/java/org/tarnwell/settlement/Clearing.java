@@ -6,16 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.chain.VaultEvent;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Totals;
-import org.tarnwell.protocol.verification.QuorumChecks;
-import org.tarnwell.protocol.wallet.EntryType;
 
-/** Moves value out of vaults on certificates: anchors against the pool, and withdrawals. */
+/** Settles vaults with the pool on anchors. */
 final class Clearing {
   /** The urgency of a draw whose receivable equals its ledger's liquidity. */
   private static final double EXHAUSTED_URGENCY = 1e15;
@@ -24,14 +19,13 @@ final class Clearing {
 
   private final ChainState state;
   private final Certificates certificates;
-  private final Stakes stakes;
+
   private final List<Draw> blockDraws = new ArrayList<>();
   private long requestedAmount;
 
-  Clearing(ChainState state, Certificates certificates, Stakes stakes) {
+  Clearing(ChainState state, Certificates certificates) {
     this.state = state;
     this.certificates = certificates;
-    this.stakes = stakes;
   }
 
   @Nullable Effect prepareAnchor(Transaction.Anchor anchor) {
@@ -56,7 +50,7 @@ final class Clearing {
     if (header.height() == vault.anchoredHeight() && payable == 0 && receivable == 0) {
       return null;
     }
-    Runnable action = () -> applyAnchor(ledger, header, payable, receivable);
+    Runnable action = () -> applyAnchor(ledger, anchor.certificate(), payable, receivable);
     if (Certificates.raisesOpenWindow(ledger, header)) {
       return Effect.createDeferring(Priority.DEADLINE, ledger.id, action);
     }
@@ -73,8 +67,9 @@ final class Clearing {
     return (long) (EXHAUSTED_URGENCY * receivable / Math.max(1, liquidity));
   }
 
-  private void applyAnchor(LedgerState ledger, Header header, long payable, long receivable) {
-    certificates.recordCertificate(ledger, header);
+  private void applyAnchor(
+      LedgerState ledger, QuorumProof.Certificate certificate, long payable, long receivable) {
+    certificates.recordCertificate(ledger, certificate);
     ledger.adjustVault(0, payable, 0, 0);
     Vault vault = ledger.vault;
     ledger.vault =
@@ -83,7 +78,7 @@ final class Clearing {
             vault.paidToPool(),
             vault.drawnFromPool(),
             vault.withdrawn(),
-            header.height());
+            certificate.header().height());
     state.poolBalance += payable;
     if (receivable > 0) {
       blockDraws.add(new Draw(ledger, receivable));
@@ -104,41 +99,5 @@ final class Clearing {
     }
     blockDraws.clear();
     requestedAmount = 0;
-  }
-
-  @Nullable Effect prepareWithdrawal(Transaction.Withdrawal withdrawal) {
-    ResultProof proof = withdrawal.proof();
-    if (!(proof.result() instanceof Result.Posting entry)
-        || entry.type() != EntryType.WITHDRAWAL
-        || entry.counterparty() == null
-        || entry.amount() <= 0) {
-      throw new RefusedException(
-          "result must be a WITHDRAWAL entry with an account and a positive amount");
-    }
-    PublicKey account = entry.counterparty().key();
-    Header certified = proof.header().certificate().header();
-    Hash entryHash = entry.computeHash();
-    if (state.requireLedger(certified.ledger()).paidWithdrawals.contains(entryHash)) {
-      return null;
-    }
-    if (!QuorumChecks.isLinked(proof)
-        || proof.header().getHeader().ledger() != certified.ledger()) {
-      throw new RefusedException("entryHash=" + entryHash + " is not under the certified header");
-    }
-    LedgerState ledger = certificates.requireValid(proof.header().certificate());
-    if (entry.amount() > ledger.vault.balance()) {
-      throw new RefusedException(
-          "amount=" + entry.amount() + " exceeds vaultBalance=" + ledger.vault.balance());
-    }
-    Runnable action =
-        () -> {
-          certificates.recordCertificate(ledger, certified);
-          ledger.paidWithdrawals.add(entryHash);
-          ledger.adjustVault(0, 0, 0, entry.amount());
-          stakes.payIncome(account, entry.amount());
-        };
-    return Certificates.raisesOpenWindow(ledger, certified)
-        ? Effect.createDeferring(Priority.DEADLINE, ledger.id, action)
-        : Effect.createEffect(Priority.WITHDRAWAL, 0, action);
   }
 }

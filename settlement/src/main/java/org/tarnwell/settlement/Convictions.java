@@ -1,5 +1,6 @@
 package org.tarnwell.settlement;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -7,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
@@ -23,12 +24,10 @@ final class Convictions {
 
   private final ChainState state;
   private final SignatureCache signatures;
-  private final Stakes stakes;
 
-  Convictions(ChainState state, SignatureCache signatures, Stakes stakes) {
+  Convictions(ChainState state, SignatureCache signatures) {
     this.state = state;
     this.signatures = signatures;
-    this.stakes = stakes;
   }
 
   @Nullable Effect prepareEquivocation(Transaction.Equivocation evidence) {
@@ -50,45 +49,54 @@ final class Convictions {
 
   @Nullable Effect prepareInvalidUpdate(Transaction.InvalidUpdate evidence) {
     UpdateId update = evidence.verdict().invalidUpdate();
-    EpochRecord epoch = state.requireEpoch(update.ledger(), update.epoch());
-    LedgerState ledger = state.requireLedger(update.ledger());
-    if (!ledger.invalidUpdates.contains(update)) {
-      int majority = epoch.getThresholds().majority();
-      if (evidence.verdicts().size() < majority) {
-        throw new RefusedException(
-            "verdictCount=" + evidence.verdicts().size() + " is below majority=" + majority);
-      }
-      signatures.requireValid(
-          QuorumChecks.listMemberChecks(
-              Hashing.hashRecord(evidence.verdict()), evidence.verdicts(), epoch),
-          "verdict");
-    }
-    if (evidence.attestations().size() > MAX_ATTESTATIONS) {
+    EpochRecord epoch = state.requireStartedEpoch(update.ledger(), update.epoch());
+    if (state.isRetired(epoch) || epoch.state() == EpochRecord.State.CANCELLED) {
       throw new RefusedException(
-          "attestationCount=" + evidence.attestations().size() + " exceeds " + MAX_ATTESTATIONS);
+          "the members of epoch="
+              + epoch.epoch()
+              + " with state="
+              + epoch.state()
+              + " can no longer issue verdicts");
     }
-    Set<Integer> offenders = new TreeSet<>(List.of(epoch.operator()));
+    int majority = epoch.getThresholds().majority();
+    if (evidence.verdicts().size() < majority) {
+      throw new RefusedException(
+          "verdictCount=" + evidence.verdicts().size() + " is below majority=" + majority);
+    }
+    signatures.requireValid(
+        QuorumChecks.listMemberChecks(
+            Hashing.hashRecord(evidence.verdict()), evidence.verdicts(), epoch),
+        "verdict");
+    if (evidence.attestations().size() > MAX_ATTESTATIONS
+        || evidence.attestations().stream()
+            .noneMatch(signed -> signed.attestation().kind() == Attestation.Kind.PROPOSE)) {
+      throw new RefusedException(
+          "expected at most " + MAX_ATTESTATIONS + " attestations, with one of kind=PROPOSE");
+    }
+    Set<Integer> offenders = new TreeSet<>();
     for (SignedAttestation signed : evidence.attestations()) {
+      Attestation.Kind kind = signed.attestation().kind();
       if (!signed.attestation().update().equals(update)) {
         throw new RefusedException(
             "attestation of signer=" + signed.signer() + " is not on invalidUpdate=" + update);
       }
-      if (signed.attestation().kind() == Attestation.Kind.PREVOTE) {
-        throw new RefusedException("a prevote does not vouch for the whole update");
+      if (kind == Attestation.Kind.PREVOTE
+          || (evidence.verdict().isProposerOnly() && kind != Attestation.Kind.PROPOSE)) {
+        throw new RefusedException(
+            "an attestation of kind=" + kind + " does not vouch for the invalid part");
       }
       requireValid(signed, epoch);
       offenders.add(signed.signer());
     }
-    if (offenders.stream().allMatch(state::isConvicted)) {
-      return null;
-    }
-    return Effect.createDeferring(
-        Priority.EVIDENCE,
-        ledger.id,
-        () -> {
-          recordInvalidUpdate(ledger, update);
-          offenders.forEach(this::convictOperator);
-        });
+    return prepareConvictions(epoch.ledger(), offenders);
+  }
+
+  /** Returns the effect that convicts offenders, or null if all are convicted. */
+  @Nullable Effect prepareConvictions(int ledger, Collection<Integer> offenders) {
+    return offenders.stream().allMatch(state::isConvicted)
+        ? null
+        : Effect.createDeferring(
+            Priority.EVIDENCE, ledger, () -> offenders.forEach(this::convictOperator));
   }
 
   private void requireValid(SignedAttestation signed, EpochRecord epoch) {
@@ -105,56 +113,46 @@ final class Convictions {
         state.requireOperator(signed.signer()).key(), signed.attestation(), signed.signature());
   }
 
-  /** Records the fraud verdicts on which a majority of the frozen epoch's reports agree. */
-  void recordVerdicts(LedgerState ledger) {
+  /** Convicts the frozen epoch's members whose reports a certificate on the chain proves false. */
+  void convictFalseReporters(LedgerState ledger) {
     EpochRecord epoch = ledger.getCurrentEpoch();
+    listFalseReporters(epoch, ledger.reports, ledger.certified, ledger.certifiedSigners)
+        .forEach(this::convictOperator);
     for (Report report : ledger.reports) {
-      UpdateId invalid = report.invalidUpdate();
-      if (invalid != null
-          && TakeoverRules.hasMajority(
-              epoch, ledger.reports, other -> invalid.equals(other.invalidUpdate()))) {
-        recordInvalidUpdate(ledger, invalid);
+      if (report.proof() instanceof QuorumProof.Certificate certificate) {
+        listFalseReporters(
+                epoch, ledger.reports, certificate.header().computeId(), listSigners(certificate))
+            .forEach(this::convictOperator);
       }
     }
-    if (TakeoverRules.decideVerdict(state, epoch, ledger.reports) == Verdict.FRAUD) {
-      convictOperator(epoch.operator());
-    }
   }
 
-  private static void recordInvalidUpdate(LedgerState ledger, UpdateId update) {
-    if (!ledger.invalidUpdates.contains(update)) {
-      ledger.invalidUpdates.add(update);
-    }
+  /** Returns the signers of certified whose intact report omits it, although its proof is lower. */
+  static List<Integer> listFalseReporters(
+      EpochRecord epoch, List<Report> reports, UpdateId certified, List<Integer> signers) {
+    return reports.stream()
+        .filter(
+            report ->
+                report.epoch() == certified.epoch()
+                    && !report.recovered()
+                    && signers.contains(report.member()))
+        .filter(
+            report -> {
+              ReportedChain chain = ReportedChain.createChain(epoch, report);
+              return chain.proven().height() < certified.height()
+                  && !chain.containsUpdate(certified);
+            })
+        .map(Report::member)
+        .toList();
   }
 
+  static List<Integer> listSigners(QuorumProof.Certificate certificate) {
+    return certificate.signatures().stream().map(NodeSignature::signer).toList();
+  }
+
+  /** The end of the block vacates the operator's ledgers and seats. */
   private void convictOperator(int operatorId) {
     OperatorRecord operator = state.operators.get(operatorId);
-    if (operator.convicted()) {
-      return;
-    }
-    state.putOperator(
-        new OperatorRecord(
-            operatorId,
-            operator.key(),
-            operator.peerAddress(),
-            operator.apiUrl(),
-            true,
-            operator.stakedLedgerCount(),
-            operator.seatCount()));
-    for (LedgerState ledger : state.ledgers) {
-      TakeoverOutcome outcome = ledger.outcome;
-      if (outcome != null && ledger.getCurrentEpoch().operator() == operatorId) {
-        // The ranking stays, so that no turn moves; the convicted operator's claim is refused.
-        ledger.outcome =
-            new TakeoverOutcome(
-                outcome.closedAt(),
-                outcome.base(),
-                Verdict.FRAUD,
-                outcome.seed(),
-                outcome.ranking(),
-                outcome.retainedMembers());
-        stakes.seizeStake(ledger);
-      }
-    }
+    state.putOperator(operator.withStanding(true, operator.absent()));
   }
 }

@@ -6,8 +6,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.NodeSignature;
 
 /** Identifies transactions that have one effect, and combines them. */
 final class Deduplication {
@@ -20,64 +22,103 @@ final class Deduplication {
     List<Object> subject =
         switch (transaction) {
           case Transaction.Order order -> List.of(order.order().account(), order.order().nonce());
+          case Transaction.SubmitOrder order ->
+              List.of(order.order().account(), order.order().id());
           case Transaction.Anchor anchor -> List.of(anchor.certificate().header().ledger());
           case Transaction.Withdrawal withdrawal ->
               List.of(
                   withdrawal.proof().header().getHeader().ledger(),
                   withdrawal.proof().result().computeHash());
+          case Transaction.ApprovePayout payout ->
+              List.of(payout.ledger(), payout.epoch(), payout.entry());
+          case Transaction.TopUp topUp -> List.of(topUp.topUp().ledger());
           case Transaction.Equivocation evidence -> List.of(evidence.first().signer());
           case Transaction.InvalidUpdate evidence -> List.of(evidence.verdict());
           case Transaction.Freeze freeze ->
-              freeze.reports().isEmpty()
-                  ? List.of()
-                  : List.of(
-                      freeze.reports().getFirst().report().ledger(),
-                      freeze.reports().getFirst().report().epoch());
+              describeFirst(
+                  freeze.reports(),
+                  signed -> List.of(signed.report().ledger(), signed.report().epoch()));
           case Transaction.AddCertificate addition ->
-              List.of(addition.certificate().header().ledger());
-          case Transaction.Claim claim -> List.of(claim.configuration().configuration().ledger());
-          case Transaction.Rotation rotation ->
-              List.of(rotation.configuration().configuration().ledger());
-          case Transaction.AcceptSeat seat ->
               List.of(
-                  seat.acceptance().acceptance().ledger(),
-                  seat.acceptance().acceptance().operator());
+                  addition.certificate().header().ledger(),
+                  addition.certificate().header().epoch());
+          case Transaction.AcceptSeats seats ->
+              describeFirst(
+                  seats.acceptances(),
+                  signed -> List.of(signed.acceptance().ledger(), signed.acceptance().epoch()));
+          case Transaction.Accuse accuse ->
+              describeFirst(
+                  accuse.accusations(),
+                  signed ->
+                      List.of(
+                          signed.accusation().ledger(),
+                          signed.accusation().accused(),
+                          signed.accusation().kind() == Accusation.Kind.ABSENCE));
+          case Transaction.RequestEpoch request ->
+              List.of(request.request().ledger(), request.request().kind());
+          case Transaction.Succeed succeed ->
+              List.of(succeed.succession().ledger(), succeed.succession().operator());
+          case Transaction.Reveal reveal -> List.of(reveal.ledger(), reveal.epoch());
+          case Transaction.ProvePresence presence -> List.of(presence.presence().operator());
           case Transaction.Redeem redeem -> List.of(redeem.presence());
-          case Transaction.SubmitOrder order ->
-              List.of(order.order().account(), order.order().id());
-          default -> List.of();
+          case Transaction.Claim _, Transaction.Rotation _, Transaction.AcceptSeat _ -> List.of();
         };
     return new Key(transaction.getClass(), subject);
   }
 
-  /** Returns submitted with the reports or attestations of queued, which has the same key. */
-  static Transaction mergeTransactions(Transaction queued, Transaction submitted) {
-    if (queued instanceof Transaction.Freeze first
-        && submitted instanceof Transaction.Freeze second) {
-      return new Transaction.Freeze(
-          mergeBySigner(first.reports(), second.reports(), signed -> signed.report().member()));
-    }
-    if (queued instanceof Transaction.InvalidUpdate first
-        && submitted instanceof Transaction.InvalidUpdate second) {
-      return new Transaction.InvalidUpdate(
-          first.verdict(),
-          first.verdicts(),
-          mergeBySigner(first.attestations(), second.attestations(), SignedAttestation::signer));
-    }
-    return submitted;
+  private static <T> List<Object> describeFirst(
+      List<T> items, Function<T, List<Object>> describeItem) {
+    return items.isEmpty() ? List.of() : describeItem.apply(items.getFirst());
   }
 
-  private static <T> List<T> mergeBySigner(
-      List<T> first, List<T> second, Function<T, Integer> getSigner) {
-    SortedMap<Integer, T> bySigner = new TreeMap<>();
+  /** Returns submitted with the members' contributions in queued, which has the same key. */
+  static Transaction mergeTransactions(Transaction queued, Transaction submitted) {
+    return switch (queued) {
+      case Transaction.Freeze first when submitted instanceof Transaction.Freeze second ->
+          new Transaction.Freeze(
+              mergeItems(first.reports(), second.reports(), signed -> signed.report().member()));
+      case Transaction.AcceptSeats first when submitted instanceof Transaction.AcceptSeats second ->
+          new Transaction.AcceptSeats(
+              mergeItems(
+                  first.acceptances(),
+                  second.acceptances(),
+                  signed -> signed.acceptance().operator()));
+      case Transaction.Reveal first when submitted instanceof Transaction.Reveal second ->
+          new Transaction.Reveal(
+              first.ledger(),
+              first.epoch(),
+              mergeItems(first.secrets(), second.secrets(), RevealedSecret::member));
+      case Transaction.ApprovePayout first
+          when submitted instanceof Transaction.ApprovePayout second ->
+          new Transaction.ApprovePayout(
+              first.ledger(),
+              first.epoch(),
+              first.entry(),
+              mergeItems(first.approvals(), second.approvals(), NodeSignature::signer));
+      case Transaction.InvalidUpdate first
+          when submitted instanceof Transaction.InvalidUpdate second ->
+          new Transaction.InvalidUpdate(
+              first.verdict(),
+              first.verdicts(),
+              mergeItems(
+                  first.attestations(),
+                  second.attestations(),
+                  signed -> signed.signer() + " " + signed.attestation().kind()));
+      default -> submitted;
+    };
+  }
+
+  /** Returns the first item with each key, in ascending order of key. */
+  static <T, K extends Comparable<K>> List<T> mergeItems(
+      List<T> first, List<T> second, Function<T, K> getKey) {
+    SortedMap<K, T> byKey = new TreeMap<>();
     Stream.concat(first.stream(), second.stream())
-        .forEach(item -> bySigner.putIfAbsent(getSigner.apply(item), item));
-    return List.copyOf(bySigner.values());
+        .forEach(item -> byKey.putIfAbsent(getKey.apply(item), item));
+    return List.copyOf(byKey.values());
   }
 
   /** Returns whether a valid merged transaction replaces the queued one with the same key. */
-  static boolean isReplacement(
-      Transaction queued, Effect queuedEffect, Transaction merged, Effect mergedEffect) {
+  static boolean isReplacement(Transaction queued, Transaction merged) {
     if (queued instanceof Transaction.Order first
         && merged instanceof Transaction.Order second
         && !first.order().equals(second.order())) {
@@ -87,19 +128,25 @@ final class Deduplication {
     if (queued instanceof Transaction.SubmitOrder first
         && merged instanceof Transaction.SubmitOrder second) {
       Orders.requireSameInstruction(first.order().instruction(), second.order());
-      return second.order().expiry() > first.order().expiry();
     }
-    return switch (merged) {
-      case Transaction.Freeze _, Transaction.InvalidUpdate _ -> true;
-      case Transaction.Claim _ -> mergedEffect.urgency() > queuedEffect.urgency();
-      default -> getCertifiedHeight(merged) > getCertifiedHeight(queued);
-    };
+    return getRecency(merged) >= getRecency(queued);
   }
 
-  private static long getCertifiedHeight(Transaction transaction) {
+  private static long getRecency(Transaction transaction) {
     return switch (transaction) {
       case Transaction.Anchor anchor -> anchor.certificate().header().height();
       case Transaction.AddCertificate addition -> addition.certificate().header().height();
+      case Transaction.SubmitOrder order -> order.order().expiry();
+      case Transaction.TopUp topUp -> topUp.topUp().chainHeight();
+      case Transaction.ProvePresence presence -> presence.presence().chainHeight();
+      case Transaction.Succeed succeed -> succeed.succession().accepts() ? 1 : 0;
+      case Transaction.Withdrawal withdrawal ->
+          withdrawal.proof().header().certificate().header().epoch();
+      case Transaction.Accuse accuse ->
+          accuse.accusations().stream()
+              .mapToLong(signed -> signed.accusation().expiry())
+              .min()
+              .orElse(0);
       default -> 0;
     };
   }

@@ -1,33 +1,42 @@
 package org.tarnwell.settlement;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a validated transaction would do in the next block. It is stale after any state change.
  *
  * @param urgency orders the transactions of one priority, highest first
- * @param deferredLedger the ledger whose deadlines wait while the transaction is queued, or
- *     NO_LEDGER
+ * @param deferredLedgers the ledgers whose deadlines wait while the transaction is queued
+ * @param sender whom the transaction counts against, in a priority whose senders take turns
  * @param readiness false while the transaction waits for another one
  */
 record Effect(
     Priority priority,
     long urgency,
-    int deferredLedger,
+    List<Integer> deferredLedgers,
+    @Nullable Object sender,
     BooleanSupplier readiness,
     Runnable action) {
-  static final int NO_LEDGER = -1;
-
   static Effect createEffect(Priority priority, long urgency, Runnable action) {
-    return new Effect(priority, urgency, NO_LEDGER, () -> true, action);
+    return new Effect(priority, urgency, List.of(), null, () -> true, action);
   }
 
   static Effect createDeferring(Priority priority, int ledger, Runnable action) {
-    return new Effect(priority, 0, ledger, () -> true, action);
+    return createDeferring(priority, List.of(ledger), action);
+  }
+
+  static Effect createDeferring(Priority priority, List<Integer> ledgers, Runnable action) {
+    return new Effect(priority, 0, ledgers, null, () -> true, action);
+  }
+
+  Effect withSender(Object id) {
+    return new Effect(priority, urgency, deferredLedgers, id, readiness, action);
   }
 
   Effect withReadiness(BooleanSupplier condition) {
-    return new Effect(priority, urgency, deferredLedger, condition, action);
+    return new Effect(priority, urgency, deferredLedgers, sender, condition, action);
   }
 
   boolean isReady() {

@@ -2,10 +2,10 @@ package org.tarnwell.settlement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -13,47 +13,54 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SeatAcceptance;
+import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.UpdateId;
 
-/** Opens ledgers, and draws their first quorum until every member has accepted. */
+/** Opens ledgers, and records the members' lottery commitments, which a first epoch waits for. */
 final class Formation {
   static final int ACCEPTANCE_BLOCKS = 3;
 
   private final ChainState state;
   private final SignatureCache signatures;
   private final Stakes stakes;
-  private final Signer chainSigner;
+  private final SeatDraw draw;
 
-  Formation(ChainState state, SignatureCache signatures, Stakes stakes, Signer chainSigner) {
+  Formation(ChainState state, SignatureCache signatures, Stakes stakes, SeatDraw draw) {
     this.state = state;
     this.signatures = signatures;
     this.stakes = stakes;
-    this.chainSigner = chainSigner;
+    this.draw = draw;
   }
 
   Runnable prepareOpenLedger(PublicKey account, AccountOrder.OpenLedger opening) {
     OperatorRecord operator = state.findOperatorByKey(account);
-    if (operator == null || operator.convicted()) {
+    if (operator == null || operator.convicted() || !operator.getAccountKey().equals(account)) {
       throw new RefusedException(
-          "account=" + account + " must be a registered operator without a conviction");
+          "account=" + account + " must be a registered operator's account without a conviction");
     }
     long stakeAmount = state.parameters.stakeAmount();
+    long openingFee = state.getNetworkParameters().openingFee();
     if (!SeatDraw.isValidQuorumSize(opening.quorumSize())
         || opening.fee() < 0
         || opening.minimumHeadroom() < 0
-        || opening.liquidity() < opening.minimumHeadroom()
-        || opening.liquidity() > Long.MAX_VALUE - stakeAmount) {
+        || opening.liquidity() < opening.minimumHeadroom()) {
       throw new RefusedException(
           "expected quorumSize 3, 5 or 7, fee >= 0 and 0 <= minimumHeadroom <= liquidity: "
               + opening);
     }
-    state.requireBalance(account, stakeAmount + opening.liquidity());
+    long balance = state.getAccount(account).balance();
+    if (balance < stakeAmount
+        || balance - stakeAmount < openingFee
+        || balance - stakeAmount - openingFee < opening.liquidity()) {
+      throw new RefusedException(
+          "stake=%d, openingFee=%d and liquidity=%d exceed balance=%d of account=%s"
+              .formatted(stakeAmount, openingFee, opening.liquidity(), balance, account));
+    }
     int candidateCount =
         (int)
             state.operators.stream()
@@ -66,7 +73,10 @@ final class Formation {
     int memberCount =
         Math.min(
             opening.quorumSize(), candidateCount % 2 == 1 ? candidateCount : candidateCount - 1);
-    return () -> openLedger(operator, opening, memberCount);
+    return () -> {
+      state.burnFee(account, openingFee);
+      openLedger(operator, opening, memberCount);
+    };
   }
 
   private void openLedger(
@@ -89,93 +99,106 @@ final class Formation {
                 null),
             origin);
     state.ledgers.add(ledger);
-    List<Seat> members =
-        rankCandidates(id, Set.of(operator.id())).stream()
-            .limit(memberCount)
-            .sorted()
-            .map(this::createSeat)
-            .toList();
-    EpochRecord epoch =
+    ledger.seats =
+        draw.drawOperators(ledger, List.of(operator.id()), memberCount).stream().sorted().toList();
+    state.putEpoch(
         new EpochRecord(
             id,
             1,
             operator.id(),
             operator.key(),
-            members,
+            ledger.seats.stream().map(state::createSeat).toList(),
             EpochRecord.State.FORMING,
             0,
             0,
-            Lottery.drawRandomness(chainSigner, id, 1, 0),
+            Hash.ZERO,
             origin,
-            null);
-    state.putEpoch(epoch);
+            null,
+            operator.account(),
+            0));
     ledger.timerStartedAt = state.getNextHeight();
-    ledger.stake = stakes.postStake(epoch, state.parameters.stakeAmount());
-    state.adjustBalance(operator.key(), -opening.liquidity());
+    ledger.stake = stakes.postStake(id, 1, operator.id(), state.parameters.stakeAmount());
+    state.adjustBalance(operator.getAccountKey(), -opening.liquidity());
     state.addVaultEvent(
         new VaultEvent(
-            id, VaultEvent.Kind.ADD_LIQUIDITY, opening.liquidity(), operator.key(), null));
+            id,
+            VaultEvent.Kind.ADD_LIQUIDITY,
+            opening.liquidity(),
+            operator.getAccountKey(),
+            null));
   }
 
-  @Nullable Effect prepareAcceptSeat(Transaction.AcceptSeat transaction) {
-    SeatAcceptance acceptance = transaction.acceptance().acceptance();
-    EpochRecord epoch = state.requireEpoch(acceptance.ledger(), acceptance.epoch());
-    Seat seat = epoch.findSeat(acceptance.operator());
-    if (seat == null || acceptance.commitment().equals(Hash.ZERO)) {
-      throw new RefusedException(
-          "operator="
-              + acceptance.operator()
-              + " needs a seat in ledger="
-              + epoch.ledger()
-              + " and a non-zero commitment");
+  @Nullable Effect prepareAcceptSeats(Transaction.AcceptSeats transaction) {
+    if (transaction.acceptances().isEmpty()) {
+      throw new RefusedException("expected at least one acceptance");
     }
-    if (epoch.state() != EpochRecord.State.FORMING || hasAccepted(seat)) {
+    SeatAcceptance first = transaction.acceptances().getFirst().acceptance();
+    EpochRecord epoch = state.requireEpoch(first.ledger(), first.epoch());
+    if (epoch.stoppedAt() != 0) {
       return null;
     }
-    signatures.requireValid(seat.key(), acceptance, transaction.acceptance().signature());
-    Seat accepted = new Seat(seat.operator(), seat.key(), acceptance.commitment());
-    // A forming ledger holds no payments yet, so it follows every rotation.
-    return new Effect(
-        Priority.ROTATION,
-        Long.MIN_VALUE,
-        epoch.ledger(),
-        () -> true,
-        () ->
-            putMembers(
-                epoch,
-                epoch.members().stream()
-                    .map(other -> other.equals(seat) ? accepted : other)
-                    .toList()));
+    Map<Integer, Hash> commitments = new HashMap<>();
+    for (SignedAcceptance signed : transaction.acceptances()) {
+      SeatAcceptance acceptance = signed.acceptance();
+      Seat seat = epoch.findSeat(acceptance.operator());
+      if (seat == null
+          || acceptance.ledger() != epoch.ledger()
+          || acceptance.epoch() != epoch.epoch()
+          || acceptance.commitment().equals(Hash.ZERO)
+          || commitments.put(seat.operator(), acceptance.commitment()) != null) {
+        throw new RefusedException(
+            "expected one non-zero commitment per member of one epoch: " + acceptance);
+      }
+      signatures.requireValid(seat.key(), acceptance, signed.signature());
+    }
+    List<Seat> members =
+        epoch.members().stream()
+            .map(
+                seat ->
+                    seat.hasCommitment()
+                        ? seat
+                        : new Seat(
+                            seat.operator(),
+                            seat.key(),
+                            commitments.getOrDefault(seat.operator(), Hash.ZERO)))
+            .toList();
+    if (members.equals(epoch.members())) {
+      return null;
+    }
+    Runnable action = () -> putMembers(epoch, members);
+    return epoch.state() == EpochRecord.State.FORMING
+        ? Effect.createDeferring(Priority.ROTATION, epoch.ledger(), action)
+        : Effect.createEffect(Priority.COMMITMENT, 0, action);
   }
 
-  /** Replaces the members that have not accepted in time, as far as candidates exist. */
+  /** Replaces the members of a first epoch that have not accepted, as far as candidates exist. */
   void redrawExpiredSeats(LedgerState ledger) {
-    EpochRecord epoch = ledger.getCurrentEpoch();
-    if (epoch.state() != EpochRecord.State.FORMING
-        || state.getNextHeight() < ledger.timerStartedAt + ACCEPTANCE_BLOCKS) {
+    if (!ledger.isForming() || state.getNextHeight() < ledger.timerStartedAt + ACCEPTANCE_BLOCKS) {
       return;
     }
     ledger.timerStartedAt = state.getNextHeight();
-    Set<Integer> excluded = new HashSet<>(List.of(epoch.operator()));
-    epoch.members().forEach(seat -> excluded.add(seat.operator()));
-    // Unresponsive operators hold no seats and so are the least loaded; load must not order a
-    // redraw.
+    EpochRecord epoch = ledger.getCurrentEpoch();
     Iterator<Integer> candidates =
-        Lottery.shuffleOperators(computeDrawSeed(ledger.id), rankCandidates(ledger.id, excluded))
-            .iterator();
+        draw.drawOperators(ledger, epoch.listParticipants(), epoch.members().size()).iterator();
     List<Seat> members = new ArrayList<>();
     for (Seat seat : epoch.members()) {
       members.add(
-          hasAccepted(seat) || !candidates.hasNext() ? seat : createSeat(candidates.next()));
+          seat.hasCommitment() || !candidates.hasNext()
+              ? seat
+              : state.createSeat(candidates.next()));
     }
     members.sort(Comparator.comparingInt(Seat::operator));
     if (!members.equals(epoch.members())) {
       putMembers(epoch, List.copyOf(members));
+      ledger.seats = ledger.getCurrentEpoch().listMembers();
+      ledger.vacatedSeats.retainAll(ledger.seats);
     }
   }
 
   private void putMembers(EpochRecord epoch, List<Seat> members) {
-    boolean isComplete = members.stream().allMatch(Formation::hasAccepted);
+    boolean isFormed =
+        epoch.state() == EpochRecord.State.FORMING
+            && members.stream().allMatch(Seat::hasCommitment);
     state.putEpoch(
         new EpochRecord(
             epoch.ledger(),
@@ -183,30 +206,16 @@ final class Formation {
             epoch.operator(),
             epoch.operatorKey(),
             members,
-            isComplete ? EpochRecord.State.ACTIVE : EpochRecord.State.FORMING,
-            isComplete ? state.getNextHeight() : 0,
+            isFormed ? EpochRecord.State.ACTIVE : epoch.state(),
+            isFormed ? state.getNextHeight() : epoch.registeredAt(),
             0,
             epoch.drawSeed(),
             epoch.start(),
-            null));
-    if (isComplete) {
+            null,
+            epoch.operatorAccount(),
+            0));
+    if (isFormed) {
       state.ledgers.get(epoch.ledger()).timerStartedAt = 0;
     }
-  }
-
-  private List<Integer> rankCandidates(int ledger, Set<Integer> excluded) {
-    return SeatDraw.rankCandidates(computeDrawSeed(ledger), state.operators, excluded);
-  }
-
-  private Hash computeDrawSeed(int ledger) {
-    return Lottery.drawRandomness(chainSigner, ledger, 1, state.getNextHeight());
-  }
-
-  private Seat createSeat(int operator) {
-    return new Seat(operator, state.operators.get(operator).key(), Hash.ZERO);
-  }
-
-  private static boolean hasAccepted(Seat seat) {
-    return !seat.commitment().equals(Hash.ZERO);
   }
 }

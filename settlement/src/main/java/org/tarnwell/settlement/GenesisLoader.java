@@ -7,6 +7,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
 
 /** Validates a genesis and builds the state that block 1 publishes. */
@@ -33,9 +34,10 @@ final class GenesisLoader {
                 genesis.stakeAmount(),
                 sumSupply(genesis)));
     for (GenesisOperator operator : genesis.operators()) {
-      if (state.findOperatorByKey(operator.key()) != null) {
+      if (state.findOperatorByKey(operator.key()) != null
+          || (operator.account() != null && state.findOperatorByKey(operator.account()) != null)) {
         throw new IllegalArgumentException(
-            "genesis lists operator key=" + operator.key() + " twice");
+            "genesis lists operator key=" + operator.key() + " or its account twice");
       }
       state.putOperator(
           new OperatorRecord(
@@ -45,10 +47,12 @@ final class GenesisLoader {
               operator.apiUrl(),
               false,
               0,
-              0));
+              0,
+              operator.account(),
+              false));
     }
     genesis.accounts().forEach(account -> state.adjustBalance(account.key(), account.balance()));
-    genesis.ledgers().forEach(ledger -> addLedger(state, ledger, chainSigner));
+    genesis.ledgers().forEach(ledger -> addLedger(state, ledger));
     state.recountOperatorLoads();
     return state;
   }
@@ -75,7 +79,7 @@ final class GenesisLoader {
     return supply + amount;
   }
 
-  private static void addLedger(ChainState state, GenesisLedger ledger, Signer chainSigner) {
+  private static void addLedger(ChainState state, GenesisLedger ledger) {
     int id = state.ledgers.size();
     OperatorRecord operator = state.findOperator(ledger.operator());
     if (operator == null
@@ -132,11 +136,13 @@ final class GenesisLoader {
             EpochRecord.State.ACTIVE,
             1,
             0,
-            Lottery.drawRandomness(chainSigner, id, 1, 0),
+            Hash.ZERO,
             ledger.start(),
-            null));
+            null,
+            operator.account(),
+            0));
     state.addVaultEvent(
         new VaultEvent(
-            id, VaultEvent.Kind.ADD_LIQUIDITY, ledger.liquidity(), operator.key(), null));
+            id, VaultEvent.Kind.ADD_LIQUIDITY, ledger.liquidity(), operator.getAccountKey(), null));
   }
 }

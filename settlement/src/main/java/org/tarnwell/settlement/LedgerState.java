@@ -3,20 +3,29 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Removal;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Since;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** All that the chain stores about one ledger. */
 final class LedgerState {
+  /** invalidUpdates is empty since format 2. */
   record Snapshot(
       LedgerRecord published,
       List<EpochRecord> epochs,
@@ -26,7 +35,16 @@ final class LedgerState {
       List<Report> reports,
       List<HeldStake> heldStakes,
       List<UpdateId> invalidUpdates,
-      List<Hash> paidWithdrawals) {}
+      List<Hash> paidWithdrawals,
+      @Since(2) List<Integer> seats,
+      @Since(2) List<Integer> vacatedSeats,
+      @Since(2) List<Integer> certifiedSigners,
+      @Since(2) List<RevealedSecret> secrets,
+      @Since(2) List<Report> pastReports,
+      @Since(2) List<OperatorHeight> renewals,
+      @Since(2) long contestedAt,
+      @Since(2) long recoveredAt,
+      @Since(2) long toppedUpAt) {}
 
   final int id;
 
@@ -40,7 +58,7 @@ final class LedgerState {
   int pendingEpoch;
   long stake;
 
-  /** The stake that the operator of pendingEpoch posted, if it is not the current operator. */
+  /** The stake that the successor of the vacancy posted. */
   long pendingStake;
 
   Vault vault;
@@ -48,26 +66,65 @@ final class LedgerState {
   /** The highest certificate of currentEpoch that any transaction carried, or the epoch's start. */
   UpdateId certified;
 
+  List<Integer> certifiedSigners = List.of();
+
   /** The height at which the report window got a majority, or a FORMING quorum was last drawn. */
   long timerStartedAt;
 
   /** The reports of the frozen epoch, in ascending order of member. */
   List<Report> reports = List.of();
 
+  /** The reports of the previous freeze, which a late certificate can prove false. */
+  List<Report> pastReports = List.of();
+
+  /** The outcome of a window that closed in format 1, until the ledger resumes. */
   @Nullable TakeoverOutcome outcome;
+
+  /** The members of the next epoch, in ascending order. */
+  List<Integer> seats = List.of();
+
+  /** The members in seats that the chain replaces as soon as it has a candidate. */
+  final SortedSet<Integer> vacatedSeats = new TreeSet<>();
+
+  final SortedMap<Integer, Removal> removals = new TreeMap<>();
+  @Nullable VacancyState vacancy;
+
+  /** The height of each participant's last renewal. */
+  final SortedMap<Integer, Long> renewals = new TreeMap<>();
+
+  /** Whether the block in progress must register an epoch even if nothing differs. */
+  boolean isRenewalDue;
+
+  /** The height of the last contested stall that caused no redraw, or 0. */
+  long contestedAt;
+
+  /** The height of the last stall that a lost disk explained, or 0. */
+  long recoveredAt;
+
+  long toppedUpAt;
+
+  /** The height of the last payout. It only orders the mempool, so no snapshot stores it. */
+  long paidOutAt;
+
   final List<HeldStake> heldStakes = new ArrayList<>();
-  final List<UpdateId> invalidUpdates = new ArrayList<>();
   final Set<Hash> paidWithdrawals = new TreeSet<>();
 
   LedgerState(LedgerRecord initial, UpdateId certified) {
     this.id = initial.id();
     this.published = initial;
-    this.currentEpoch = initial.currentEpoch();
-    this.pendingEpoch = initial.pendingEpoch();
-    this.stake = initial.stake();
     this.vault = initial.vault();
-    this.outcome = initial.takeover() == null ? null : initial.takeover().outcome();
     this.certified = certified;
+    adoptRecord(initial);
+  }
+
+  /** Takes the fields that both formats publish from record. */
+  void adoptRecord(LedgerRecord record) {
+    published = record;
+    currentEpoch = record.currentEpoch();
+    pendingEpoch = record.pendingEpoch();
+    stake = record.stake();
+    vault = record.vault();
+    outcome = record.takeover() == null ? null : record.takeover().outcome();
   }
 
   static LedgerState restoreState(Snapshot snapshot) {
@@ -77,8 +134,22 @@ final class LedgerState {
     ledger.timerStartedAt = snapshot.timerStartedAt();
     ledger.reports = snapshot.reports();
     ledger.heldStakes.addAll(snapshot.heldStakes());
-    ledger.invalidUpdates.addAll(snapshot.invalidUpdates());
     ledger.paidWithdrawals.addAll(snapshot.paidWithdrawals());
+    ledger.seats = snapshot.seats();
+    ledger.vacatedSeats.addAll(snapshot.vacatedSeats());
+    ledger.certifiedSigners = snapshot.certifiedSigners();
+    ledger.pastReports = snapshot.pastReports();
+    OperatorHeight.restoreEntries(snapshot.renewals(), ledger.renewals);
+    ledger.contestedAt = snapshot.contestedAt();
+    ledger.recoveredAt = snapshot.recoveredAt();
+    ledger.toppedUpAt = snapshot.toppedUpAt();
+    snapshot
+        .published()
+        .removals()
+        .forEach(removal -> ledger.removals.put(removal.member(), removal));
+    Vacancy vacancy = snapshot.published().vacancy();
+    ledger.vacancy =
+        vacancy == null ? null : VacancyState.restoreState(vacancy, snapshot.secrets());
     return ledger;
   }
 
@@ -91,8 +162,17 @@ final class LedgerState {
         timerStartedAt,
         reports,
         heldStakes,
-        invalidUpdates,
-        List.copyOf(paidWithdrawals));
+        List.of(),
+        List.copyOf(paidWithdrawals),
+        seats,
+        List.copyOf(vacatedSeats),
+        certifiedSigners,
+        vacancy == null ? List.of() : vacancy.listSecrets(),
+        pastReports,
+        OperatorHeight.listEntries(renewals),
+        contestedAt,
+        recoveredAt,
+        toppedUpAt);
   }
 
   LedgerRecord toRecord() {
@@ -107,21 +187,27 @@ final class LedgerState {
         getNextEpoch(),
         stake,
         vault,
-        isFrozen() ? createTakeover() : null);
+        isFrozen()
+            ? new Takeover(
+                getCurrentEpoch().stoppedAt(),
+                reports.stream().map(Report::member).toList(),
+                getHighestProvenHeight(),
+                outcome)
+            : null,
+        vacancy == null ? null : vacancy.toRecord(),
+        List.copyOf(removals.values()),
+        listHeldStakes());
   }
 
-  private Takeover createTakeover() {
+  /** Returns the height of the highest lock or certificate of the current epoch on the chain. */
+  long getHighestProvenHeight() {
     long highestHeight = certified.height();
     for (Report report : reports) {
       if (report.proof() != null) {
         highestHeight = Math.max(highestHeight, report.proof().header().height());
       }
     }
-    return new Takeover(
-        getCurrentEpoch().stoppedAt(),
-        reports.stream().map(Report::member).toList(),
-        highestHeight,
-        outcome);
+    return highestHeight;
   }
 
   /** Returns the posted stakes, then the held ones. */
@@ -135,24 +221,31 @@ final class LedgerState {
     if (pendingStake > 0) {
       stakes.add(
           new StakeRecord(
-              id,
-              pendingEpoch,
-              getEpoch(pendingEpoch).operator(),
-              pendingStake,
-              StakeRecord.Status.POSTED,
-              0));
+              id, currentEpoch, getNextOperator(), pendingStake, StakeRecord.Status.POSTED, 0));
     }
-    heldStakes.forEach(
-        held ->
-            stakes.add(
+    stakes.addAll(listHeldStakes());
+    return stakes;
+  }
+
+  private List<StakeRecord> listHeldStakes() {
+    return heldStakes.stream()
+        .map(
+            held ->
                 new StakeRecord(
                     id,
                     held.epoch(),
                     held.operator(),
                     held.amount(),
-                    StakeRecord.Status.valueOf(held.status().name()),
-                    held.deadline())));
-    return stakes;
+                    held.status(),
+                    held.deadline()))
+        .toList();
+  }
+
+  /** Returns the operator of the next epoch. */
+  int getNextOperator() {
+    return vacancy != null && vacancy.hasSuccessor()
+        ? vacancy.successor
+        : getCurrentEpoch().operator();
   }
 
   int getNextEpoch() {
@@ -167,15 +260,32 @@ final class LedgerState {
     return getEpoch(currentEpoch);
   }
 
+  /** Returns the pending epoch, or the current one if there is none. */
+  EpochRecord getNewestEpoch() {
+    return getEpoch(Math.max(currentEpoch, pendingEpoch));
+  }
+
   @Nullable EpochRecord findEpoch(int epoch) {
     return epoch >= 1 && epoch <= epochs.size() ? getEpoch(epoch) : null;
   }
 
-  /** Returns the current epoch, then the pending one if any. */
+  /** Returns the current epoch, then the REGISTERED ones, oldest first. */
   List<EpochRecord> listOpenEpochs() {
-    return pendingEpoch == 0
-        ? List.of(getCurrentEpoch())
-        : List.of(getCurrentEpoch(), getEpoch(pendingEpoch));
+    return epochs.subList(currentEpoch - 1, epochs.size()).stream()
+        .filter(epoch -> epoch.state() != EpochRecord.State.CANCELLED)
+        .toList();
+  }
+
+  /** Returns whether header ends the current epoch with a handover to a REGISTERED one. */
+  boolean isHandover(Header header) {
+    EpochRecord next = findEpoch(header.handoverEpoch());
+    return header.epoch() == currentEpoch
+        && next != null
+        && next.state() == EpochRecord.State.REGISTERED;
+  }
+
+  boolean isForming() {
+    return getCurrentEpoch().state() == EpochRecord.State.FORMING;
   }
 
   boolean isFrozen() {
@@ -188,9 +298,11 @@ final class LedgerState {
 
   /** Returns whether a deadline of this ledger may expire at the end of a block. */
   boolean hasDeadline() {
-    return isWindowOpen()
+    return isFrozen()
+        || isForming()
         || !heldStakes.isEmpty()
-        || getCurrentEpoch().state() == EpochRecord.State.FORMING;
+        || !removals.isEmpty()
+        || (vacancy != null && vacancy.isRevealOpen());
   }
 
   /** Adds to the vault's balance and to each cumulative counter. */

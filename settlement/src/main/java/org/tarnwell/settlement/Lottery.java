@@ -2,12 +2,9 @@ package org.tarnwell.settlement;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SeatAcceptance;
 import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.crypto.Domain;
@@ -16,7 +13,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 
-/** The commit-reveal lottery that ranks the candidates of a takeover. */
+/** The commit-reveal lottery that ranks the candidates of a vacancy. */
 public final class Lottery {
   @Domain(50)
   record SecretInput(int ledger, int epoch) {}
@@ -25,9 +22,9 @@ public final class Lottery {
   record Commitment(Hash secret) {}
 
   @Domain(52)
-  record SeedInput(int ledger, int epoch, List<Hash> secrets, @Nullable Hash chainRandomness) {}
+  record SeedInput(int ledger, int epoch, List<Hash> secrets, Hash chainRandomness) {}
 
-  /** What the chain signs for a draw. The height is 0 for an epoch's draw seed. */
+  /** What the chain signs for a draw. */
   @Domain(53)
   record DrawInput(int ledger, int epoch, long height) {}
 
@@ -61,11 +58,16 @@ public final class Lottery {
         new SignatureDigest(chainSigner.signRecord(new DrawInput(ledger, epoch, height))));
   }
 
-  /** Hashes the revealed secrets; reports must be in ascending order of member. */
-  static Hash computeSeed(EpochRecord epoch, List<Report> reports, @Nullable Hash chainRandomness) {
-    List<Hash> secrets = reports.stream().map(Report::secret).filter(Objects::nonNull).toList();
-    return Hashing.hashRecord(
-        new SeedInput(epoch.ledger(), epoch.epoch(), secrets, chainRandomness));
+  /**
+   * Hashes the revealed secrets with the chain's randomness. No member knows the result before the
+   * reveals close, so withholding gains nothing.
+   */
+  static Hash computeSeed(int ledger, int epoch, Collection<Hash> secrets, Hash chainRandomness) {
+    return Hashing.hashRecord(new SeedInput(ledger, epoch, List.copyOf(secrets), chainRandomness));
+  }
+
+  static boolean isCommitted(Seat seat, Hash secret) {
+    return computeCommitment(secret).equals(seat.commitment());
   }
 
   /** Returns a uniform permutation, in which the order of two ids is independent of the others. */

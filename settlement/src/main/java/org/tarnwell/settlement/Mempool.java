@@ -3,6 +3,7 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,13 @@ final class Mempool {
   private static final List<Priority> AGING_PRIORITIES =
       Stream.of(Priority.values()).filter(Priority::isAging).toList();
 
-  private static final Comparator<Queued> BLOCK_ORDER =
-      Comparator.<Queued, Priority>comparing(entry -> entry.effect().priority())
-          .thenComparing(entry -> entry.effect().urgency(), Comparator.reverseOrder());
+  private static final Comparator<Turn> BLOCK_ORDER =
+      Comparator.<Turn, Priority>comparing(turn -> turn.entry().effect().priority())
+          .thenComparingInt(Turn::round)
+          .thenComparing(turn -> turn.entry().effect().urgency(), Comparator.reverseOrder());
+
+  /** round is the number of earlier entries of the same sender and priority. */
+  private record Turn(Queued entry, int round) {}
 
   /** queuedAt is the chain height at the first submission; a replacement keeps it. */
   private record Queued(
@@ -79,16 +84,25 @@ final class Mempool {
       return;
     }
     if (queued == null) {
-      if (entryCounts.getOrDefault(effect.priority(), 0) >= MAX_ENTRIES_PER_PRIORITY) {
-        throw new RefusedException(
-            ProblemCode.OVERLOADED,
-            "the mempool holds "
-                + MAX_ENTRIES_PER_PRIORITY
-                + " transactions of priority="
-                + effect.priority());
+      Queued entry = new Queued(key, merged, effect, state.getHeight());
+      putEntry(entry);
+      if (entryCounts.getOrDefault(effect.priority(), 0) > MAX_ENTRIES_PER_PRIORITY) {
+        Queued last =
+            listTurns(effect.priority()::equals).stream()
+                .reduce((first, second) -> BLOCK_ORDER.compare(first, second) > 0 ? first : second)
+                .orElseThrow()
+                .entry();
+        removeEntry(last);
+        if (last.key().equals(key)) {
+          throw new RefusedException(
+              ProblemCode.OVERLOADED,
+              "the mempool holds "
+                  + MAX_ENTRIES_PER_PRIORITY
+                  + " earlier transactions of priority="
+                  + effect.priority());
+        }
       }
-      putEntry(new Queued(key, merged, effect, state.getHeight()));
-    } else if (Deduplication.isReplacement(queued.transaction(), queued.effect(), merged, effect)) {
+    } else if (Deduplication.isReplacement(queued.transaction(), merged)) {
       putEntry(new Queued(key, merged, effect, queued.queuedAt()));
     }
   }
@@ -115,24 +129,45 @@ final class Mempool {
   }
 
   private List<Queued> sortEntries(Predicate<Priority> filter) {
-    return entries.values().stream()
-        .filter(entry -> filter.test(entry.effect().priority()))
-        .sorted(BLOCK_ORDER)
-        .toList();
+    return listTurns(filter).stream().sorted(BLOCK_ORDER).map(Turn::entry).toList();
+  }
+
+  private List<Turn> listTurns(Predicate<Priority> filter) {
+    Map<List<Object>, Integer> senderCounts = new HashMap<>();
+    List<Turn> turns = new ArrayList<>();
+    for (Queued entry : entries.values()) {
+      Priority priority = entry.effect().priority();
+      Object sender = entry.effect().sender();
+      if (filter.test(priority)) {
+        turns.add(
+            new Turn(
+                entry,
+                sender == null
+                    ? 0
+                    : senderCounts.merge(List.of(priority, sender), 1, Integer::sum) - 1));
+      }
+    }
+    return turns;
   }
 
   /**
-   * Returns the aged entries, oldest first within a priority and round-robin between priorities.
+   * Returns the aged entries, round-robin between priorities. Within one the oldest comes first, or
+   * the next in turn if it is interactive.
    */
   private List<Queued> listAgedEntries() {
     SortedMap<Long, Queued> byTurn = new TreeMap<>();
     int priorityCount = AGING_PRIORITIES.size();
     long[] rounds = new long[priorityCount];
-    for (Queued entry : entries.values()) {
-      Priority priority = entry.effect().priority();
-      int index = AGING_PRIORITIES.indexOf(priority);
-      if (priority.isInteractive()
-          || (index >= 0 && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS)) {
+    List<Queued> aged = new ArrayList<>(sortEntries(Priority::isInteractive));
+    entries.values().stream()
+        .filter(
+            entry ->
+                !entry.effect().priority().isInteractive()
+                    && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS)
+        .forEach(aged::add);
+    for (Queued entry : aged) {
+      int index = AGING_PRIORITIES.indexOf(entry.effect().priority());
+      if (index >= 0) {
         // The height rotates the first turn, for blocks with fewer aged slots than priorities.
         byTurn.put(
             rounds[index]++ * priorityCount + (index + state.getHeight()) % priorityCount, entry);
@@ -180,7 +215,7 @@ final class Mempool {
   /** Returns the ledgers for which a queued transaction must land before any deadline expires. */
   Set<Integer> listAwaitedLedgers() {
     return entries.values().stream()
-        .map(entry -> entry.effect().deferredLedger())
+        .flatMap(entry -> entry.effect().deferredLedgers().stream())
         .collect(Collectors.toSet());
   }
 

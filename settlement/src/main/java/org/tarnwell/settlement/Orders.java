@@ -1,11 +1,13 @@
 package org.tarnwell.settlement;
 
+import java.util.LinkedHashMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
-import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
@@ -18,16 +20,24 @@ final class Orders {
   /** How far past its next nonce an account may queue orders. */
   static final int MAX_QUEUED_ORDERS = 16;
 
-  private static final int MAX_ADDRESS_CHARACTERS = 255;
+  /** The time without an order beyond which an account's urgency stops growing. */
+  private static final int MAX_IDLE_BLOCKS = 1000;
+
+  private static final int URGENT_TOP_UP_INTERVAL_BLOCKS = 3;
 
   private final ChainState state;
   private final SignatureCache signatures;
   private final Formation formation;
+  private final Registry registry;
+
+  /** The height of each account's recent order or first funds. It only orders the mempool. */
+  private final LinkedHashMap<PublicKey, Long> activeHeights = new LinkedHashMap<>();
 
   Orders(ChainState state, SignatureCache signatures, Formation formation) {
     this.state = state;
     this.signatures = signatures;
     this.formation = formation;
+    this.registry = new Registry(state, signatures);
   }
 
   @Nullable Effect prepareOrder(Transaction.Order transaction) {
@@ -53,9 +63,8 @@ final class Orders {
               throw new IllegalStateException(
                   "order has nonce=" + order.nonce() + "; expected " + account.nonce());
             };
-    return Effect.createEffect(
-            Priority.ORDER,
-            0,
+    return createEffect(
+            key,
             () -> {
               action.run();
               state.putAccount(
@@ -82,13 +91,82 @@ final class Orders {
     requireKnownAccount(order.account());
     signatures.requireValid(order.account(), order, transaction.signature());
     Runnable action = prepareInstruction(order.account(), order.id(), order.instruction());
-    return Effect.createEffect(
-        Priority.ORDER,
-        0,
+    return createEffect(
+        order.account(),
         () -> {
           action.run();
           state.appliedOrders.put(key, new AppliedOrder(key, height, order.instruction()));
         });
+  }
+
+  /**
+   * An order spends its account's balance multiplied by its idle time, so a flood of orders, from
+   * however many accounts, cannot keep its priority.
+   */
+  private Effect createEffect(PublicKey account, Runnable action) {
+    Long activeAt = activeHeights.get(account);
+    long idleBlocks =
+        activeAt == null
+            ? MAX_IDLE_BLOCKS
+            : Math.min(MAX_IDLE_BLOCKS, state.getNextHeight() - activeAt);
+    long balance = Math.min(state.getAccount(account).balance(), Long.MAX_VALUE / MAX_IDLE_BLOCKS);
+    return Effect.createEffect(
+            Priority.ORDER,
+            balance * idleBlocks,
+            () -> {
+              action.run();
+              markActive(account);
+            })
+        .withSender(account);
+  }
+
+  private void markActive(PublicKey account) {
+    activeHeights.putLast(account, state.getNextHeight());
+    while (activeHeights.firstEntry().getValue() + MAX_IDLE_BLOCKS < state.getNextHeight()) {
+      activeHeights.pollFirstEntry();
+    }
+  }
+
+  /** Lets an operator's node add liquidity to its own ledger without the account's key. */
+  @Nullable Effect prepareTopUp(Transaction.TopUp transaction) {
+    LiquidityTopUp topUp = transaction.topUp();
+    EpochRecord epoch = state.requireEpoch(topUp.ledger(), topUp.epoch());
+    LedgerState ledger = state.requireLedger(topUp.ledger());
+    if (epoch.stoppedAt() != 0
+        || epoch.operator() != ledger.getNextOperator()
+        || topUp.chainHeight() < ledger.toppedUpAt) {
+      return null;
+    }
+    if (topUp.chainHeight() > state.getHeight()
+        || topUp.chainHeight() < state.getHeight() - Limits.MAX_EXPIRY_BLOCKS) {
+      throw new RefusedException(
+          "top-up has chainHeight="
+              + topUp.chainHeight()
+              + "; expected a recent height up to "
+              + state.getHeight());
+    }
+    signatures.requireValid(epoch.operatorKey(), topUp, transaction.signature());
+    PublicKey account = state.getAccountKey(epoch.operator());
+    long amount = Math.min(topUp.amount(), state.getAccount(account).balance());
+    Runnable inflow =
+        prepareVaultInflow(
+            account,
+            new VaultEvent(ledger.id, VaultEvent.Kind.ADD_LIQUIDITY, amount, account, null));
+    // An operator's top-ups may precede anchors only once per interval, so they cannot displace
+    // them.
+    Priority priority =
+        ledger.toppedUpAt == 0
+                || state.getNextHeight() >= ledger.toppedUpAt + URGENT_TOP_UP_INTERVAL_BLOCKS
+            ? Priority.ROTATION
+            : Priority.ORDER;
+    return Effect.createEffect(
+            priority,
+            Integer.MIN_VALUE,
+            () -> {
+              inflow.run();
+              ledger.toppedUpAt = state.getNextHeight();
+            })
+        .withSender(account);
   }
 
   /** Refuses an order whose id already stands for another instruction. */
@@ -112,6 +190,9 @@ final class Orders {
       case AccountOrder.Pay pay -> {
         requireSpendable(account, pay.amount());
         yield () -> {
+          if (state.getAccount(pay.recipient()).balance() == 0) {
+            markActive(pay.recipient());
+          }
           state.adjustBalance(account, -pay.amount());
           state.adjustBalance(pay.recipient(), pay.amount());
         };
@@ -136,10 +217,11 @@ final class Orders {
                   account,
                   null,
                   id));
-      case AccountOrder.RegisterOperator registration -> prepareRegistration(account, registration);
+      case AccountOrder.RegisterOperator registration ->
+          registry.prepareRegistration(account, registration);
       case AccountOrder.OpenLedger opening -> formation.prepareOpenLedger(account, opening);
-      case AccountOrder.RegisterNode _ ->
-          throw new RefusedException("unsupported instruction=RegisterNode");
+      case AccountOrder.RegisterNode registration ->
+          registry.prepareRegistration(account, registration);
     };
   }
 
@@ -151,36 +233,6 @@ final class Orders {
       ledger.adjustVault(event.amount(), 0, 0, 0);
       state.addVaultEvent(event);
     };
-  }
-
-  private Runnable prepareRegistration(
-      PublicKey account, AccountOrder.RegisterOperator registration) {
-    requireAddress("peerAddress", registration.peerAddress());
-    requireAddress("apiUrl", registration.apiUrl());
-    OperatorRecord existing = state.findOperatorByKey(account);
-    OperatorRecord row =
-        existing != null
-            ? existing
-            : new OperatorRecord(state.operators.size(), account, "", "", false, 0, 0);
-    return () ->
-        state.putOperator(
-            new OperatorRecord(
-                row.id(),
-                account,
-                registration.peerAddress(),
-                registration.apiUrl(),
-                row.convicted(),
-                row.stakedLedgerCount(),
-                row.seatCount()));
-  }
-
-  private static void requireAddress(String name, String address) {
-    if (address.isEmpty()
-        || address.length() > MAX_ADDRESS_CHARACTERS
-        || !address.chars().allMatch(character -> character > ' ' && character <= '~')) {
-      throw new RefusedException(
-          name + " must have 1 to " + MAX_ADDRESS_CHARACTERS + " visible ASCII characters");
-    }
   }
 
   private void requireSpendable(PublicKey account, long amount) {

@@ -2,20 +2,18 @@ package org.tarnwell.settlement;
 
 /** The classes of transactions, in the order in which they get block space. */
 enum Priority {
-  /** A claim with verdict FRAUD convicts the operator, so the evidence then needs no slot. */
-  FRAUD_CLAIM,
-  /** Precedes the other reports and claims, because a conviction changes their verdict. */
+  /** Precedes reports, because a conviction changes their verdict and window. */
   EVIDENCE,
   HANDOVER,
-  /** Precedes reports, because a claim that carries them makes them redundant. */
-  CLAIM,
   REPORT,
-  /** Certificates for an open window, and redemptions. */
+  /** Certificates for an open window, presences, reveals and redemptions. */
   DEADLINE,
+  /** Accusations, successions, epoch requests, top-ups and the seats of a new ledger. */
   ROTATION,
   /** An anchor that takes more from the pool than it pays in. */
   DRAW,
   ANCHOR,
+  COMMITMENT,
   WITHDRAWAL,
   ORDER;
 

@@ -52,7 +52,7 @@ public final class ReportChecks {
         && report.epoch() == epoch.epoch()
         && report.hashes().size() <= Limits.MAX_UNCERTIFIED_UPDATES
         && report.notVoting().size() <= epoch.members().size()
-        && (secret == null || Lottery.computeCommitment(secret).equals(seat.commitment()))
+        && (secret == null || !seat.hasCommitment() || Lottery.isCommitted(seat, secret))
         && (invalid == null
             || (invalid.ledger() == epoch.ledger() && invalid.epoch() == epoch.epoch()))
         && (handover == null || (handover.handoverEpoch() != 0 && isHead(handover, report)));

@@ -1,48 +1,43 @@
 package org.tarnwell.settlement;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signer;
 
-/** Orders the operators that may fill a quorum's vacant seats. */
+/** Draws operators for seats, uniformly, from a signature that only the chain can compute. */
 public final class SeatDraw {
-  private SeatDraw() {}
+  private final ChainState state;
+  private final Signer chainSigner;
 
-  /**
-   * Returns the eligible operators that are not excluded: first those with at most the median seat
-   * count, then the others, each group in an order that seed determines. A registry change moves
-   * only the operators that it takes across the median.
-   */
-  public static List<Integer> rankCandidates(
-      Hash seed, Collection<OperatorRecord> operators, Set<Integer> excluded) {
-    List<OperatorRecord> eligible =
-        operators.stream()
-            .filter(OperatorRecord::isEligible)
-            .sorted(Comparator.comparingInt(OperatorRecord::seatCount))
-            .toList();
-    if (eligible.isEmpty()) {
-      return List.of();
-    }
-    int medianSeatCount = eligible.get((eligible.size() - 1) / 2).seatCount();
-    List<Integer> lessLoaded = new ArrayList<>();
-    List<Integer> moreLoaded = new ArrayList<>();
-    for (OperatorRecord operator : eligible) {
-      if (!excluded.contains(operator.id())) {
-        (operator.seatCount() <= medianSeatCount ? lessLoaded : moreLoaded).add(operator.id());
-      }
-    }
-    return Stream.concat(
-            Lottery.shuffleOperators(seed, lessLoaded).stream(),
-            Lottery.shuffleOperators(seed, moreLoaded).stream())
-        .toList();
+  SeatDraw(ChainState state, Signer chainSigner) {
+    this.state = state;
+    this.chainSigner = chainSigner;
   }
 
   public static boolean isValidQuorumSize(int memberCount) {
     return memberCount == 3 || memberCount == 5 || memberCount == 7;
+  }
+
+  /**
+   * Returns up to count eligible operators that are not excluded. The registry counts stakes at the
+   * end of each block, so each of them held a full stake before this draw's seed existed.
+   */
+  List<Integer> drawOperators(LedgerState ledger, Collection<Integer> excluded, int count) {
+    List<Integer> candidates =
+        state.operators.stream()
+            .filter(OperatorRecord::isEligible)
+            .map(OperatorRecord::id)
+            .filter(id -> !excluded.contains(id))
+            .toList();
+    if (candidates.isEmpty()) {
+      return candidates;
+    }
+    Hash seed =
+        Lottery.drawRandomness(
+            chainSigner, ledger.id, ledger.getNextEpoch(), state.getNextHeight());
+    return Lottery.shuffleOperators(seed, candidates)
+        .subList(0, Math.min(count, candidates.size()));
   }
 }

@@ -1,35 +1,39 @@
 package org.tarnwell.settlement;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.PublicKey;
 
 /** Posts, seizes, unbonds, forfeits and awards stake. */
 final class Stakes {
-  /** How long an operator deposed for silence has to redeem its stake. */
-  static final int REDEMPTION_BLOCKS = 30;
+  /** How long seized stake can be redeemed, and released stake stays exposed to late evidence. */
+  static final int HOLD_BLOCKS = 30;
 
-  /** How long released stake stays exposed to late fraud evidence. */
-  static final int UNBONDING_BLOCKS = 30;
+  /** One part in this many of a forfeited stake is awarded. The rest is burned. */
+  static final int AWARD_DIVISOR = 5;
 
   private final ChainState state;
   private final SignatureCache signatures;
+  private final Seats seats;
 
-  Stakes(ChainState state, SignatureCache signatures) {
+  Stakes(ChainState state, SignatureCache signatures, Seats seats) {
     this.state = state;
     this.signatures = signatures;
+    this.seats = seats;
   }
 
-  /** Takes amount from the account of epoch's operator, and returns it. */
-  long postStake(EpochRecord epoch, long amount) {
+  /** Takes amount from the operator's account, and returns it. */
+  long postStake(int ledger, int epoch, int operator, long amount) {
     if (amount > 0) {
-      state.adjustBalance(epoch.operatorKey(), -amount);
-      addEvent(epoch.ledger(), epoch.epoch(), epoch.operator(), StakeEvent.Kind.POSTED, amount);
+      state.adjustBalance(state.getAccountKey(operator), -amount);
+      addEvent(ledger, epoch, operator, StakeEvent.Kind.POSTED, amount);
     }
     return amount;
   }
@@ -40,114 +44,104 @@ final class Stakes {
     if (ledger.stake > 0) {
       addEvent(ledger.id, epoch.epoch(), epoch.operator(), StakeEvent.Kind.SEIZED, ledger.stake);
     }
-    holdStake(ledger, HeldStake.Status.SEIZED, REDEMPTION_BLOCKS);
+    holdStake(ledger, StakeRecord.Status.SEIZED);
   }
 
-  /** Starts to unbond the stake of the current epoch, whose operator is replaced without blame. */
-  void unbondStake(LedgerState ledger) {
-    holdStake(ledger, HeldStake.Status.UNBONDING, UNBONDING_BLOCKS);
-  }
-
-  private void holdStake(LedgerState ledger, HeldStake.Status status, int durationBlocks) {
-    EpochRecord epoch = ledger.getCurrentEpoch();
-    if (ledger.heldStakes.stream().anyMatch(held -> held.epoch() == epoch.epoch())) {
-      return;
+  /**
+   * Replaces the operator's stake with its successor's. A resigning operator's starts to unbond.
+   */
+  void transferStake(LedgerState ledger) {
+    if (!Vacancies.isDeposed(ledger)) {
+      holdStake(ledger, StakeRecord.Status.UNBONDING);
+      seats.vacateUnstakedSeats(ledger.getCurrentEpoch().operator());
     }
-    List<Integer> beneficiaries =
-        ledger.reports.isEmpty()
-            ? epoch.listMembers()
-            : TakeoverRules.listRevealers(ledger.reports);
-    // An amount of 0 is held too, because fraud also forfeits the operator's liquidity.
-    ledger.heldStakes.add(
-        new HeldStake(
-            epoch.epoch(),
-            epoch.operator(),
-            ledger.stake,
-            status,
-            state.getNextHeight() + durationBlocks,
-            beneficiaries));
-    ledger.stake = 0;
+    ledger.stake = ledger.pendingStake;
+    ledger.pendingStake = 0;
   }
 
-  /** Releases the stake that the operator of a cancelled epoch posted, at the end of the block. */
-  void releasePendingStake(LedgerState ledger, EpochRecord cancelled) {
-    if (ledger.pendingStake > 0) {
+  private void holdStake(LedgerState ledger, StakeRecord.Status status) {
+    EpochRecord epoch = ledger.getCurrentEpoch();
+    // An amount of 0 is held too, because fraud also forfeits the operator's liquidity.
+    if (findHeldStake(ledger, epoch.epoch()) == null) {
       ledger.heldStakes.add(
           new HeldStake(
-              cancelled.epoch(),
-              cancelled.operator(),
-              ledger.pendingStake,
-              HeldStake.Status.UNBONDING,
-              state.getNextHeight(),
-              TakeoverRules.listRevealers(ledger.reports)));
+              epoch.epoch(),
+              epoch.operator(),
+              ledger.stake,
+              status,
+              state.getNextHeight() + HOLD_BLOCKS,
+              epoch.listMembers()));
+      ledger.stake = 0;
     }
-    ledger.pendingStake = 0;
+  }
+
+  static @Nullable HeldStake findHeldStake(LedgerState ledger, int epoch) {
+    return ledger.heldStakes.stream()
+        .filter(held -> held.epoch() == epoch)
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable Effect prepareRedeem(Transaction.Redeem redeem) {
     EpochRecord epoch = state.requireEpoch(redeem.presence().ledger(), redeem.presence().epoch());
     signatures.requireValid(epoch.operatorKey(), redeem.presence(), redeem.signature());
     LedgerState ledger = state.requireLedger(epoch.ledger());
-    HeldStake held =
-        ledger.heldStakes.stream()
-            .filter(stake -> stake.epoch() == epoch.epoch())
-            .findFirst()
-            .orElse(null);
+    HeldStake held = findHeldStake(ledger, epoch.epoch());
     if (held == null || state.isConvicted(epoch.operator())) {
       throw new RefusedException(
           "ledger=" + ledger.id + " epoch=" + epoch.epoch() + " has no redeemable stake");
     }
-    if (held.status() == HeldStake.Status.UNBONDING) {
-      return null;
-    }
-    // Redeemed stake stays exposed for the longest report window, so that an operator cannot
-    // escape fraud evidence by going silent first.
-    long returnAt = held.deadline() - REDEMPTION_BLOCKS + BaseSelection.DISAGREEMENT_WINDOW_BLOCKS;
-    return Effect.createDeferring(
-        Priority.DEADLINE,
-        ledger.id,
-        () ->
-            ledger.heldStakes.set(
-                ledger.heldStakes.indexOf(held),
-                new HeldStake(
-                    held.epoch(),
-                    held.operator(),
-                    held.amount(),
-                    HeldStake.Status.UNBONDING,
-                    returnAt,
-                    held.beneficiaries())));
+    // The deadline stays, so that an operator cannot escape fraud evidence by going silent first.
+    return held.status() != StakeRecord.Status.SEIZED
+        ? null
+        : Effect.createDeferring(
+            Priority.DEADLINE,
+            ledger.id,
+            () ->
+                ledger.heldStakes.set(
+                    ledger.heldStakes.indexOf(held), held.withStatus(StakeRecord.Status.REDEEMED)));
   }
 
-  /** Pays out the held stakes that are due, once their epoch has a successor. */
+  /** Pays out the held stakes that are due, once the ledger has another operator. */
   void settleHeldStakes(LedgerState ledger, boolean isDeferred) {
     for (HeldStake held : List.copyOf(ledger.heldStakes)) {
       boolean isConvicted = state.isConvicted(held.operator());
       boolean isDue = isConvicted || (!isDeferred && state.getNextHeight() >= held.deadline());
-      if (!isDue || held.epoch() == ledger.currentEpoch) {
+      if (!isDue || (ledger.vacancy != null && held.epoch() >= ledger.vacancy.epoch)) {
         continue;
       }
       ledger.heldStakes.remove(held);
       if (isConvicted) {
-        state.addVaultEvent(
-            new VaultEvent(
-                ledger.id,
-                VaultEvent.Kind.FORFEIT_LIQUIDITY,
-                0,
-                state.operators.get(held.operator()).key(),
-                null));
+        forfeitLiquidity(ledger, state.operators.get(held.operator()));
       }
-      if (isConvicted || held.status() == HeldStake.Status.SEIZED) {
+      if (isConvicted || held.status() == StakeRecord.Status.SEIZED) {
         forfeitStake(ledger, held);
+        seats.vacateUnstakedSeats(held.operator());
+        // The winner keeps its seat until now, or deposing an operator would be a free redraw.
+        Seats.vacateSeat(ledger, ledger.getCurrentEpoch().operator());
       } else {
-        returnStake(ledger, held.epoch(), held.operator(), held.amount());
+        returnStake(ledger, held);
       }
     }
   }
 
-  private void returnStake(LedgerState ledger, int epoch, int operator, long amount) {
-    if (amount > 0) {
-      state.adjustBalance(state.operators.get(operator).key(), amount);
-      addEvent(ledger.id, epoch, operator, StakeEvent.Kind.RETURNED, amount);
+  private void forfeitLiquidity(LedgerState ledger, OperatorRecord operator) {
+    Stream.of(operator.getAccountKey(), operator.key())
+        .distinct()
+        .forEach(
+            key ->
+                state.addVaultEvent(
+                    new VaultEvent(ledger.id, VaultEvent.Kind.FORFEIT_LIQUIDITY, 0, key, null)));
+  }
+
+  private void returnStake(LedgerState ledger, HeldStake held) {
+    if (held.amount() > 0) {
+      state.adjustBalance(state.getAccountKey(held.operator()), held.amount());
+      addEvent(ledger.id, held.epoch(), held.operator(), StakeEvent.Kind.RETURNED, held.amount());
+    }
+    if (held.status() == StakeRecord.Status.REDEEMED) {
+      // The takeover was contested, so those who caused it must not keep their position.
+      seats.redrawQuorum(ledger);
     }
   }
 
@@ -157,15 +151,16 @@ final class Stakes {
     }
     addEvent(ledger.id, held.epoch(), held.operator(), StakeEvent.Kind.FORFEITED, held.amount());
     List<Integer> recipients =
-        held.beneficiaries().stream().filter(member -> !state.isConvicted(member)).toList();
-    if (recipients.isEmpty()) {
-      recipients = List.of(ledger.getCurrentEpoch().operator());
-    }
-    for (int index = 0; index < recipients.size(); index++) {
-      long share =
-          held.amount() / recipients.size() + (index < held.amount() % recipients.size() ? 1 : 0);
-      addEvent(ledger.id, held.epoch(), recipients.get(index), StakeEvent.Kind.AWARDED, share);
-      payIncome(state.operators.get(recipients.get(index)).key(), share);
+        held.beneficiaries().stream()
+            .filter(member -> member != held.operator() && !state.isConvicted(member))
+            .toList();
+    long share = recipients.isEmpty() ? 0 : held.amount() / AWARD_DIVISOR / recipients.size();
+    state.burned += held.amount() - share * recipients.size();
+    if (share > 0) {
+      for (int recipient : recipients) {
+        addEvent(ledger.id, held.epoch(), recipient, StakeEvent.Kind.AWARDED, share);
+        payIncome(state.getAccountKey(recipient), share);
+      }
     }
   }
 
@@ -173,15 +168,18 @@ final class Stakes {
   void payIncome(PublicKey account, long amount) {
     state.adjustBalance(account, amount);
     OperatorRecord operator = state.findOperatorByKey(account);
-    if (operator == null || operator.convicted()) {
+    if (operator == null || operator.convicted() || !operator.getAccountKey().equals(account)) {
       return;
     }
     long remaining = amount;
     for (LedgerState ledger : state.ledgers) {
-      EpochRecord epoch = ledger.getCurrentEpoch();
-      if (epoch.operator() == operator.id() && epoch.state() == EpochRecord.State.ACTIVE) {
+      if (ledger.getCurrentEpoch().operator() == operator.id() && ledger.vacancy == null) {
         long posted =
-            postStake(epoch, Math.min(remaining, state.parameters.stakeAmount() - ledger.stake));
+            postStake(
+                ledger.id,
+                ledger.currentEpoch,
+                operator.id(),
+                Math.min(remaining, state.parameters.stakeAmount() - ledger.stake));
         ledger.stake += posted;
         remaining -= posted;
       }

@@ -1,52 +1,54 @@
 package org.tarnwell.replication.chain;
 
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import java.util.function.IntPredicate;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Presence;
-import org.tarnwell.protocol.chain.Seat;
-import org.tarnwell.protocol.chain.StakeEvent;
-import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.crypto.Hash;
+import java.util.List;
+import org.tarnwell.settlement.Lottery;
+import java.util.Map;
+import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
-import org.tarnwell.replication.host.Store;
-import org.tarnwell.replication.storage.Rows;
-import org.tarnwell.replication.storage.Table;
-import org.tarnwell.settlement.Lottery;
-
-/** The transactions that a node submits on its own behalf, each repeated until it takes effect. */
+import java.util.Objects;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Presence;
+import org.tarnwell.protocol.chain.RevealedSecret;
+import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.chain.StakeRecord;
+import org.tarnwell.protocol.chain.Succession;
+import org.tarnwell.protocol.chain.Transaction;
+import java.util.TreeMap;
+import org.tarnwell.protocol.chain.Vacancy;
+/**
+ * The transactions that a node derives from the chain's records alone. Each is repeated with every
+ * block until the records show its effect, so none needs durable state.
+ */
 public final class ChainDuties {
   private static final int CONVICTION_RETRY_BLOCKS = 100;
 
-  /** The stakes of this node that the chain holds in escrow. */
-  public record Escrows(List<Presence> presences) {}
+  /**
+   * The number of ledgers from which a node declines resignations. It bounds the stake that others
+   * can make it post by opening ledgers and resigning from them.
+   */
+  private static final int MAX_LEDGERS_BY_CONSENT = 3;
 
   private record Conviction(Transaction evidence, long firstHeight) {}
 
-  private final NodeSettings settings;
+  private final Signer signer;
   private final NodeHost host;
   private final ChainView chain;
-  private final Rows rows;
   private final Map<Integer, Conviction> convictions = new TreeMap<>();
-  private final Set<Presence> escrows = new LinkedHashSet<>();
+  private IntPredicate hasCapacity = _ -> true;
 
-  public ChainDuties(NodeSettings settings, Store store, NodeHost host, ChainView chain) {
-    this.settings = settings;
+  public ChainDuties(NodeSettings settings, NodeHost host, ChainView chain) {
+    this.signer = settings.signer();
     this.host = host;
     this.chain = chain;
-    this.rows = new Rows(store);
-    Escrows stored = rows.findRow(Escrows.class, Table.NODE_STATE.createKey(1));
-    if (stored != null) {
-      escrows.addAll(stored.presences());
-    }
   }
+
+  /** Sets the check of whether this node can operate a ledger; if it cannot, it passes its turn. */
+  public void setCapacityCheck(IntPredicate check) { hasCapacity = check; }
 
   /** Submits verified evidence against an operator until the chain shows the conviction. */
   public void submitEvidence(int operator, Transaction evidence) {
@@ -65,47 +67,72 @@ public final class ChainDuties {
     return record != null && record.convicted();
   }
 
-  /** Tracks the escrows of this node's stake. */
-  public void recordStakeEvents(Block block) {
-    for (StakeEvent event : block.stakeEvents()) {
-      OperatorRecord operator = chain.findOperator(event.operator());
-      if (operator == null || !operator.key().equals(settings.signer().getPublicKey())) {
-        continue;
+  /** Submits what is still outstanding. Called once per block. */
+  public void submitOutstanding(int self) {
+    convictions.entrySet().removeIf(entry -> isConvicted(entry.getKey()) || chain.getHeight() > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
+    convictions.values().forEach(conviction -> host.submitTransaction(conviction.evidence()));
+    OperatorRecord operator = chain.findOperator(self);
+    if (operator == null || operator.convicted()) { return; }
+    if (operator.absent() || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self))) {
+      MemberPresence presence = new MemberPresence(self, chain.getHeight());
+      host.submitTransaction(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
+    }
+    int acceptedCount = 0;
+    for (LedgerRecord ledger : chain.listLedgers()) {
+      submitRedemptions(ledger, self);
+      submitCommitment(ledger.id(), ledger.currentEpoch(), self);
+      if (ledger.pendingEpoch() != 0) { submitCommitment(ledger.id(), ledger.pendingEpoch(), self); }
+      Vacancy vacancy = ledger.vacancy();
+      if (vacancy == null || vacancy.hasSuccessor()) { continue; }
+      if (vacancy.rankedAt() == 0) {
+        submitReveal(ledger.id(), vacancy, self);
+      } else if (vacancy.ranking().contains(self) && submitSuccession(ledger.id(), vacancy, self, acceptedCount)) {
+        acceptedCount++;
       }
-      Presence presence = new Presence(event.ledger(), event.epoch());
-      switch (event.kind()) {
-        case SEIZED -> escrows.add(presence);
-        case FORFEITED, RETURNED -> escrows.remove(presence);
-        case POSTED, AWARDED -> {}
-      }
-      rows.putRow(Escrows.class, Table.NODE_STATE.createKey(1), new Escrows(List.copyOf(escrows)));
     }
   }
 
-  /** Submits what is still outstanding. Called once per block. */
-  public void submitOutstanding(int self) {
-    convictions
-        .entrySet()
-        .removeIf(
-            entry ->
-                isConvicted(entry.getKey())
-                    || chain.getHeight()
-                        > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
-    convictions.values().forEach(conviction -> host.submitTransaction(conviction.evidence()));
-    for (Presence presence : escrows) {
-      host.submitTransaction(
-          new Transaction.Redeem(presence, settings.signer().signRecord(presence)));
-    }
-    for (LedgerRecord ledger : chain.listLedgers()) {
-      EpochRecord epoch = chain.findCurrentEpoch(ledger.id());
-      if (epoch != null && epoch.state() == EpochRecord.State.FORMING) {
-        Seat seat = epoch.findSeat(self);
-        if (seat != null && seat.commitment().equals(Hash.ZERO)) {
-          host.submitTransaction(
-              new Transaction.AcceptSeat(
-                  Lottery.acceptSeat(settings.signer(), self, ledger.id(), epoch.epoch())));
-        }
+  private void submitRedemptions(LedgerRecord ledger, int self) {
+    for (StakeRecord stake : ledger.heldStakes()) {
+      if (stake.operator() == self && stake.status() == StakeRecord.Status.SEIZED) {
+        Presence presence = new Presence(ledger.id(), stake.epoch());
+        host.submitTransaction(new Transaction.Redeem(presence, signer.signRecord(presence)));
       }
     }
+  }
+
+  private void submitCommitment(int ledger, int epoch, int self) {
+    EpochRecord record = Objects.requireNonNull(chain.findEpoch(ledger, epoch));
+    Seat seat = record.findSeat(self);
+    if (seat != null && !seat.hasCommitment() && record.stoppedAt() == 0) {
+      host.submitTransaction(new Transaction.AcceptSeats(List.of(Lottery.acceptSeat(signer, self, ledger, epoch))));
+    }
+  }
+
+  private void submitReveal(int ledger, Vacancy vacancy, int self) {
+    Seat seat = Objects.requireNonNull(chain.findEpoch(ledger, vacancy.epoch())).findSeat(self);
+    if (seat != null && seat.hasCommitment() && !vacancy.revealers().contains(self)) {
+      RevealedSecret secret = new RevealedSecret(self, Lottery.deriveSecret(signer, ledger, vacancy.epoch()));
+      host.submitTransaction(new Transaction.Reveal(ledger, vacancy.epoch(), List.of(secret)));
+    }
+  }
+
+  /** Accepts in turn or passes at once. Returns whether it accepted. */
+  private boolean submitSuccession(int ledger, Vacancy vacancy, int self, int acceptedCount) {
+    boolean accepts = vacancy.cause() == Vacancy.Cause.RESIGNATION
+        ? hasCapacity.test(ledger) && countLedgers(self) + acceptedCount < MAX_LEDGERS_BY_CONSENT
+        : hasCapacity.test(ledger) || vacancy.isExhausted(chain.getHeight());
+    if (accepts ? !vacancy.isTurnOpen(self, chain.getHeight()) : vacancy.passed().contains(self)) { return false; }
+    Succession succession = new Succession(ledger, vacancy.epoch(), self, accepts);
+    host.submitTransaction(new Transaction.Succeed(succession, signer.signRecord(succession)));
+    return accepts;
+  }
+
+  /** Counts the ledgers that self operates or has accepted. */
+  private long countLedgers(int self) {
+    return chain.listLedgers().stream().filter(ledger -> {
+      Vacancy vacancy = ledger.vacancy();
+      return self == (vacancy != null ? vacancy.successor() : Objects.requireNonNull(chain.findCurrentEpoch(ledger.id())).operator());
+    }).count();
   }
 }

@@ -1,0 +1,109 @@
+package org.tarnwell.settlement;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.PayoutApproval;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/** Pays each WITHDRAWAL entry from its vault, once. Ledgers take turns for block space. */
+final class Payouts {
+  private final ChainState state;
+  private final SignatureCache signatures;
+  private final Certificates certificates;
+  private final Stakes stakes;
+
+  Payouts(ChainState state, SignatureCache signatures, Certificates certificates, Stakes stakes) {
+    this.state = state;
+    this.signatures = signatures;
+    this.certificates = certificates;
+    this.stakes = stakes;
+  }
+
+  @Nullable Effect prepareWithdrawal(Transaction.Withdrawal withdrawal) {
+    ResultProof proof = withdrawal.proof();
+    QuorumProof.Certificate certificate = proof.header().certificate();
+    LedgerState ledger = state.requireLedger(certificate.header().ledger());
+    Runnable payment = preparePayment(ledger, proof.result());
+    if (payment == null) {
+      return null;
+    }
+    if (!QuorumChecks.isLinked(proof)) {
+      throw new RefusedException(
+          "entryHash=" + proof.result().computeHash() + " is not under the certified header");
+    }
+    certificates.requireValid(certificate);
+    Runnable action =
+        () -> {
+          certificates.recordCertificate(ledger, certificate);
+          payment.run();
+        };
+    return Certificates.raisesOpenWindow(ledger, certificate.header())
+        ? Effect.createDeferring(Priority.DEADLINE, ledger.id, action)
+        : createEffect(ledger, action);
+  }
+
+  @Nullable Effect prepareApproval(Transaction.ApprovePayout payout) {
+    EpochRecord epoch = state.requireStartedEpoch(payout.ledger(), payout.epoch());
+    LedgerState ledger = state.requireLedger(payout.ledger());
+    Runnable payment = preparePayment(ledger, payout.entry());
+    if (payment == null) {
+      return null;
+    }
+    if (epoch.epoch() != ledger.currentEpoch || payout.approvals().isEmpty()) {
+      throw new RefusedException("expected at least one approval of epoch=" + ledger.currentEpoch);
+    }
+    PayoutApproval approval =
+        new PayoutApproval(ledger.id, epoch.epoch(), payout.entry().computeHash());
+    signatures.requireValid(
+        QuorumChecks.listMemberChecks(Hashing.hashRecord(approval), payout.approvals(), epoch),
+        "approval");
+    Effect effect = createEffect(ledger, payment);
+    // Approvals that never reach a majority must not use up the share of the ledger's other
+    // members.
+    return payout.approvals().size() >= epoch.getThresholds().majority()
+        ? effect
+        : effect
+            .withSender(List.of(ledger.id, payout.approvals().getFirst().signer()))
+            .withReadiness(() -> false);
+  }
+
+  private static Effect createEffect(LedgerState ledger, Runnable action) {
+    return Effect.createEffect(Priority.WITHDRAWAL, -ledger.paidOutAt, action)
+        .withSender(ledger.id);
+  }
+
+  /** Returns the action that pays result, or null if it has been paid. */
+  private @Nullable Runnable preparePayment(LedgerState ledger, Result result) {
+    if (!(result instanceof Result.WalletEntry entry)
+        || entry.type() != EntryType.WITHDRAWAL
+        || entry.counterparty() == null
+        || entry.amount() <= 0) {
+      throw new RefusedException(
+          "result must be a WITHDRAWAL entry with an account and a positive amount");
+    }
+    PublicKey account = entry.counterparty().key();
+    Hash entryHash = entry.computeHash();
+    if (ledger.paidWithdrawals.contains(entryHash)) {
+      return null;
+    }
+    if (entry.amount() > ledger.vault.balance()) {
+      throw new RefusedException(
+          "amount=" + entry.amount() + " exceeds vaultBalance=" + ledger.vault.balance());
+    }
+    return () -> {
+      ledger.paidWithdrawals.add(entryHash);
+      ledger.paidOutAt = state.getNextHeight();
+      ledger.adjustVault(0, 0, 0, entry.amount());
+      stakes.payIncome(account, entry.amount());
+    };
+  }
+}

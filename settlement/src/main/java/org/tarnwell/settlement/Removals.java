@@ -1,0 +1,100 @@
+package org.tarnwell.settlement;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.MemberPresence;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Removal;
+import org.tarnwell.protocol.chain.Transaction;
+
+/** Removes a member that a majority reports as absent, unless it proves its presence in time. */
+final class Removals {
+  static final int WAIT_BLOCKS = 3;
+
+  /** How long after its presence no accusation starts a member's removal, to save block space. */
+  static final int COOLDOWN_BLOCKS = 6;
+
+  private final ChainState state;
+  private final SignatureCache signatures;
+
+  Removals(ChainState state, SignatureCache signatures) {
+    this.state = state;
+    this.signatures = signatures;
+  }
+
+  /** Returns the effect of a majority's accusation of absence, or null if it has none. */
+  @Nullable Effect prepareRemoval(LedgerState ledger, int member) {
+    Long presentAt = state.presences.get(member);
+    if (!isRemovable(ledger, member)
+        || (presentAt != null && state.getNextHeight() <= presentAt + COOLDOWN_BLOCKS)) {
+      return null;
+    }
+    return Effect.createEffect(
+        Priority.ROTATION, ledger.removals.size(), () -> requestRemoval(ledger, member));
+  }
+
+  void requestRemoval(LedgerState ledger, int member) {
+    if (isRemovable(ledger, member)) {
+      long height = state.getNextHeight();
+      ledger.removals.put(member, new Removal(member, height, height + WAIT_BLOCKS));
+    }
+  }
+
+  private boolean isRemovable(LedgerState ledger, int member) {
+    return ledger.seats.contains(member)
+        && !ledger.removals.containsKey(member)
+        && !state.isConvicted(member)
+        && !(ledger.vacatedSeats.contains(member) && state.absences.containsKey(member));
+  }
+
+  @Nullable Effect preparePresence(Transaction.ProvePresence transaction) {
+    MemberPresence presence = transaction.presence();
+    OperatorRecord operator = state.requireOperator(presence.operator());
+    if (presence.chainHeight() > state.getHeight()) {
+      throw new RefusedException(
+          "presence has chainHeight="
+              + presence.chainHeight()
+              + " above height="
+              + state.getHeight());
+    }
+    List<Integer> ledgers = new ArrayList<>();
+    for (LedgerState ledger : state.ledgers) {
+      Removal removal = ledger.removals.get(operator.id());
+      if (removal != null && removal.requestedAt() <= presence.chainHeight()) {
+        ledgers.add(ledger.id);
+      }
+    }
+    Long absentAt = state.absences.get(operator.id());
+    boolean endsAbsence = absentAt != null && absentAt <= presence.chainHeight();
+    if (ledgers.isEmpty() && !endsAbsence) {
+      return null;
+    }
+    signatures.requireValid(operator.key(), presence, transaction.signature());
+    return Effect.createDeferring(
+        Priority.DEADLINE,
+        ledgers,
+        () -> {
+          state.presences.put(operator.id(), state.getNextHeight());
+          ledgers.forEach(id -> state.ledgers.get(id).removals.remove(operator.id()));
+          if (endsAbsence) {
+            state.absences.remove(operator.id());
+            state.putOperator(operator.withStanding(operator.convicted(), false));
+            state.ledgers.forEach(ledger -> ledger.vacatedSeats.remove(operator.id()));
+          }
+        });
+  }
+
+  /** Vacates the seats whose wait has ended; runs at a block's end. */
+  void expireRemovals(LedgerState ledger) {
+    for (Removal removal : List.copyOf(ledger.removals.values())) {
+      if (state.getNextHeight() >= removal.deadline()) {
+        OperatorRecord member = state.operators.get(removal.member());
+        ledger.removals.remove(member.id());
+        Seats.vacateSeat(ledger, member.id());
+        state.absences.putIfAbsent(member.id(), state.getNextHeight());
+        state.putOperator(member.withStanding(member.convicted(), true));
+      }
+    }
+  }
+}
