@@ -49,7 +49,7 @@ class BaseSelectionPropertyTest {
     return new Report(
         0,
         1,
-        member,
+        member + 1,
         lock.isEmpty() ? null : new QuorumProof.Lock(createHeader(lock), List.of()),
         hashes,
         null,
@@ -117,11 +117,15 @@ class BaseSelectionPropertyTest {
     if (reports.size() < thresholds.majority()) {
       return false;
     }
-    UpdateId base = BaseSelection.selectBase(epoch, UpdateId.createOrigin(0), reports);
-    int windowBlocks = BaseSelection.getWindowBlocks(epoch, base, reports);
+    BaseSelection selection = new BaseSelection(epoch, UpdateId.createOrigin(0), reports);
+    UpdateId base = selection.getBase();
+    int lastUnconvicted = heads.size() + random.nextInt(byzantineCount + 1);
+    BaseSelection.Certainty certainty =
+        selection.computeCertainty(member -> member > lastUnconvicted);
     boolean isWithinFaultModel =
-        windowBlocks == 1
-            || (windowBlocks == 3 && byzantineCount < thresholds.majority() - 1)
+        certainty == BaseSelection.Certainty.DECIDED
+            || (certainty == BaseSelection.Certainty.CONSISTENT
+                && byzantineCount < thresholds.majority() - 1)
             || byzantineCount == 0
             || byzantineCount + absentCount < thresholds.majority();
     if (isWithinFaultModel) {

@@ -14,13 +14,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.SignedBlock;
-import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
@@ -57,7 +60,13 @@ class ChainPropertyTest {
         checkInvariants(network, seed);
       }
     }
-    assertThat(appliedTypes).hasSize(11);
+    appliedTypes.addAll(
+        List.of(
+            Transaction.Order.class,
+            Transaction.Claim.class,
+            Transaction.Rotation.class,
+            Transaction.AcceptSeat.class));
+    assertThat(appliedTypes).containsExactlyInAnyOrder(Transaction.class.getPermittedSubclasses());
   }
 
   private static void submitCorrupted(TestNetwork network, Transaction transaction, Random random) {
@@ -76,7 +85,11 @@ class ChainPropertyTest {
   private static void checkInvariants(TestNetwork network, int seed) {
     ChainRecords reader = network.chain.getReader();
     ChainFact.Summary summary = network.chain.getSummary();
-    long total = summary.accountBalances() + summary.stakeBalances() + summary.poolBalance();
+    long total =
+        summary.accountBalances()
+            + summary.stakeBalances()
+            + summary.poolBalance()
+            + summary.burned();
     long poolBalance = 0;
     for (int id = 0; id < summary.ledgerCount(); id++) {
       LedgerRecord ledger = network.getLedger(id);
@@ -89,6 +102,10 @@ class ChainPropertyTest {
                   assertThat(amounts.stream().mapToLong(Long::longValue).sum())
                       .isEqualTo(ledger.vault().drawnFromPool()));
       assertThat(ledger.stake()).isBetween(0L, STAKE);
+      assertThat(network.listSeats(id))
+          .doesNotHaveDuplicates()
+          .isSorted()
+          .matches(seats -> SeatDraw.isValidQuorumSize(seats.size()));
       total += ledger.vault().balance();
       poolBalance += ledger.vault().paidToPool() - ledger.vault().drawnFromPool();
       UpdateId previousEnd = UpdateId.createOrigin(id);
@@ -120,25 +137,24 @@ class ChainPropertyTest {
     EpochRecord epoch = network.getCurrentEpoch(ledger);
     long height = Objects.requireNonNull(epoch.start()).height() + 1 + random.nextInt(3);
     int member = epoch.members().get(random.nextInt(epoch.members().size())).operator();
-    if (epoch.state() == EpochRecord.State.FORMING && random.nextBoolean()) {
-      return new Transaction.AcceptSeat(
-          Lottery.acceptSeat(network.getSigner(member), member, ledger, 1));
-    }
-    Takeover takeover = current.takeover();
-    if (takeover != null && takeover.outcome() != null && !takeover.outcome().ranking().isEmpty()) {
-      return network.createClaim(ledger, random.nextInt(takeover.outcome().ranking().size()));
+    Vacancy vacancy = current.vacancy();
+    if (vacancy != null && !vacancy.hasSuccessor() && random.nextBoolean()) {
+      return vacancy.ranking().isEmpty()
+          ? network.createReveal(ledger, member)
+          : network.createSucceed(
+              ledger, random.nextInt(vacancy.ranking().size()), random.nextInt(4) != 0);
     }
     Header header =
         network.createHeader(
             ledger, height, TestNetwork.IDLE_TOTALS, Hash.ZERO, current.pendingEpoch());
-    long nonce = network.chain.getAccount(network.getKey(operator)).nonce() + random.nextInt(2);
+    long id = random.nextInt(1000);
     FraudVerdict verdict = new FraudVerdict(header.computeId());
-    return switch (random.nextInt(150) == 0 ? 8 + random.nextInt(2) : random.nextInt(8)) {
+    return switch (random.nextInt(150) == 0 ? 16 + random.nextInt(2) : random.nextInt(16)) {
       case 0 ->
           network.createAnchor(
               ledger, height, random.nextInt(3000), random.nextInt(3000), random.nextInt(3000));
       case 1 -> network.createWithdrawal(ledger, height, operator, 1 + random.nextInt(500));
-      case 2, 3 ->
+      case 2 ->
           new Transaction.Freeze(
               network.createReports(
                   ledger,
@@ -147,17 +163,16 @@ class ChainPropertyTest {
                       report
                           .withProof(random.nextBoolean() ? network.lockHeader(header) : null)
                           .withRecovered(random.nextInt(10) == 0)
-                          .withVerdict(Verdict.values()[random.nextInt(2)])));
-      case 4 -> new Transaction.AddCertificate(network.certifyHeader(header));
+                          .withVerdict(Verdict.values()[random.nextInt(3) / 2])));
+      case 3, 4 -> new Transaction.AddCertificate(network.certifyHeader(header));
       case 5 ->
-          new Transaction.Rotation(
-              network.createConfiguration(
-                  ledger, random.nextBoolean() ? operator : epoch.operator(), null));
+          network.createRequest(
+              ledger, epoch.operator(), EpochRequest.Kind.values()[random.nextInt(2)]);
       case 6 -> network.createRedeem(ledger, 1 + random.nextInt(epoch.epoch()));
       case 7 ->
           network.createOrder(
               operator,
-              nonce,
+              id,
               switch (random.nextInt(6)) {
                 case 0 -> new AccountOrder.OpenLedger(1, 10, 3, 10);
                 case 1 -> new AccountOrder.AddLiquidity(ledger, random.nextInt(5000));
@@ -166,12 +181,28 @@ class ChainPropertyTest {
                         new Address(ledger, network.getKey(50)), random.nextInt(5000));
                 default -> new AccountOrder.Pay(network.getKey(member), random.nextInt(12_000));
               });
-      case 8 -> network.createEquivocation(ledger, epoch.epoch(), member, Attestation.Kind.VOTE);
-      default ->
-          new Transaction.InvalidUpdate(
-              verdict,
-              network.signByMembers(epoch, epoch.getThresholds().majority(), verdict),
-              List.of());
+      case 8, 9 -> network.createAcceptance(ledger, epoch.epoch(), member);
+      case 10 ->
+          random.nextInt(4) == 0
+              ? network.createAccuse(ledger, epoch.operator(), Accusation.Kind.SILENCE)
+              : network.createAccuse(ledger, member, Accusation.Kind.ABSENCE);
+      case 11, 12, 13 -> network.createPresence(operator);
+      case 14 -> {
+        Transaction.Withdrawal withdrawal =
+            network.createWithdrawal(ledger, height, operator, 1 + random.nextInt(500));
+        yield epoch.listMembers().stream()
+            .limit(1 + random.nextInt(5))
+            .<Transaction>map(signer -> network.createApproval(ledger, withdrawal, signer))
+            .reduce(Deduplication::mergeTransactions)
+            .orElseThrow();
+      }
+      case 15 -> {
+        LiquidityTopUp topUp =
+            new LiquidityTopUp(ledger, epoch.epoch(), random.nextInt(500), network.getHeight());
+        yield new Transaction.TopUp(topUp, network.getSigner(epoch.operator()).signRecord(topUp));
+      }
+      case 16 -> network.createEquivocation(ledger, epoch.epoch(), member, Attestation.Kind.VOTE);
+      default -> network.createVerdict(verdict, epoch.operator(), member);
     };
   }
 

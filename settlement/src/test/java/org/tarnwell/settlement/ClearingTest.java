@@ -3,11 +3,15 @@ package org.tarnwell.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
@@ -52,7 +56,7 @@ class ClearingTest {
     assertThat(network.getBalance(50)).isEqualTo(70);
     assertThat(network.chain.getPayout(0, withdrawal.proof().result().computeHash()).paid())
         .isTrue();
-    network.countBlocksUntilClose(0);
+
     assertThat(network.getOutcome(0).base().height()).isEqualTo(4);
   }
 
@@ -61,8 +65,7 @@ class ClearingTest {
     List<Transaction> payouts =
         List.of(network.createWithdrawal(0, 1, 50, 70), network.createAnchor(0, 1, 70, 0, 1000));
     network.commitTransactions(new Transaction.Freeze(network.createReports(0, 5, Verdict.FRAUD)));
-    payouts.forEach(network::submitInvalid);
-    network.commitTransactions(network.createClaim(0, 0));
+
     payouts.forEach(network::submitInvalid);
     assertThat(network.getLedger(0).vault().balance())
         .isEqualTo(TestNetwork.ALLOCATED + TestNetwork.LIQUIDITY);
@@ -102,7 +105,13 @@ class ClearingTest {
         .isEqualTo(ProblemCode.CONFLICT);
     assertThat(network.createBlock().vaultEvents())
         .containsExactly(
-            new VaultEvent(0, VaultEvent.Kind.DEPOSIT, 40, network.getKey(1), network.getKey(50)));
+            new VaultEvent(
+                0,
+                VaultEvent.Kind.DEPOSIT,
+                40,
+                network.getKey(1),
+                network.getKey(50),
+                new UUID(0, 0)));
     assertThat(network.commitTransactions(deposit).transactions()).isEmpty();
     for (long amount :
         new long[] {0, -1, Long.MIN_VALUE, TestNetwork.ACCOUNT_BALANCE, Long.MAX_VALUE}) {
@@ -110,5 +119,57 @@ class ClearingTest {
           network.createOrder(1, 1, new AccountOrder.Pay(network.getKey(2), amount)));
     }
     assertThat(network.getBalance(1)).isEqualTo(TestNetwork.ACCOUNT_BALANCE - 40);
+  }
+
+  @Test
+  void appliesEqualOrdersWithDifferentIdsAndEachIdOnceForEver() {
+    AccountOrder.Pay pay = new AccountOrder.Pay(network.getKey(50), 100);
+    Transaction expired = network.createOrder(1, 3, pay);
+    long appliedAt =
+        network
+            .commitTransactions(network.createOrder(1, 1, pay), network.createOrder(1, 2, pay))
+            .height();
+    network.createBlocks(100);
+    network.submitInvalid(expired);
+    assertThat(
+            network.submitInvalid(
+                network.createOrder(1, 1, new AccountOrder.Pay(network.getKey(50), 101))))
+        .isEqualTo(ProblemCode.CONFLICT);
+    network.commitTransactions(network.createOrder(1, 1, pay));
+    assertThat(network.getBalance(50)).isEqualTo(200);
+    assertThat(network.chain.getOrderStatus(network.getKey(1), new UUID(0, 1)))
+        .isEqualTo(
+            new ChainFact.OrderStatus(
+                network.getHeight(), network.getKey(1), new UUID(0, 1), appliedAt, pay));
+    assertThat(network.chain.getOrderStatus(network.getKey(1), new UUID(0, 3)).appliedAt())
+        .isZero();
+  }
+
+  @Test
+  void paysOnAnEndedEpochsCertificateForThirtyBlocksAndThenOnlyOnACurrentMajority() {
+    Transaction timely = network.createWithdrawal(0, 4, 50, 70);
+    Transaction.Withdrawal late = network.createWithdrawal(0, 5, 51, 70);
+    Transaction anchor = network.createAnchor(0, 6, 500, 0, 1000);
+    Transaction.ApprovePayout formerApproval = network.createApproval(0, late, 1);
+    network.commitTransactions(network.createRequest(0, 0, EpochRequest.Kind.RENEW));
+    network.commitTransactions(network.createHandover(0));
+    network.createBlocks(Limits.ENDED_EPOCH_BLOCKS - 1);
+    network.commitTransactions(timely);
+    assertThat(network.getBalance(50)).isEqualTo(70);
+    Stream.of(late, anchor, formerApproval, network.createApproval(0, late, 0))
+        .forEach(network::submitInvalid);
+
+    network.commitTransactions(
+        network.createApproval(0, late, 1),
+        network.createApproval(0, late, 4),
+        network.createApproval(0, late, 4));
+    assertThat(network.getBalance(51)).isZero();
+    network.commitTransactions(network.createApproval(0, late, 2));
+    network.commitTransactions(
+        late,
+        network.createApproval(0, late, 1),
+        network.createApproval(0, late, 2),
+        network.createApproval(0, late, 3));
+    assertThat(network.getBalance(51)).isEqualTo(70);
   }
 }

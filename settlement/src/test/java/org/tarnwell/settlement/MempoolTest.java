@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
@@ -16,6 +17,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.wallet.Address;
 
 class MempoolTest {
   @Test
@@ -59,30 +61,26 @@ class MempoolTest {
   }
 
   @Test
-  void givesClaimsAndAnchorsSpaceWhileSpamFillsTheMempool() {
+  void givesFreezesAndAnchorsSpaceWhileSpamFillsTheMempool() {
     TestNetwork network = new TestNetwork(200, 3, 10, 1);
-    int refusalCount = 0;
-    for (int account = 0; account < 200; account++) {
-      for (int nonce = 0; nonce < Orders.MAX_QUEUED_ORDERS; nonce++) {
-        refusalCount +=
-            network.chain.submitTransaction(
-                        network.createOrder(
-                            account, nonce, new AccountOrder.Pay(network.getKey(0), 1)))
-                    == null
-                ? 0
-                : 1;
-      }
+    for (int index = 0; index < 2200; index++) {
+      network.chain.submitTransaction(
+          network.createOrder(index % 200, index, new AccountOrder.Pay(network.getKey(0), 1)));
     }
-    assertThat(refusalCount)
-        .isEqualTo(200 * Orders.MAX_QUEUED_ORDERS - Mempool.MAX_ENTRIES_PER_PRIORITY);
+    assertThat(network.chain.getSummary().mempoolSize())
+        .isEqualTo(Mempool.MAX_ENTRIES_PER_PRIORITY);
+    assertThat(
+            network.submitInvalid(
+                network.createOrder(0, -1, new AccountOrder.Pay(network.getKey(0), 1))))
+        .isEqualTo(ProblemCode.OVERLOADED);
     network.createBlocks(Mempool.AGING_BLOCKS);
     for (int ledger = 20; ledger < 30; ledger++) {
       network.submitValid(network.createAnchor(ledger + 10, 1, 5, 0, 1000));
-      network.submitValid(network.createCompleteClaim(ledger, Verdict.BLAMELESS));
+      network.submitValid(network.createFreeze(ledger, 3, Verdict.BLAMELESS));
     }
     assertThat(network.createBlock().transactions())
         .hasSize(10)
-        .hasOnlyElementsOfType(Transaction.Claim.class);
+        .hasOnlyElementsOfType(Transaction.Freeze.class);
     assertThat(network.createBlock().transactions())
         .filteredOn(Transaction.Anchor.class::isInstance)
         .hasSize(8);
@@ -117,15 +115,14 @@ class MempoolTest {
   @Test
   void verifiesEachSignatureOnce() {
     TestNetwork network = TestNetwork.createNetwork(5);
-    Transaction claim = network.createCompleteClaim(0, Verdict.BLAMELESS);
-    network.commitTransactions(claim, claim, claim);
-    assertThat(network.commitTransactions(claim).transactions()).isEmpty();
-    // Five reports, five acceptances, three endorsements and the claimant's signature.
-    assertThat(network.scheme.getVerificationCount()).isEqualTo(14);
+    Transaction freeze = network.createFreeze(0, 5, Verdict.BLAMELESS);
+    network.commitTransactions(freeze, freeze, freeze);
+    assertThat(network.commitTransactions(freeze).transactions()).isEmpty();
+    assertThat(network.scheme.getVerificationCount()).isEqualTo(5);
   }
 
   @Test
-  void acceptsTheLargestClaimAndRefusesOversizedTransactions() {
+  void acceptsTheLargestFreezeAndRefusesOversizedTransactions() {
     TestNetwork network = TestNetwork.createNetwork(7);
     List<Header> headers =
         IntStream.rangeClosed(1, 33)
@@ -142,12 +139,48 @@ class MempoolTest {
                 report
                     .withProof(network.lockHeader(headers.getFirst()))
                     .withVotes(headers.subList(1, 33)));
-    network.submitValid(
-        new Transaction.Claim(
-            reports, network.createConfiguration(0, 0, headers.getLast().computeId())));
+    network.submitValid(new Transaction.Freeze(reports));
     assertThat(
             network.submitInvalid(
                 new Transaction.Freeze(Collections.nCopies(30, reports.getFirst()))))
         .isEqualTo(ProblemCode.TOO_LARGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {137, 2100})
+  void appliesADepositInTheNextBlockWhileSmallAccountsFillTheMempool(int accountCount) {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    network.checksReplay = false;
+    for (int index = 0; index < accountCount; index++) {
+      network.submitValid(
+          network.createOrder(0, index, new AccountOrder.Pay(network.getKey(1000 + index), 1)));
+      if (index % 50 == 49 || index == accountCount - 1) {
+        network.createBlock();
+      }
+    }
+    for (int index = 0; index < 2100; index++) {
+      int account = 1000 + index % accountCount;
+      network.chain.submitTransaction(
+          network.createOrder(account, index, new AccountOrder.Pay(network.getKey(account), 1)));
+    }
+    assertThat(network.chain.getSummary().mempoolSize())
+        .isEqualTo(Mempool.MAX_ENTRIES_PER_PRIORITY);
+    Transaction deposit =
+        network.createOrder(1, 0, new AccountOrder.Deposit(new Address(0, network.getKey(1)), 100));
+    assertThat(network.commitTransactions(deposit).transactions()).contains(deposit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,50", "8,5"})
+  void paysAnotherLedgersWithdrawalInTheNextBlockDuringAFlood(
+      int floodedLedgerCount, int blockCapacity) {
+    TestNetwork network = new TestNetwork(12, 5, blockCapacity, 1);
+    for (int index = 1; index <= 2400; index++) {
+      network.chain.submitTransaction(
+          network.createWithdrawal(index % floodedLedgerCount, index, 50, 1));
+    }
+    network.createBlock();
+    Transaction withdrawal = network.createWithdrawal(11, 1, 51, 70);
+    assertThat(network.commitTransactions(withdrawal).transactions()).contains(withdrawal);
   }
 }

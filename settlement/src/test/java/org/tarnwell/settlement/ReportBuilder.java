@@ -11,7 +11,6 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.protocol.update.UpdateId;
 
 /** Builds a report; by default it is blameless, intact, revealed and at the epoch's start. */
 final class ReportBuilder {
@@ -22,8 +21,7 @@ final class ReportBuilder {
   private List<Hash> hashes = List.of();
   private @Nullable Header handover;
   private Verdict verdict = Verdict.BLAMELESS;
-  private @Nullable UpdateId invalidUpdate;
-  private List<Integer> notVoting = List.of();
+
   private boolean recovered;
   private @Nullable Hash secret;
 
@@ -55,16 +53,6 @@ final class ReportBuilder {
     return this;
   }
 
-  ReportBuilder withInvalidUpdate(UpdateId value) {
-    invalidUpdate = value;
-    return withVerdict(Verdict.FRAUD);
-  }
-
-  ReportBuilder withNotVoting(List<Integer> value) {
-    notVoting = value;
-    return this;
-  }
-
   ReportBuilder withRecovered(boolean value) {
     recovered = value;
     return this;
@@ -85,8 +73,8 @@ final class ReportBuilder {
             hashes,
             handover,
             verdict,
-            invalidUpdate,
-            notVoting,
+            null,
+            List.of(),
             recovered,
             secret);
     return new SignedReport(report, signer.signRecord(report));

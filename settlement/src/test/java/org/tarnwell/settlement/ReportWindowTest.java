@@ -13,14 +13,15 @@ import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 
 class ReportWindowTest {
   @ParameterizedTest
   @CsvSource({
-    "3,3,0,0", "5,5,0,0", "7,7,0,0", "3,2,0,1", "5,4,0,1", "7,5,0,1", "5,3,0,3", "7,4,0,3",
-    "5,5,1,1", "5,5,2,3", "5,4,1,3", "3,3,2,3"
+    "3,3,0,0", "5,5,0,0", "7,7,0,0", "5,4,0,0", "7,6,0,0", "3,2,0,3", "7,5,0,3", "5,3,0,3",
+    "7,4,0,3", "5,5,1,0", "5,5,2,3", "5,4,1,3", "3,3,2,3"
   })
   void closesAgreeingReportsAfterTheirWindow(
       int quorumSize, int reportCount, int recoveredCount, int expectedBlocks) {
@@ -43,10 +44,29 @@ class ReportWindowTest {
             List.of(
                 network.beginReport(0, 1).withVotes(List.of(saved)).signReport(),
                 network.beginReport(0, 2).signReport())));
-    network.createBlocks(5);
+    network.createBlocks(29);
     network.submitValid(new Transaction.AddCertificate(network.certifyHeader(saved)));
-    assertThat(network.countBlocksUntilClose(0)).isEqualTo(12 - 5);
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(1);
     assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,30", "true,6"})
+  void keepsADisputedWindowOpenUntilDisputeBlocksPassOrAReportDecidesIt(
+      boolean hasLastReport, int expectedBlocks) {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    List<Header> votes = List.of(network.createHeader(0, 1));
+    List<SignedReport> reports =
+        network.createReports(
+            0, 5, report -> report.withVotes(report.getMember() == 1 ? votes : List.of()));
+    long frozenAt =
+        network.commitTransactions(new Transaction.Freeze(reports.subList(0, 4))).height();
+    network.createBlocks(5);
+    if (hasLastReport) {
+      network.submitValid(new Transaction.Freeze(reports.subList(4, 5)));
+    }
+    network.countBlocksUntilClose(0);
+    assertThat(network.getOutcome(0).closedAt()).isEqualTo(frozenAt + expectedBlocks);
   }
 
   @Test
@@ -80,7 +100,7 @@ class ReportWindowTest {
     network.commitTransactions(anchor);
     network.commitTransactions(
         new Transaction.Freeze(network.createReports(0, 5, Verdict.BLAMELESS)));
-    assertThat(network.countBlocksUntilClose(0)).isEqualTo(12);
+
     assertThat(network.getOutcome(0).base()).isEqualTo(anchor.certificate().header().computeId());
   }
 
@@ -88,13 +108,14 @@ class ReportWindowTest {
   void staysOpenWhileATimelyReportIsQueued() {
     TestNetwork network = new TestNetwork(12, 5, 1, 1);
     network.commitTransactions(
-        new Transaction.Freeze(network.createReports(0, 4, Verdict.BLAMELESS)));
+        new Transaction.Freeze(network.createReports(0, 3, Verdict.BLAMELESS)));
+    network.createBlocks(2);
     Header locked = network.createHeader(0, 1);
     network.submitValid(
         new Transaction.Freeze(
             List.of(network.beginReport(0, 5).withProof(network.lockHeader(locked)).signReport())));
-    for (int ledger = 1; ledger <= 3; ledger++) {
-      network.submitValid(network.createCompleteClaim(ledger, Verdict.BLAMELESS));
+    for (int ledger = 6; ledger <= 8; ledger++) {
+      network.submitValid(network.createEquivocation(ledger, 1, ledger, Attestation.Kind.PROPOSE));
     }
     assertThat(network.countBlocksUntilClose(0)).isEqualTo(4);
     assertThat(network.getOutcome(0).base()).isEqualTo(locked.computeId());
@@ -104,7 +125,8 @@ class ReportWindowTest {
   void defersDeadlinesForOneBlockAfterARestart() {
     TestNetwork network = TestNetwork.createNetwork(5);
     network.commitTransactions(
-        new Transaction.Freeze(network.createReports(0, 4, Verdict.BLAMELESS)));
+        new Transaction.Freeze(network.createReports(0, 3, Verdict.BLAMELESS)));
+    network.createBlocks(2);
     network.chain = network.restoreChain();
     assertThat(network.countBlocksUntilClose(0)).isEqualTo(2);
   }

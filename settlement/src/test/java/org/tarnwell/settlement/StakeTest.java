@@ -1,71 +1,131 @@
 package org.tarnwell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.settlement.TestNetwork.STAKE;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.StakeEvent;
-import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.StakeRecord;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
 
 class StakeTest {
+  private static final long STAKE = TestNetwork.STAKE;
+
   private final TestNetwork network = new TestNetwork(12, 5, 1, 1);
 
+  private List<StakeRecord> listStakes(int operator) {
+    return network.chain.getAccount(network.getKey(operator)).stakes();
+  }
+
+  /** The stake is seized in block 2, and the winner operates the ledger from block 5. */
+  private void reassignForSilence() {
+    network.commitTransactions(network.createAccuse(0, 0, Accusation.Kind.SILENCE));
+    network.reassignLedger(0);
+  }
+
   @Test
-  void forfeitsStakeAfterThirtyBlocksOfSilence() {
-    network.commitTransactions(network.createCompleteClaim(0, Verdict.UNRESPONSIVE));
+  void forfeitsStakeThirtyBlocksAfterTheSeizureAndBurnsMostOfIt() {
+    assertThat(listStakes(0))
+        .containsExactly(new StakeRecord(0, 1, 0, STAKE, StakeRecord.Status.POSTED, 0));
+    reassignForSilence();
+    assertThat(listStakes(0))
+        .containsExactly(new StakeRecord(0, 1, 0, STAKE, StakeRecord.Status.SEIZED, 32));
     assertThat(network.getOperator(0).isEligible()).isFalse();
-    network.createBlocks(29);
+    network.createBlocks(26);
     assertThat(network.sumStakeEvents(StakeEvent.Kind.FORFEITED, 0)).isZero();
     network.createBlock();
     assertThat(network.sumStakeEvents(StakeEvent.Kind.FORFEITED, 0)).isEqualTo(STAKE);
+    assertThat(network.chain.getSummary().burned()).isEqualTo(STAKE * 4 / 5);
     network.submitInvalid(network.createRedeem(0, 1));
   }
 
   @Test
-  void returnsStakeOnATimelyRedemptionThatCongestionDelays() {
-    network.commitTransactions(network.createCompleteClaim(0, Verdict.UNRESPONSIVE));
-    network.createBlocks(29);
-    network.submitValid(network.createRedeem(0, 1));
-    for (int ledger = 1; ledger <= 3; ledger++) {
-      network.submitValid(network.createCompleteClaim(ledger, Verdict.BLAMELESS));
-    }
-    network.createBlocks(4);
+  void paysNothingOutUntilTheLedgerHasAnotherOperator() {
+    network.commitTransactions(network.createAccuse(0, 0, Accusation.Kind.CENSORSHIP));
+    network.commitTransactions(network.createRedeem(0, 1));
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    network.createBlocks(40);
+    assertThat(network.getBalance(0)).isEqualTo(TestNetwork.ACCOUNT_BALANCE);
+    network.reassignLedger(0);
     assertThat(network.getBalance(0)).isEqualTo(TestNetwork.ACCOUNT_BALANCE + STAKE);
-    assertThat(network.getCurrentEpoch(0).operator()).isNotZero();
   }
 
   @Test
-  void forfeitsRedeemedStakeOnLateEvidence() {
-    network.commitTransactions(network.createCompleteClaim(0, Verdict.UNRESPONSIVE));
+  void returnsStakeOnATimelyRedemptionThatCongestionDelays() {
+    reassignForSilence();
+    network.createBlocks(26);
+    network.submitValid(network.createRedeem(0, 1));
+    IntStream.rangeClosed(1, 3)
+        .forEach(ledger -> network.submitValid(network.createFreeze(ledger, 5, Verdict.BLAMELESS)));
+    network.createBlocks(4);
+    assertThat(network.getBalance(0)).isEqualTo(TestNetwork.ACCOUNT_BALANCE + STAKE);
+  }
+
+  @Test
+  void forfeitsRedeemedStakeAndLiquidityOnLateEvidence() {
+    reassignForSilence();
     network.commitTransactions(network.createRedeem(0, 1));
-    FraudVerdict verdict = new FraudVerdict(new UpdateId(0, 1, 1, Hash.ZERO));
-    network.commitTransactions(
-        new Transaction.InvalidUpdate(
-            verdict, network.signByMembers(network.getEpoch(0, 1), 3, verdict), List.of()));
+    Block block =
+        network.commitTransactions(
+            network.createVerdict(new FraudVerdict(new UpdateId(0, 1, 1, Hash.ZERO)), 0));
     assertThat(network.sumStakeEvents(StakeEvent.Kind.FORFEITED, 0)).isEqualTo(STAKE);
+    assertThat(block.vaultEvents())
+        .containsExactly(
+            new VaultEvent(0, VaultEvent.Kind.FORFEIT_LIQUIDITY, 0, network.getKey(0), null));
+    assertThat(network.getLedger(0).vault().balance())
+        .isEqualTo(TestNetwork.ALLOCATED + TestNetwork.LIQUIDITY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsAResigningOperatorsStakeAfterThirtyBlocksUnlessItIsConvicted(boolean isConvicted) {
+    network.commitTransactions(network.createRequest(0, 0, EpochRequest.Kind.RESIGN));
+    int winner = network.reassignLedger(0);
+    assertThat(network.getBalance(winner)).isEqualTo(TestNetwork.ACCOUNT_BALANCE - STAKE);
+    assertThat(network.getOperator(winner).stakedLedgerCount()).isEqualTo(2);
+    network.createBlocks(29);
+    assertThat(listStakes(0))
+        .containsExactly(
+            new StakeRecord(0, 1, 0, STAKE, StakeRecord.Status.UNBONDING, network.getHeight() + 1));
+    if (isConvicted) {
+      network.submitValid(network.createEquivocation(0, 1, 0, Attestation.Kind.PROPOSE));
+    }
+    network.createBlock();
+    assertThat(network.getBalance(0))
+        .isEqualTo(TestNetwork.ACCOUNT_BALANCE + (isConvicted ? 0 : STAKE));
+    assertThat(listStakes(0)).isEmpty();
   }
 
   @Test
   void waivesStakeAfterEveryTurnAndBuildsItUpFromIncome() {
-    network.commitTransactions(new Transaction.Freeze(network.createReports(0, 5, Verdict.FRAUD)));
-    int winner = network.getOutcome(0).ranking().getFirst();
+    network.commitTransactions(network.createEquivocation(0, 1, 0, Attestation.Kind.PROPOSE));
+    network.drawRanking(0);
+    int winner = network.getVacancy(0).ranking().getFirst();
     network.commitTransactions(
         network.createOrder(
             winner, 0, new AccountOrder.Pay(network.getKey(50), TestNetwork.ACCOUNT_BALANCE)));
-    for (int index = 0; index < 3; index++) {
-      network.submitInvalid(network.createClaim(0, 0));
-      network.createBlock();
-    }
-    network.commitTransactions(network.createClaim(0, 0));
-    assertThat(network.getLedger(0).stake()).isEqualTo(STAKE / 5);
-    network.commitTransactions(network.createWithdrawal(0, 1, winner, STAKE));
+    network.commitTransactions(network.createSucceed(0, 0, true));
+    assertThat(network.getVacancy(0).hasSuccessor()).isFalse();
+    network.createBlocks(2);
+    assertThat(network.reassignLedger(0)).isEqualTo(winner);
+    long award = STAKE / 5 / 5;
+    assertThat(network.getLedger(0).stake()).isEqualTo(award);
+    assertThat(network.getOperator(winner).stakedLedgerCount()).isEqualTo(1);
+
+    network.commitTransactions(network.createWithdrawal(0, 200, winner, STAKE));
     assertThat(network.getLedger(0).stake()).isEqualTo(STAKE);
-    assertThat(network.getBalance(winner)).isEqualTo(STAKE / 5);
+    assertThat(network.getBalance(winner)).isEqualTo(award);
   }
 }

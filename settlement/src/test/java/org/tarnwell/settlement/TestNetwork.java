@@ -10,28 +10,35 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.Configuration;
-import org.tarnwell.protocol.chain.EndorsedConfiguration;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.OrderRequest;
+import org.tarnwell.protocol.chain.PayoutApproval;
 import org.tarnwell.protocol.chain.Presence;
+import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.Seat;
-import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Succession;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -66,6 +73,9 @@ final class TestNetwork {
   final Signer chainSigner;
   final Genesis genesis;
   Chain chain;
+
+  /** Cleared by tests whose networks are too large to snapshot at every block. */
+  boolean checksReplay = true;
 
   TestNetwork(int operatorCount, int quorumSize, int blockCapacity, long seed) {
     networkId = Hashing.hashBytes(ByteBuffer.allocate(Long.BYTES).putLong(seed).array());
@@ -119,10 +129,12 @@ final class TestNetwork {
   }
 
   Block createBlock() {
-    Chain replica = restoreChain();
+    Chain replica = checksReplay ? restoreChain() : null;
     SignedBlock signed = chain.createBlock(0);
-    replica.replayBlock(signed);
-    assertThat(replica.createSnapshot()).isEqualTo(chain.createSnapshot());
+    if (replica != null) {
+      replica.replayBlock(signed);
+      assertThat(replica.createSnapshot()).isEqualTo(chain.createSnapshot());
+    }
     assertThat(signed.block().transactions()).hasSizeLessThanOrEqualTo(genesis.blockCapacity());
     follower.applyBlock(signed.block());
     return signed.block();
@@ -175,7 +187,11 @@ final class TestNetwork {
   }
 
   TakeoverOutcome getOutcome(int ledger) {
-    return requireNonNull(requireNonNull(getLedger(ledger).takeover()).outcome());
+    return follower.blocks.stream()
+        .flatMap(block -> block.outcomes().stream())
+        .filter(outcome -> outcome.base().ledger() == ledger)
+        .toList()
+        .getLast();
   }
 
   long getBalance(int id) {
@@ -282,9 +298,10 @@ final class TestNetwork {
         createAttestation(signer, kind, new UpdateId(ledger, epoch, 1, networkId)));
   }
 
-  Transaction.Order createOrder(int account, long nonce, AccountOrder.Instruction instruction) {
-    AccountOrder order = new AccountOrder(getKey(account), nonce, instruction);
-    return new Transaction.Order(order, getSigner(account).signRecord(order));
+  Transaction.SubmitOrder createOrder(int account, long id, AccountOrder.Instruction instruction) {
+    OrderRequest order =
+        new OrderRequest(getKey(account), new UUID(0, id), getHeight() + 60, instruction);
+    return new Transaction.SubmitOrder(order, getSigner(account).signRecord(order));
   }
 
   Transaction.Redeem createRedeem(int ledger, int epoch) {
@@ -312,47 +329,134 @@ final class TestNetwork {
         .toList();
   }
 
-  TakeoverOutcome predictOutcome(int ledger, List<SignedReport> reports) {
-    return requireNonNull(
-        TakeoverRules.predictOutcome(
-            follower,
-            getCurrentEpoch(ledger),
-            reports.stream().map(SignedReport::report).toList()));
+  Transaction.Freeze createFreeze(int ledger, int reportCount, Verdict verdict) {
+    return new Transaction.Freeze(createReports(ledger, reportCount, verdict));
   }
 
-  /** Returns an endorsed successor whose members are the lowest ids other than operator. */
-  EndorsedConfiguration createConfiguration(int ledger, int operator, @Nullable UpdateId base) {
-    EpochRecord current = getCurrentEpoch(ledger);
-    int epoch = getLedger(ledger).nextEpoch();
-    List<SignedAcceptance> members =
-        IntStream.range(1, genesis.operators().size())
-            .filter(member -> member != operator)
-            .limit(current.members().size())
-            .mapToObj(member -> Lottery.acceptSeat(getSigner(member), member, ledger, epoch))
-            .toList();
-    return endorseConfiguration(
-        new Configuration(ledger, current.epoch(), epoch, operator, members, base),
-        current.getThresholds().majority());
+  SignedAccusation createAccusation(
+      int ledger, int accuser, int accused, Accusation.Kind kind, long expiry) {
+    Accusation accusation =
+        new Accusation(ledger, getLedger(ledger).currentEpoch(), accuser, accused, kind, expiry);
+    return new SignedAccusation(accusation, getSigner(accuser).signRecord(accusation));
   }
 
-  EndorsedConfiguration endorseConfiguration(Configuration configuration, int endorsementCount) {
-    return new EndorsedConfiguration(
-        configuration,
-        signByMembers(getCurrentEpoch(configuration.ledger()), endorsementCount, configuration),
-        getSigner(configuration.operator()).signRecord(configuration));
+  /** Returns the accusations of the first majority of members other than accused. */
+  Transaction.Accuse createAccuse(int ledger, int accused, Accusation.Kind kind) {
+    return new Transaction.Accuse(
+        listMembers(ledger).stream()
+            .filter(member -> member != accused)
+            .limit(getCurrentEpoch(ledger).getThresholds().majority())
+            .map(member -> createAccusation(ledger, member, accused, kind, getHeight() + 3))
+            .toList());
   }
 
-  Transaction.Claim createClaim(int ledger, int rank) {
-    TakeoverOutcome outcome = getOutcome(ledger);
-    return new Transaction.Claim(
-        List.of(), createConfiguration(ledger, outcome.ranking().get(rank), outcome.base()));
+  Transaction.ProvePresence createPresence(int operator) {
+    MemberPresence presence = new MemberPresence(operator, getHeight());
+    return new Transaction.ProvePresence(presence, getSigner(operator).signRecord(presence));
   }
 
-  /** Returns the winner's claim with the reports of all members. */
-  Transaction.Claim createCompleteClaim(int ledger, Verdict verdict) {
-    List<SignedReport> reports = createReports(ledger, listMembers(ledger).size(), verdict);
-    TakeoverOutcome outcome = predictOutcome(ledger, reports);
-    return new Transaction.Claim(
-        reports, createConfiguration(ledger, outcome.ranking().getFirst(), outcome.base()));
+  Transaction.RequestEpoch createRequest(int ledger, int signer, EpochRequest.Kind kind) {
+    int epoch =
+        kind == EpochRequest.Kind.RENEW
+            ? getNewestEpoch(ledger).epoch()
+            : getLedger(ledger).currentEpoch();
+    EpochRequest request = new EpochRequest(ledger, epoch, signer, kind);
+    return new Transaction.RequestEpoch(request, getSigner(signer).signRecord(request));
+  }
+
+  Transaction.AcceptSeats createAcceptance(int ledger, int epoch, int member) {
+    return new Transaction.AcceptSeats(
+        List.of(Lottery.acceptSeat(getSigner(member), member, ledger, epoch)));
+  }
+
+  Transaction.Reveal createReveal(int ledger, int member) {
+    int epoch = getVacancy(ledger).epoch();
+    return new Transaction.Reveal(
+        ledger,
+        epoch,
+        List.of(
+            new RevealedSecret(member, Lottery.deriveSecret(getSigner(member), ledger, epoch))));
+  }
+
+  Transaction.Succeed createSucceed(int ledger, int rank, boolean accepts) {
+    Vacancy vacancy = getVacancy(ledger);
+    Succession succession =
+        new Succession(ledger, vacancy.epoch(), vacancy.ranking().get(rank), accepts);
+    return new Transaction.Succeed(
+        succession, getSigner(succession.operator()).signRecord(succession));
+  }
+
+  Header createHandoverHeader(int ledger, int nextEpoch) {
+    return createHeader(
+        ledger,
+        requireNonNull(getCurrentEpoch(ledger).start()).height() + 100,
+        IDLE_TOTALS,
+        Hash.ZERO,
+        nextEpoch);
+  }
+
+  Transaction.AddCertificate createHandover(int ledger) {
+    return new Transaction.AddCertificate(
+        certifyHeader(createHandoverHeader(ledger, getLedger(ledger).pendingEpoch())));
+  }
+
+  /**
+   * Returns a majority's verdict on update, with the proposal of proposer and the voters' votes.
+   */
+  Transaction.InvalidUpdate createVerdict(FraudVerdict verdict, int proposer, int... voters) {
+    UpdateId update = verdict.invalidUpdate();
+    EpochRecord epoch = getEpoch(update.ledger(), update.epoch());
+    return new Transaction.InvalidUpdate(
+        verdict,
+        signByMembers(epoch, epoch.getThresholds().majority(), verdict),
+        Stream.concat(
+                Stream.of(createAttestation(proposer, Attestation.Kind.PROPOSE, update)),
+                IntStream.of(voters)
+                    .mapToObj(voter -> createAttestation(voter, Attestation.Kind.VOTE, update)))
+            .toList());
+  }
+
+  /** Lets every member reveal, unless the ranking is drawn. */
+  void drawRanking(int ledger) {
+    if (getVacancy(ledger).rankedAt() == 0) {
+      listMembers(ledger).forEach(member -> submitValid(createReveal(ledger, member)));
+      createBlock();
+    }
+  }
+
+  /** Hands a vacated ledger over to the lottery's winner, and returns the winner. */
+  int reassignLedger(int ledger) {
+    drawRanking(ledger);
+    commitTransactions(createSucceed(ledger, 0, true));
+    commitTransactions(createHandover(ledger));
+    return getCurrentEpoch(ledger).operator();
+  }
+
+  /** Returns the members of the next epoch. */
+  List<Integer> listSeats(int ledger) {
+    return getNewestEpoch(ledger).listMembers();
+  }
+
+  EpochRecord getNewestEpoch(int ledger) {
+    return getEpoch(
+        ledger, Math.max(getLedger(ledger).currentEpoch(), getLedger(ledger).pendingEpoch()));
+  }
+
+  Vacancy getVacancy(int ledger) {
+    return requireNonNull(getLedger(ledger).vacancy());
+  }
+
+  long getHeight() {
+    return follower.getHeight();
+  }
+
+  Transaction.ApprovePayout createApproval(
+      int ledger, Transaction.Withdrawal withdrawal, int member) {
+    Result.WalletEntry entry = (Result.WalletEntry) withdrawal.proof().result();
+    int epoch = getLedger(ledger).currentEpoch();
+    Signature signature =
+        getSigner(member).signRecord(new PayoutApproval(ledger, epoch, entry.computeHash()));
+    return new Transaction.ApprovePayout(
+        ledger, epoch, entry, List.of(new NodeSignature(member, signature)));
   }
 }

@@ -1,0 +1,218 @@
+package org.tarnwell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.Attestation;
+
+class SeatTest {
+  private final TestNetwork network = new TestNetwork(40, 5, 50, 1);
+
+  private static void removeMembers(TestNetwork network, int... members) {
+    IntStream.of(members)
+        .forEach(
+            member ->
+                network.submitValid(network.createAccuse(0, member, Accusation.Kind.ABSENCE)));
+    network.createBlocks(4);
+  }
+
+  @Test
+  void replacesAnAbsentMemberAfterThreeBlocks() {
+    network.commitTransactions(network.createAccuse(0, 5, Accusation.Kind.ABSENCE));
+    network.createBlocks(2);
+    assertThat(network.getLedger(0).isRemovalPending(5)).isTrue();
+    assertThat(network.getLedger(0).pendingEpoch()).isZero();
+    network.createBlock();
+    assertThat(network.listSeats(0)).hasSize(5).contains(1, 2, 3, 4).doesNotContain(0, 5);
+    assertThat(network.getOperator(5).isEligible()).isFalse();
+    network.commitTransactions(network.createPresence(5));
+    assertThat(network.getOperator(5).isEligible()).isTrue();
+  }
+
+  @Test
+  void cancelsEveryRemovalOnOnePresenceThatCongestionDelays() {
+    TestNetwork congested = new TestNetwork(12, 5, 1, 1);
+    Transaction stale = congested.createPresence(5);
+    congested.commitTransactions(congested.createAccuse(0, 5, Accusation.Kind.ABSENCE));
+    congested.commitTransactions(congested.createAccuse(1, 5, Accusation.Kind.ABSENCE));
+    assertThat(congested.commitTransactions(stale).transactions()).isEmpty();
+    congested.submitValid(congested.createPresence(5));
+    IntStream.range(6, 11)
+        .forEach(
+            ledger -> congested.submitValid(congested.createFreeze(ledger, 5, Verdict.BLAMELESS)));
+    congested.createBlocks(6);
+    assertThat(List.of(0, 1))
+        .allMatch(
+            ledger ->
+                congested.getLedger(ledger).removals().isEmpty()
+                    && congested.listSeats(ledger).contains(5));
+    assertThat(
+            congested
+                .commitTransactions(congested.createAccuse(0, 5, Accusation.Kind.ABSENCE))
+                .transactions())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,3", "7,5", "7,4", "3,2"})
+  void resumesWithTheDeadMembersReplacedThreeBlocksAfterTheFreeze(int quorumSize, int liveCount) {
+    TestNetwork stalled = new TestNetwork(40, quorumSize, 50, 1);
+    stalled.commitTransactions(stalled.createFreeze(0, liveCount, Verdict.BLAMELESS));
+    assertThat(stalled.countBlocksUntilClose(0)).isEqualTo(3);
+    assertThat(stalled.listMembers(0))
+        .hasSize(quorumSize)
+        .filteredOn(member -> member <= quorumSize)
+        .isEqualTo(IntStream.rangeClosed(1, liveCount).boxed().toList());
+  }
+
+  @Test
+  void keepsTheSeatOfAMemberThatAFreezeLeftOut() {
+    network.commitTransactions(network.createFreeze(0, 4, Verdict.BLAMELESS));
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
+    network.createBlocks(2);
+    network.commitTransactions(network.createPresence(5));
+    network.createBlocks(5);
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void keepsADrawThroughAFreeze() {
+    removeMembers(network, 5);
+    List<Integer> drawn = network.listSeats(0);
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(3);
+    assertThat(network.listMembers(0)).isEqualTo(drawn);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,99,2", "false,100,0", "true,0,3"})
+  void redrawsTheWholeQuorumOnASecondContestedStall(
+      boolean isRecovered, int gapBlocks, int expectedStallCount) {
+    int redrawnAtStall = 0;
+    for (int stall = 1; stall <= 3 && redrawnAtStall == 0; stall++) {
+      network.commitTransactions(
+          new Transaction.Freeze(
+              network.createReports(
+                  0, 5, report -> report.withRecovered(isRecovered && report.getMember() == 1))));
+      redrawnAtStall = network.listMembers(0).equals(List.of(1, 2, 3, 4, 5)) ? 0 : stall;
+      network.createBlocks(gapBlocks);
+    }
+    assertThat(redrawnAtStall).isEqualTo(expectedStallCount);
+    assertThat(network.follower.blocks).allMatch(block -> block.stakeEvents().isEmpty());
+  }
+
+  @Test
+  void keepsTheWinnersAndTheDeposedOperatorsSeatsUntilTheForfeiture() {
+    network.commitTransactions(network.createAccuse(0, 0, Accusation.Kind.SILENCE));
+    int winner = network.reassignLedger(0);
+    network.createBlocks(26);
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+    assertThat(network.listSeats(39)).contains(0);
+    network.createBlock();
+    assertThat(network.listSeats(0))
+        .hasSize(5)
+        .doesNotContain(winner, 0)
+        .filteredOn(member -> member <= 5)
+        .hasSize(4);
+    assertThat(network.listSeats(39)).hasSize(5).doesNotContain(0);
+  }
+
+  @Test
+  void redrawsTheWholeQuorumAfterARedeemedTakeover() {
+    network.commitTransactions(network.createAccuse(0, 0, Accusation.Kind.SILENCE));
+    network.submitValid(network.createRedeem(0, 1));
+    network.reassignLedger(0);
+    network.createBlocks(30);
+    assertThat(network.listSeats(0))
+        .hasSize(5)
+        .filteredOn(member -> member <= 5)
+        .hasSizeLessThan(3);
+    assertThat(network.listSeats(39)).contains(0);
+  }
+
+  @Test
+  void vacatesOnlyTheResigningOperatorsSeats() {
+    network.commitTransactions(network.createRequest(0, 0, EpochRequest.Kind.RESIGN));
+    network.reassignLedger(0);
+    assertThat(network.listSeats(39)).hasSize(5).doesNotContain(0);
+    network.createBlocks(40);
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void shrinksOnlyWithoutCandidatesAndBelowTheVoteThresholdThenGrowsBack() {
+    TestNetwork small = new TestNetwork(6, 5, 50, 1);
+    removeMembers(small, 5);
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+    removeMembers(small, 4);
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3);
+    small.commitTransactions(small.createPresence(4));
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3);
+    small.commitTransactions(small.createPresence(5));
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void seatsTheOperatorOnlyWhileNobodyElseCanCompleteTheQuorum() {
+    TestNetwork small = new TestNetwork(4, 3, 50, 1);
+    removeMembers(small, 3);
+    assertThat(small.listSeats(0)).containsExactly(0, 1, 2);
+    small.commitTransactions(small.createPresence(3));
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void supersedesAPendingEpochWhoseNewcomerNeverAppearsAndAcceptsEitherHandover() {
+    removeMembers(network, 5);
+    int newcomer = network.listSeats(0).getLast();
+    Transaction handover = network.createHandover(0);
+    removeMembers(network, newcomer);
+    List<Integer> seats = network.listSeats(0);
+    assertThat(seats).hasSize(5).doesNotContain(5, newcomer);
+
+    network.commitTransactions(handover);
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
+    assertThat(network.getEpoch(0, 3).state()).isEqualTo(EpochRecord.State.CANCELLED);
+    assertThat(network.getEpoch(0, 4).listMembers()).isEqualTo(seats);
+  }
+
+  @Test
+  void drawsIndependentlyOfAnythingKnownBeforeTheVacancy() {
+    Map<Integer, Integer> drawCounts = new HashMap<>();
+    for (int delayBlocks = 0; delayBlocks < 120; delayBlocks++) {
+      TestNetwork fork = TestNetwork.createNetwork(5);
+      fork.checksReplay = false;
+      fork.createBlocks(delayBlocks);
+      removeMembers(fork, 5);
+      drawCounts.merge(fork.listSeats(0).getLast(), 1, Integer::sum);
+    }
+    assertThat(drawCounts).containsOnlyKeys(6, 7, 8, 9, 10, 11);
+    assertThat(drawCounts.values()).allMatch(count -> count >= 8 && count <= 32);
+  }
+
+  @Test
+  void drawsNoOperatorWhoseStakeCountsOnlyFromTheSameBlock() {
+    TestNetwork small = new TestNetwork(6, 5, 50, 1);
+    small.commitTransactions(small.createOrder(0, 0, new AccountOrder.Pay(small.getKey(6), 3000)));
+    small.commitTransactions(
+        small.createOrder(6, 0, new AccountOrder.RegisterOperator("a:1", "http://a")));
+    small.commitTransactions(small.createOrder(6, 1, new AccountOrder.OpenLedger(0, 0, 3, 0)));
+    small.listMembers(6).forEach(member -> small.submitValid(small.createAcceptance(6, 1, member)));
+    small.commitTransactions(small.createEquivocation(0, 1, 5, Attestation.Kind.VOTE));
+    assertThat(small.listSeats(0)).containsExactly(0, 1, 2, 3, 4);
+    small.createBlock();
+    assertThat(small.listSeats(0)).containsExactly(1, 2, 3, 4, 6);
+  }
+}
