@@ -83,7 +83,7 @@ final class Certificates {
       throw new RefusedException(
           "certificate at height=" + header.height() + " is void; its epoch ends at " + end);
     }
-    if (state.isRetired(epoch)) {
+    if (epoch.isRetiredAt(state.getNextHeight())) {
       throw new RefusedException(
           "certificate is of epoch="
               + epoch.epoch()

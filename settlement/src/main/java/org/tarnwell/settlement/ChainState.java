@@ -11,7 +11,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
@@ -216,13 +215,6 @@ final class ChainState implements ChainRecords {
 
   PublicKey getAccountKey(int operator) {
     return operators.get(operator).getAccountKey();
-  }
-
-  /** Returns whether an epoch ended so long ago that its members' signatures count for nothing. */
-  boolean isRetired(EpochRecord epoch) {
-    return epoch.state() == EpochRecord.State.ENDED
-        && getNextHeight()
-            > Math.max(epoch.stoppedAt(), epoch.endedAt()) + Limits.ENDED_EPOCH_BLOCKS;
   }
 
   void burnFee(PublicKey account, long fee) {

@@ -50,7 +50,7 @@ final class Convictions {
   @Nullable Effect prepareInvalidUpdate(Transaction.InvalidUpdate evidence) {
     UpdateId update = evidence.verdict().invalidUpdate();
     EpochRecord epoch = state.requireStartedEpoch(update.ledger(), update.epoch());
-    if (state.isRetired(epoch) || epoch.state() == EpochRecord.State.CANCELLED) {
+    if (epoch.isRetiredAt(state.getNextHeight()) || epoch.state() == EpochRecord.State.CANCELLED) {
       throw new RefusedException(
           "the members of epoch="
               + epoch.epoch()

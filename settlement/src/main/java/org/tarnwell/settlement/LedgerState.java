@@ -2,9 +2,9 @@ package org.tarnwell.settlement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ final class LedgerState {
   List<Integer> seats = List.of();
 
   /** The members in seats that the chain replaces as soon as it has a candidate. */
-  final SortedSet<Integer> vacatedSeats = new TreeSet<>();
+  final NavigableSet<Integer> vacatedSeats = new TreeSet<>();
 
   final SortedMap<Integer, Removal> removals = new TreeMap<>();
   @Nullable VacancyState vacancy;

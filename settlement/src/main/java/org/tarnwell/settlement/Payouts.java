@@ -83,7 +83,7 @@ final class Payouts {
 
   /** Returns the action that pays result, or null if it has been paid. */
   private @Nullable Runnable preparePayment(LedgerState ledger, Result result) {
-    if (!(result instanceof Result.WalletEntry entry)
+    if (!(result instanceof Result.Posting entry)
         || entry.type() != EntryType.WITHDRAWAL
         || entry.counterparty() == null
         || entry.amount() <= 0) {

@@ -86,9 +86,10 @@ final class Seats {
     int size = Math.max(MIN_QUORUM_SIZE, seats.size() | 1);
     List<Integer> substitutes = listSubstitutes(ledger, seats, size);
     boolean needsConvictedMember = substitutes.stream().anyMatch(state::isConvicted);
+    // Dropping the operator instead leaves a valid size, and costs no other member its seat.
     if (needsConvictedMember
         && size > MIN_QUORUM_SIZE
-        && seats.remove((Integer) ledger.getNextOperator())) {
+        && seats.removeIf(member -> member == ledger.getNextOperator())) {
       substitutes = List.of();
     }
     seats.addAll(substitutes);

@@ -2,8 +2,8 @@ package org.tarnwell.settlement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.tarnwell.protocol.chain.RevealedSecret;
@@ -16,7 +16,7 @@ final class VacancyState {
   final long vacatedAt;
   final SortedMap<Integer, Hash> secrets = new TreeMap<>();
   final List<Integer> ranking = new ArrayList<>();
-  final SortedSet<Integer> passed = new TreeSet<>();
+  final NavigableSet<Integer> passed = new TreeSet<>();
   Vacancy.Cause cause;
   long rankedAt;
   int successor = Vacancy.NO_SUCCESSOR;

@@ -118,7 +118,7 @@ class StakeTest {
             winner, 0, new AccountOrder.Pay(network.getKey(50), TestNetwork.ACCOUNT_BALANCE)));
     network.commitTransactions(network.createSucceed(0, 0, true));
     assertThat(network.getVacancy(0).hasSuccessor()).isFalse();
-    network.createBlocks(2);
+    network.createBlocks(3);
     assertThat(network.reassignLedger(0)).isEqualTo(winner);
     long award = STAKE / 5 / 5;
     assertThat(network.getLedger(0).stake()).isEqualTo(award);

@@ -1,25 +1,26 @@
 package org.tarnwell.replication.chain;
 
-import org.tarnwell.protocol.chain.EpochRecord;
-import java.util.function.IntPredicate;
-import org.tarnwell.protocol.chain.LedgerRecord;
 import java.util.List;
-import org.tarnwell.settlement.Lottery;
 import java.util.Map;
-import org.tarnwell.protocol.chain.MemberPresence;
-import org.tarnwell.replication.host.NodeHost;
-import org.tarnwell.replication.host.NodeSettings;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Presence;
 import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.Seat;
-import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Succession;
 import org.tarnwell.protocol.chain.Transaction;
-import java.util.TreeMap;
 import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.settlement.Lottery;
+
 /**
  * The transactions that a node derives from the chain's records alone. Each is repeated with every
  * block until the records show its effect, so none needs durable state.
@@ -48,7 +49,9 @@ public final class ChainDuties {
   }
 
   /** Sets the check of whether this node can operate a ledger; if it cannot, it passes its turn. */
-  public void setCapacityCheck(IntPredicate check) { hasCapacity = check; }
+  public void setCapacityCheck(IntPredicate check) {
+    hasCapacity = check;
+  }
 
   /** Submits verified evidence against an operator until the chain shows the conviction. */
   public void submitEvidence(int operator, Transaction evidence) {
@@ -69,11 +72,20 @@ public final class ChainDuties {
 
   /** Submits what is still outstanding. Called once per block. */
   public void submitOutstanding(int self) {
-    convictions.entrySet().removeIf(entry -> isConvicted(entry.getKey()) || chain.getHeight() > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
+    convictions
+        .entrySet()
+        .removeIf(
+            entry ->
+                isConvicted(entry.getKey())
+                    || chain.getHeight()
+                        > entry.getValue().firstHeight() + CONVICTION_RETRY_BLOCKS);
     convictions.values().forEach(conviction -> host.submitTransaction(conviction.evidence()));
     OperatorRecord operator = chain.findOperator(self);
-    if (operator == null || operator.convicted()) { return; }
-    if (operator.absent() || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self))) {
+    if (operator == null || operator.convicted()) {
+      return;
+    }
+    if (operator.absent()
+        || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self))) {
       MemberPresence presence = new MemberPresence(self, chain.getHeight());
       host.submitTransaction(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
     }
@@ -81,12 +93,17 @@ public final class ChainDuties {
     for (LedgerRecord ledger : chain.listLedgers()) {
       submitRedemptions(ledger, self);
       submitCommitment(ledger.id(), ledger.currentEpoch(), self);
-      if (ledger.pendingEpoch() != 0) { submitCommitment(ledger.id(), ledger.pendingEpoch(), self); }
+      if (ledger.pendingEpoch() != 0) {
+        submitCommitment(ledger.id(), ledger.pendingEpoch(), self);
+      }
       Vacancy vacancy = ledger.vacancy();
-      if (vacancy == null || vacancy.hasSuccessor()) { continue; }
+      if (vacancy == null || vacancy.hasSuccessor()) {
+        continue;
+      }
       if (vacancy.rankedAt() == 0) {
         submitReveal(ledger.id(), vacancy, self);
-      } else if (vacancy.ranking().contains(self) && submitSuccession(ledger.id(), vacancy, self, acceptedCount)) {
+      } else if (vacancy.ranking().contains(self)
+          && submitSuccession(ledger.id(), vacancy, self, acceptedCount)) {
         acceptedCount++;
       }
     }
@@ -105,24 +122,30 @@ public final class ChainDuties {
     EpochRecord record = Objects.requireNonNull(chain.findEpoch(ledger, epoch));
     Seat seat = record.findSeat(self);
     if (seat != null && !seat.hasCommitment() && record.stoppedAt() == 0) {
-      host.submitTransaction(new Transaction.AcceptSeats(List.of(Lottery.acceptSeat(signer, self, ledger, epoch))));
+      host.submitTransaction(
+          new Transaction.AcceptSeats(List.of(Lottery.acceptSeat(signer, self, ledger, epoch))));
     }
   }
 
   private void submitReveal(int ledger, Vacancy vacancy, int self) {
     Seat seat = Objects.requireNonNull(chain.findEpoch(ledger, vacancy.epoch())).findSeat(self);
     if (seat != null && seat.hasCommitment() && !vacancy.revealers().contains(self)) {
-      RevealedSecret secret = new RevealedSecret(self, Lottery.deriveSecret(signer, ledger, vacancy.epoch()));
+      RevealedSecret secret =
+          new RevealedSecret(self, Lottery.deriveSecret(signer, ledger, vacancy.epoch()));
       host.submitTransaction(new Transaction.Reveal(ledger, vacancy.epoch(), List.of(secret)));
     }
   }
 
   /** Accepts in turn or passes at once. Returns whether it accepted. */
   private boolean submitSuccession(int ledger, Vacancy vacancy, int self, int acceptedCount) {
-    boolean accepts = vacancy.cause() == Vacancy.Cause.RESIGNATION
-        ? hasCapacity.test(ledger) && countLedgers(self) + acceptedCount < MAX_LEDGERS_BY_CONSENT
-        : hasCapacity.test(ledger) || vacancy.isExhausted(chain.getHeight());
-    if (accepts ? !vacancy.isTurnOpen(self, chain.getHeight()) : vacancy.passed().contains(self)) { return false; }
+    boolean accepts =
+        vacancy.cause() == Vacancy.Cause.RESIGNATION
+            ? hasCapacity.test(ledger)
+                && countLedgers(self) + acceptedCount < MAX_LEDGERS_BY_CONSENT
+            : hasCapacity.test(ledger) || vacancy.isExhausted(chain.getHeight());
+    if (accepts ? !vacancy.isTurnOpen(self, chain.getHeight()) : vacancy.passed().contains(self)) {
+      return false;
+    }
     Succession succession = new Succession(ledger, vacancy.epoch(), self, accepts);
     host.submitTransaction(new Transaction.Succeed(succession, signer.signRecord(succession)));
     return accepts;
@@ -130,9 +153,15 @@ public final class ChainDuties {
 
   /** Counts the ledgers that self operates or has accepted. */
   private long countLedgers(int self) {
-    return chain.listLedgers().stream().filter(ledger -> {
-      Vacancy vacancy = ledger.vacancy();
-      return self == (vacancy != null ? vacancy.successor() : Objects.requireNonNull(chain.findCurrentEpoch(ledger.id())).operator());
-    }).count();
+    return chain.listLedgers().stream()
+        .filter(
+            ledger -> {
+              Vacancy vacancy = ledger.vacancy();
+              return self
+                  == (vacancy != null
+                      ? vacancy.successor()
+                      : Objects.requireNonNull(chain.findCurrentEpoch(ledger.id())).operator());
+            })
+        .count();
   }
 }

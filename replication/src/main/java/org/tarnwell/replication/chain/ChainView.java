@@ -17,6 +17,7 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -34,6 +35,13 @@ public final class ChainView implements ChainReader {
 
   private static final int MAX_CACHED_EPOCHS = 8192;
 
+  private static final int PARAMETERS_ROW = 8;
+  static final int PAYOUT_ROWS = 9;
+  static final int UNTRACKED_HEIGHT_ROW = 10;
+
+  /** A chain height. */
+  public record Height(long value) {}
+
   /** The newest block. */
   public record Tip(long height, Hash hash, long poolBalance) {}
 
@@ -46,6 +54,7 @@ public final class ChainView implements ChainReader {
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
   private Tip tip;
+  private final long untrackedHeight;
   private NetworkParameters parameters;
   private long forkHeight;
   private long firstTipHeight = Long.MAX_VALUE;
@@ -57,8 +66,10 @@ public final class ChainView implements ChainReader {
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
     this.parameters =
         Objects.requireNonNullElse(
-            rows.findRow(NetworkParameters.class, Table.BLOCK.createKey(8)),
+            rows.findRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW)),
             NetworkParameters.createDefaults(0));
+    Height untracked = rows.findRow(Height.class, Table.BLOCK.createKey(UNTRACKED_HEIGHT_ROW));
+    this.untrackedHeight = untracked == null ? tip.height() : untracked.value();
     scanTable(OperatorRecord.class, Table.OPERATOR).forEach(row -> operators.put(row.id(), row));
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
   }
@@ -95,8 +106,9 @@ public final class ChainView implements ChainReader {
     }
     if (block.parameters() != null) {
       parameters = block.parameters();
-      rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(8), parameters);
+      rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW), parameters);
     }
+    recordPayouts(block);
     block.vaultEvents().stream()
         .collect(Collectors.groupingBy(VaultEvent::ledger))
         .forEach(
@@ -117,6 +129,46 @@ public final class ChainView implements ChainReader {
   /** Returns the next height if the chain signed a block there with another parent, or 0. */
   public long getForkHeight() {
     return forkHeight;
+  }
+
+  private void recordPayouts(Block block) {
+    if (tip.height() == untrackedHeight) {
+      rows.putRow(
+          Height.class, Table.BLOCK.createKey(UNTRACKED_HEIGHT_ROW), new Height(untrackedHeight));
+    }
+    for (Transaction transaction : block.transactions()) {
+      byte[] key =
+          switch (transaction) {
+            case Transaction.Withdrawal withdrawal ->
+                createPayoutKey(
+                    withdrawal.proof().header().getHeader().ledger(),
+                    withdrawal.proof().result().computeHash());
+            case Transaction.ApprovePayout payout ->
+                createPayoutKey(payout.ledger(), payout.entry().computeHash());
+            default -> null;
+          };
+      if (key != null) {
+        rows.putRow(Height.class, key, new Height(block.height()));
+      }
+    }
+  }
+
+  /** Returns whether a block above {@link #getUntrackedHeight} paid the WITHDRAWAL entry. */
+  boolean isPaid(int ledger, Hash entryHash) {
+    return rows.findRow(Height.class, createPayoutKey(ledger, entryHash)) != null;
+  }
+
+  /** Returns the last block that format 1 applied, without recording its payouts, or 0. */
+  long getUntrackedHeight() {
+    return untrackedHeight;
+  }
+
+  private static byte[] createPayoutKey(int ledger, Hash entryHash) {
+    return Table.BLOCK
+        .beginKey(PAYOUT_ROWS, Integer.BYTES + Hash.LENGTH)
+        .putInt(ledger)
+        .put(entryHash.getArray())
+        .array();
   }
 
   /** Records that the chain itself has just shown the newest applied block as its tip. */

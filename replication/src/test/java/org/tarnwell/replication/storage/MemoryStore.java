@@ -9,7 +9,7 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
 
 /** A store whose writes are all durable. */
-final class MemoryStore implements Store {
+public final class MemoryStore implements Store {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   @Override

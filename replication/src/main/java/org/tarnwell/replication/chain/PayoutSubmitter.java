@@ -1,0 +1,222 @@
+package org.tarnwell.replication.chain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.PayoutApproval;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Location;
+
+/**
+ * Submits a ledger's withdrawals until the chain has paid them. It stores nothing: the ledger's
+ * total minus the vault's is the unpaid amount, and the log holds the entries that make it up.
+ */
+public final class PayoutSubmitter {
+  /** How long the other participants leave a withdrawal to the leader. */
+  private static final int MEMBER_DELAY_BLOCKS = 2;
+
+  /** More than a block holds. */
+  private static final int MAX_SUBMISSIONS_PER_BLOCK = 64;
+
+  private static final int MAX_UNPAID_ENTRIES = 4096;
+  private static final int MAX_SCANNED_UPDATES_PER_CALL = 32;
+
+  /** The factor by which each search for older entries reaches further back. */
+  private static final int LOOKBACK_FACTOR = 8;
+
+  /** foundAt is the chain height at which this process first saw the entry. */
+  private record Payout(Location location, long amount, long foundAt) {}
+
+  private final Signer signer;
+  private final NodeHost host;
+  private final ChainView chain;
+  private final LedgerLog log;
+  private final int ledger;
+  private final int self;
+
+  /** By entry hash. */
+  private final Map<Hash, Payout> unpaid = new HashMap<>();
+
+  /** The entries that format 1 may have paid. */
+  private final Map<Hash, Payout> untracked = new HashMap<>();
+
+  private final Set<Hash> submitted = new HashSet<>();
+
+  /** The entries of the updates with scanFloor < height <= scannedHeight have been read. */
+  private long scanFloor = Long.MAX_VALUE;
+
+  private long scannedHeight = Long.MAX_VALUE;
+  private long chainHeight;
+
+  public PayoutSubmitter(
+      NodeSettings settings, NodeHost host, ChainView chain, LedgerLog log, int ledger, int self) {
+    this.signer = settings.signer();
+    this.host = host;
+    this.chain = chain;
+    this.log = log;
+    this.ledger = ledger;
+    this.self = self;
+  }
+
+  /** Call it on every tick, with the header of the log's highest certificate. */
+  public void submitPayouts(Header certified, boolean isLeader) {
+    long unpaidAmount =
+        certified.totals().withdrawn()
+            - Objects.requireNonNull(chain.findLedger(ledger)).vault().withdrawn();
+    if (unpaidAmount <= 0 || scannedHeight > certified.height()) {
+      unpaid.clear();
+      untracked.clear();
+      scanFloor = certified.height();
+      scannedHeight = certified.height();
+    }
+    if (chainHeight != chain.getHeight()) {
+      chainHeight = chain.getHeight();
+      submitted.clear();
+      unpaid.keySet().removeIf(hash -> chain.isPaid(ledger, hash));
+      untracked.keySet().removeIf(hash -> chain.isPaid(ledger, hash));
+    }
+    if (unpaidAmount <= 0) {
+      return;
+    }
+    findEntries(certified, unpaidAmount);
+    List<Map.Entry<Hash, Payout>> due = new ArrayList<>(listWindow(unpaid, 0));
+    // The window moves with the chain's height, so that the members' approvals coincide.
+    due.addAll(listWindow(untracked, chainHeight / 2));
+    for (Map.Entry<Hash, Payout> entry : due) {
+      Payout payout = entry.getValue();
+      if ((isLeader || chainHeight >= payout.foundAt() + MEMBER_DELAY_BLOCKS)
+          && submitted.add(entry.getKey())) {
+        submitPayout(payout.location());
+      }
+    }
+  }
+
+  /** Orders payouts as the log does, so that all members submit the same ones. */
+  private static List<Map.Entry<Hash, Payout>> listWindow(
+      Map<Hash, Payout> payouts, long windowIndex) {
+    long windowCount = Math.max(1, Math.ceilDiv(payouts.size(), MAX_SUBMISSIONS_PER_BLOCK));
+    return payouts.entrySet().stream()
+        .sorted(
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong((Payout payout) -> payout.location().height())
+                    .thenComparingInt(payout -> payout.location().index())))
+        .skip(windowIndex % windowCount * MAX_SUBMISSIONS_PER_BLOCK)
+        .limit(MAX_SUBMISSIONS_PER_BLOCK)
+        .toList();
+  }
+
+  /** Reads new updates, then older ones until the entries that it holds explain unpaidAmount. */
+  private void findEntries(Header certified, long unpaidAmount) {
+    long floor = log.getState().backfillHeight();
+    if (scanFloor < floor) {
+      scanFloor = floor;
+      scannedHeight = Math.max(scannedHeight, floor);
+    }
+    for (int count = 0;
+        count < MAX_SCANNED_UPDATES_PER_CALL && unpaid.size() < MAX_UNPAID_ENTRIES;
+        count++) {
+      if (scannedHeight < certified.height()) {
+        scannedHeight = findNextWithdrawalHeight(certified.height());
+        addEntries(scannedHeight);
+      } else if (unpaid.values().stream().mapToLong(Payout::amount).sum() >= unpaidAmount) {
+        untracked.clear();
+        return;
+      } else if (scanFloor > floor) {
+        scanFloor =
+            Math.max(
+                floor, certified.height() - LOOKBACK_FACTOR * (certified.height() - scanFloor + 1));
+        scannedHeight = scanFloor;
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Returns the first update after scannedHeight that raises the total, or else lastHeight. */
+  private long findNextWithdrawalHeight(long lastHeight) {
+    long total = getWithdrawnTotal(scannedHeight);
+    long low = scannedHeight + 1;
+    long high = lastHeight;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (getWithdrawnTotal(middle) > total) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the ledger's total at height, or 0 below the stored updates. */
+  private long getWithdrawnTotal(long height) {
+    LedgerLog.SignedHeader stored = log.findHeader(height);
+    return stored == null ? 0 : stored.header().totals().withdrawn();
+  }
+
+  private void addEntries(long height) {
+    if (getWithdrawnTotal(height) == getWithdrawnTotal(height - 1)) {
+      return;
+    }
+    List<Result> results = log.getResults().listResults(height);
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof Result.WalletEntry entry
+          && entry.type() == EntryType.WITHDRAWAL) {
+        Hash hash = entry.computeHash();
+        if (!chain.isPaid(ledger, hash)) {
+          (entry.chainHeight() < chain.getUntrackedHeight() ? untracked : unpaid)
+              .putIfAbsent(
+                  hash, new Payout(new Location(height, index), entry.amount(), chainHeight));
+        }
+      }
+    }
+  }
+
+  /** Submits the entry's proof if the chain would accept it, or else this member's approval. */
+  private void submitPayout(Location location) {
+    HeaderProof header = log.findHeaderProof(location.height());
+    ResultProof proof =
+        header == null || !isAccepted(header) ? null : log.getResults().findProof(location, header);
+    Transaction withdrawal = proof == null ? null : new Transaction.Withdrawal(proof.redact());
+    if (withdrawal != null
+        && Encoding.encodeValue(Transaction.class, withdrawal).length
+            <= Limits.MAX_TRANSACTION_BYTES) {
+      host.submitTransaction(withdrawal);
+      return;
+    }
+    EpochRecord epoch = Objects.requireNonNull(chain.findCurrentEpoch(ledger));
+    Result entry = log.getResults().findResult(location);
+    if (entry != null && epoch.findSeat(self) != null) {
+      Signature signature =
+          signer.signRecord(new PayoutApproval(ledger, epoch.epoch(), entry.computeHash()));
+      host.submitTransaction(
+          new Transaction.ApprovePayout(
+              ledger, epoch.epoch(), entry.redact(), List.of(new NodeSignature(self, signature))));
+    }
+  }
+
+  private boolean isAccepted(HeaderProof proof) {
+    EpochRecord epoch = chain.findEpoch(ledger, proof.certificate().header().epoch());
+    return epoch != null && !epoch.isRetiredAt(chainHeight + 1);
+  }
+}

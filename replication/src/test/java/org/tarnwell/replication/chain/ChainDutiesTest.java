@@ -1,0 +1,66 @@
+package org.tarnwell.replication.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
+
+class ChainDutiesTest {
+  private final ChainFixture fixture = new ChainFixture();
+
+  @Test
+  void reassignsAVacatedLedgerInFourBlocksAndRedeemsOnReturn() {
+    fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
+    fixture.runDuties(4, id -> id != 0, _ -> true);
+    assertThat(fixture.getEpoch(0).operator()).isBetween(1, 5);
+    assertThat(fixture.getEpoch(0).members()).allMatch(Seat::hasCommitment);
+
+    fixture.runDuties(30, _ -> true, _ -> true);
+    assertThat(fixture.getBalance(0)).isEqualTo(ChainFixture.ACCOUNT_BALANCE + ChainFixture.STAKE);
+    fixture.submitted.clear();
+    fixture.runDuties(1, _ -> true, _ -> true);
+    assertThat(fixture.submitted).isEmpty();
+  }
+
+  @Test
+  void keepsTheSeatOfARunningMemberAndEndsAnAbsence() {
+    fixture.submitAccusations(0, 4, Accusation.Kind.ABSENCE);
+    fixture.submitAccusations(0, 5, Accusation.Kind.ABSENCE);
+    fixture.runDuties(5, id -> id != 5, _ -> true);
+    assertThat(fixture.getEpoch(0).listMembers()).contains(4).doesNotContain(5);
+    assertThat(fixture.view.listOperators()).filteredOn(OperatorRecord::absent).hasSize(1);
+    fixture.runDuties(1, _ -> true, _ -> true);
+    assertThat(fixture.view.listOperators()).noneMatch(OperatorRecord::absent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void passesToTheOnlyMemberWithCapacityInOneBlock(int capable) {
+    fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
+    fixture.runDuties(5, id -> id != 0, id -> id == capable);
+    assertThat(fixture.getEpoch(0).operator()).isEqualTo(capable);
+  }
+
+  @Test
+  void takesADeposedOperatorsLedgerButNoResignationWithoutCapacity() {
+    fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
+    fixture.requestEpoch(1, EpochRequest.Kind.RESIGN);
+    fixture.runDuties(6, _ -> true, _ -> false);
+    assertThat(fixture.getEpoch(0).operator()).isNotZero();
+    assertThat(fixture.getEpoch(1).operator()).isEqualTo(1);
+  }
+
+  @Test
+  void postsAtMostTwoMoreStakesForResignations() {
+    IntStream.range(0, 5).forEach(ledger -> fixture.requestEpoch(ledger, EpochRequest.Kind.RESIGN));
+    fixture.runDuties(15, _ -> true, id -> id == 5);
+    assertThat(fixture.getBalance(5))
+        .isEqualTo(ChainFixture.ACCOUNT_BALANCE - 2 * ChainFixture.STAKE);
+  }
+}

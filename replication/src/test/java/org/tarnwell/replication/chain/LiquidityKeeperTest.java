@@ -1,0 +1,71 @@
+package org.tarnwell.replication.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.OrderRequest;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.wallet.Address;
+
+class LiquidityKeeperTest {
+  private final ChainFixture fixture = new ChainFixture();
+  private final Ledger ledger = Ledger.createEmpty(0);
+
+  private void depositFunds(long amount) {
+    OrderRequest order =
+        new OrderRequest(
+            fixture.getKey(7),
+            new UUID(0, amount),
+            fixture.view.getHeight() + 1,
+            new AccountOrder.Deposit(new Address(0, fixture.getKey(7)), amount));
+    fixture.submitValid(
+        new Transaction.SubmitOrder(order, fixture.signers.get(7).signRecord(order)));
+  }
+
+  /** Each node also has a tick before the ledger has booked the new block. */
+  private void runBlocks(int blockCount) {
+    for (int index = 0; index < blockCount; index++) {
+      fixture.createBlock();
+      runTick();
+      ledger
+          .beginUpdate(
+              fixture.getEpoch(0).epoch(), fixture.view.getHeight(), 1, Hash.ZERO, fixture.view)
+          .finishUpdate(List.of(), 0);
+      runTick();
+    }
+  }
+
+  private void runTick() {
+    for (int id = 0; id < ChainFixture.OPERATOR_COUNT; id++) {
+      new LiquidityKeeper(fixture.createSettings(id), fixture.host, fixture.view, 0, id)
+          .topUpLiquidity(ledger);
+    }
+  }
+
+  @Test
+  void topsUpOnceWhenTheRequirementExceedsTheOperatorsLiquidity() {
+    depositFunds(10_000);
+    runBlocks(3);
+    assertThat(fixture.submitted).isEmpty();
+    depositFunds(30_000);
+    runBlocks(5);
+    assertThat(ledger.getTotals().getHeadroom()).isEqualTo(2500);
+    assertThat(fixture.getBalance(0)).isEqualTo(ChainFixture.ACCOUNT_BALANCE - 2000);
+  }
+
+  @Test
+  void makesASuccessorPostItsOwnLiquidity() {
+    depositFunds(8000);
+    fixture.requestEpoch(0, EpochRequest.Kind.RESIGN);
+    fixture.runDuties(4, _ -> true, _ -> true);
+    runBlocks(3);
+    assertThat(fixture.getEpoch(0).operator()).isNotZero();
+    assertThat(ledger.getLiquidity(fixture.getKey(fixture.getEpoch(0).operator()))).isEqualTo(500);
+  }
+}

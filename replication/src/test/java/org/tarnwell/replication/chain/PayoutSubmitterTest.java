@@ -1,0 +1,199 @@
+package org.tarnwell.replication.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.ResultStore;
+import org.tarnwell.replication.storage.Table;
+
+class PayoutSubmitterTest {
+  private final ChainFixture fixture = new ChainFixture();
+  private final LedgerLog log = new LedgerLog(fixture.store, 0);
+  private final List<PayoutSubmitter> submitters = new ArrayList<>();
+  private Header head =
+      new Header(
+          0,
+          0,
+          0,
+          Hash.ZERO,
+          0,
+          Hash.ZERO,
+          Hash.ZERO,
+          Hash.ZERO,
+          Hash.ZERO,
+          new Totals(0, 0, 0, 0, 0, 0, 0),
+          0);
+
+  /** Appends an update with withdrawalCount withdrawals of 1. */
+  private void appendUpdate(int withdrawalCount, boolean isCertified) {
+    long height = head.height() + 1;
+    List<Result> results =
+        IntStream.range(0, withdrawalCount)
+            .<Result>mapToObj(
+                index ->
+                    new Result.WalletEntry(
+                        fixture.getKey(7),
+                        height,
+                        Hash.ZERO,
+                        fixture.view.getHeight(),
+                        EntryType.WITHDRAWAL,
+                        1,
+                        0,
+                        0,
+                        new UUID(height, index),
+                        new Address(0, fixture.getKey(7)),
+                        0,
+                        "",
+                        1,
+                        new UUID(1, index)))
+            .toList();
+    MerkleTree tree = ResultStore.createTree(results);
+    head =
+        new Header(
+            0,
+            fixture.getEpoch(0).epoch(),
+            height,
+            Hashing.hashRecord(head),
+            1,
+            Hash.ZERO,
+            tree.getRoot(),
+            Hash.ZERO,
+            Hash.ZERO,
+            new Totals(0, 0, 0, 0, 0, 0, head.totals().withdrawn() + withdrawalCount),
+            0);
+    log.appendUpdate(
+        new ExecutedUpdate(
+            new Update(
+                head,
+                Signature.wrapArray(new byte[Signature.LENGTH]),
+                new UpdateBody(List.of(), List.of())),
+            results),
+        tree);
+    if (isCertified) {
+      log.addCertificate(fixture.certifyHeader(head));
+    }
+  }
+
+  private void appendEmptyUpdates(int updateCount) {
+    for (int index = 1; index <= updateCount; index++) {
+      appendUpdate(0, index == updateCount);
+    }
+  }
+
+  private void startNodes() {
+    submitters.clear();
+    for (int id = 0; id <= 5; id++) {
+      submitters.add(
+          new PayoutSubmitter(fixture.createSettings(id), fixture.host, fixture.view, log, 0, id));
+    }
+  }
+
+  /** Node 0 leads. */
+  private void runBlocks(int blockCount, int firstRunningNode) {
+    for (int index = 0; index < blockCount; index++) {
+      for (int id = firstRunningNode; id <= 5; id++) {
+        submitters.get(id).submitPayouts(head, id == 0);
+        submitters.get(id).submitPayouts(head, id == 0);
+      }
+      fixture.createBlock();
+    }
+  }
+
+  private long getPaidAmount() {
+    return fixture.getBalance(7) - ChainFixture.ACCOUNT_BALANCE;
+  }
+
+  private void retireEpoch() {
+    fixture.requestEpoch(0, EpochRequest.Kind.RENEW);
+    fixture.runDuties(Limits.ENDED_EPOCH_BLOCKS + 3, _ -> false, _ -> true);
+  }
+
+  @Test
+  void submitsEachWithdrawalOnceThroughTheLeaderWithoutItsBalance() {
+    startNodes();
+    appendUpdate(3, true);
+    runBlocks(1, 0);
+    assertThat(getPaidAmount()).isEqualTo(3);
+    runBlocks(4, 0);
+    assertThat(fixture.submitted)
+        .hasSize(3)
+        .allMatch(
+            transaction ->
+                ((Transaction.Withdrawal) transaction).proof().result()
+                    instanceof Result.RedactedEntry);
+  }
+
+  @Test
+  void findsOldWithdrawalsAfterARestartWithoutTheLeader() {
+    appendUpdate(60, true);
+    appendEmptyUpdates(100);
+    appendUpdate(20, true);
+    appendEmptyUpdates(100);
+    startNodes();
+    runBlocks(1, 0);
+    assertThat(getPaidAmount()).isEqualTo(50);
+    startNodes();
+    runBlocks(3, 5);
+    assertThat(getPaidAmount()).isEqualTo(80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void approvesAWithdrawalWhoseProofIsTooOldOrTooLarge(boolean isRetired) {
+    appendUpdate(1, isRetired);
+    if (isRetired) {
+      retireEpoch();
+    } else {
+      appendEmptyUpdates(150);
+    }
+    startNodes();
+    runBlocks(3, 3);
+    assertThat(getPaidAmount()).isEqualTo(1);
+    assertThat(fixture.submitted).hasOnlyElementsOfType(Transaction.ApprovePayout.class);
+  }
+
+  @Test
+  void findsTheUnpaidWithdrawalAmongThoseThatFormatOnePaid() {
+    appendUpdate(100, true);
+    startNodes();
+    runBlocks(2, 0);
+    appendUpdate(1, true);
+    retireEpoch();
+    // Format 1 stored the chain's records, but none of its payouts.
+    for (int row : List.of(ChainView.PAYOUT_ROWS, ChainView.UNTRACKED_HEIGHT_ROW)) {
+      fixture
+          .store
+          .scanRange(Table.BLOCK.createKey(row), Table.BLOCK.createKey(row + 1), 1000)
+          .forEach(found -> fixture.store.deleteKey(found.key().getArray()));
+    }
+    fixture.view = new ChainView(fixture.store, fixture.createSettings(0));
+    startNodes();
+    runBlocks(6, 0);
+    assertThat(getPaidAmount()).isEqualTo(101);
+    fixture.submitted.clear();
+    runBlocks(2, 0);
+    assertThat(fixture.submitted).isEmpty();
+  }
+}
