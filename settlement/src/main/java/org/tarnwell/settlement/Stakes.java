@@ -117,11 +117,19 @@ final class Stakes {
       if (isConvicted || held.status() == StakeRecord.Status.SEIZED) {
         forfeitStake(ledger, held);
         seats.vacateUnstakedSeats(held.operator());
-        // The winner keeps its seat until now, or deposing an operator would be a free redraw.
-        Seats.vacateSeat(ledger, ledger.getCurrentEpoch().operator());
+        vacateWinnersSeat(ledger, held, ledger.getCurrentEpoch().operator());
       } else {
         returnStake(ledger, held);
       }
+    }
+  }
+
+  /**
+   * The loss of a full stake pays for this redraw, which deposing an operator must not get free.
+   */
+  void vacateWinnersSeat(LedgerState ledger, HeldStake forfeited, int winner) {
+    if (forfeited.amount() == state.parameters.stakeAmount()) {
+      Seats.vacateSeat(ledger, winner);
     }
   }
 

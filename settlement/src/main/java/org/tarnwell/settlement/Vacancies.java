@@ -193,10 +193,10 @@ final class Vacancies {
           vacancy.successor = operator.id();
           ledger.pendingStake =
               stakes.postStake(ledger.id, ledger.getNextEpoch(), operator.id(), stake);
-          if (state.isConvicted(ledger.getCurrentEpoch().operator())) {
-            // The forfeiture is certain, so the winner's seat needs no rotation of its own.
-            Seats.vacateSeat(ledger, operator.id());
-          }
+          // A convicted operator's forfeiture is certain, so the seat needs no rotation of its own.
+          ledger.heldStakes.stream()
+              .filter(held -> held.epoch() >= vacancy.epoch && state.isConvicted(held.operator()))
+              .forEach(held -> stakes.vacateWinnersSeat(ledger, held, operator.id()));
         });
   }
 }

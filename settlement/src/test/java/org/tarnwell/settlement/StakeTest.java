@@ -128,4 +128,22 @@ class StakeTest {
     assertThat(network.getLedger(0).stake()).isEqualTo(STAKE);
     assertThat(network.getBalance(winner)).isEqualTo(award);
   }
+
+  @Test
+  void redrawsNoSeatForTheForfeitureOfAWaivedStake() {
+    network.commitTransactions(network.createEquivocation(0, 1, 0, Attestation.Kind.PROPOSE));
+    network.drawRanking(0);
+    network.commitTransactions(
+        network.createOrder(
+            network.getVacancy(0).ranking().getFirst(),
+            0,
+            new AccountOrder.Pay(network.getKey(50), TestNetwork.ACCOUNT_BALANCE)));
+    network.createBlocks(4);
+    int understaked = network.reassignLedger(0);
+    List<Integer> seats = network.listSeats(0);
+    network.commitTransactions(
+        network.createEquivocation(0, 1, understaked, Attestation.Kind.VOTE));
+    network.reassignLedger(0);
+    assertThat(network.listSeats(0)).isEqualTo(seats);
+  }
 }
