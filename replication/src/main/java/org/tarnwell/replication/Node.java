@@ -1,8 +1,5 @@
 package org.tarnwell.replication;
 
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.context.NetworkClock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,11 +20,14 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.context.LeaderDirectory;
 import org.tarnwell.replication.context.MacKeys;
+import org.tarnwell.replication.context.NetworkClock;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
@@ -48,6 +48,9 @@ public final class Node implements NodeEvents {
   private static final int STORAGE_VERSION = 3;
 
   private static final long STOP_POLL_MICROS = 20_000;
+
+  /** A busier node passes its turn to operate another ledger. */
+  private static final int MAX_SUCCESSOR_LOAD_PERCENT = 85;
 
   /** The lostStateHeight of a node that has not yet seen the chain's tip since it lost its disk. */
   private static final long UNKNOWN_HEIGHT = -1;
@@ -88,6 +91,7 @@ public final class Node implements NodeEvents {
     this.host = host;
     this.chain = new ChainView(store, settings);
     this.duties = new ChainDuties(settings, host, chain);
+    duties.setCapacityCheck(_ -> host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT);
     this.leaders = new LeaderDirectory(chain);
     this.clock = new NetworkClock(host);
   }
@@ -113,7 +117,8 @@ public final class Node implements NodeEvents {
     lastTickMicros = host.getTimeMicros();
     host.scheduleTask(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
     lastPollMicros = lastTickMicros;
-    host.scheduleTask(getPollMicros(), this::onPoll); }
+    host.scheduleTask(getPollMicros(), this::onPoll);
+  }
 
   private State createState(long height) {
     return new State(
@@ -157,7 +162,10 @@ public final class Node implements NodeEvents {
     if (isAtTip && hasReadTip && chain.getHeight() > heightBefore) {
       clock.onNewBlock(page.blocks().getLast().block().timestampMs());
     }
-    if (isAtTip) { chain.confirmTip(); hasReadTip = true; }
+    if (isAtTip) {
+      chain.confirmTip();
+      hasReadTip = true;
+    }
     if (isAtTip && lostStateHeight == UNKNOWN_HEIGHT) {
       setLostStateHeight(chain.getHeight());
     }
@@ -172,7 +180,7 @@ public final class Node implements NodeEvents {
     for (SignedBlock signed : blocks) {
       if (chain.applyBlock(signed)) {
         signed.block().operators().forEach(host::updatePeer);
-        
+
         changed.addAll(signed.block().epochs());
       } else if (signed.block().height() > chain.getHeight()) {
         // Otherwise one message could cost a signature check for each forged block in it.
@@ -222,7 +230,9 @@ public final class Node implements NodeEvents {
                   chain,
                   duties,
                   new MacKeys(settings.signer()),
-                  leaders, clock, operator.id(),
+                  leaders,
+                  clock,
+                  operator.id(),
                   startedAtMicros,
                   chain.getHeight(),
                   this::onPeerMessage,
@@ -284,7 +294,10 @@ public final class Node implements NodeEvents {
       host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
-    if (requests != null && context != null) { requests.onTick(); leaders.onTick(context); }
+    if (requests != null && context != null) {
+      requests.onTick();
+      leaders.onTick(context);
+    }
     for (Replica replica : replicas.values()) {
       replica.onTick(elapsedMicros);
     }
@@ -293,11 +306,16 @@ public final class Node implements NodeEvents {
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
     Replica replica = replicas.get(message.ledger());
-    if (context == null || requests == null || requests.handleRequest(peer, message, replica)) { return; }
+    if (context == null || requests == null || requests.handleRequest(peer, message, replica)) {
+      return;
+    }
     switch (message) {
-      case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) -> replicas.values().forEach(each -> each.onLeaderAnnounced(announce.ledger()));
-      case PeerMessage.StallNotice notice -> leaders.getStallWatcher().onNotice(peer, notice.ledger());
-      case PeerMessage.Certified(int _, Certificate certificate) -> leaders.getStallWatcher().onCertificate(context, certificate);
+      case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) ->
+          replicas.values().forEach(each -> each.onLeaderAnnounced(announce.ledger()));
+      case PeerMessage.StallNotice notice ->
+          leaders.getStallWatcher().onNotice(peer, notice.ledger());
+      case PeerMessage.Certified(int _, Certificate certificate) ->
+          leaders.getStallWatcher().onCertificate(context, certificate);
       default -> {}
     }
     if (message instanceof PeerMessage.Blocks blocks) {

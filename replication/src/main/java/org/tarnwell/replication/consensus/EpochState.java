@@ -2,12 +2,13 @@ package org.tarnwell.replication.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.chain.SignedReport;
-import org.tarnwell.protocol.encoding.Since;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.encoding.Since;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.ViewCertificate;
+
 /**
  * What a node must remember about an epoch across restarts. Only {@link SigningRules} changes it.
  *
@@ -18,12 +19,18 @@ import org.tarnwell.replication.message.ViewCertificate;
  * @param view null in view 0
  */
 public record EpochState(
-    boolean hasLostState, boolean isResigning, @Nullable QuorumProof proof, @Nullable Freeze freeze,
-    @Nullable SignedReport report, long maxSignedHeight, @Since(2) @Nullable ViewCertificate view) {
+    boolean hasLostState,
+    boolean isResigning,
+    @Nullable QuorumProof proof,
+    @Nullable Freeze freeze,
+    @Nullable SignedReport report,
+    long maxSignedHeight,
+    @Since(2) @Nullable ViewCertificate view) {
   public static final EpochState INITIAL = new EpochState(false, false, null, null, null, 0, null);
 
   /** What the member had observed when it froze. */
-  public record Freeze(Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
+  public record Freeze(
+      Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
 
   EpochState withLostState() {
     return new EpochState(true, isResigning, proof, freeze, report, maxSignedHeight, view);

@@ -1,21 +1,22 @@
 package org.tarnwell.replication.consensus;
 
 import java.util.ArrayList;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import java.util.Comparator;
-import org.tarnwell.protocol.update.Header;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.tarnwell.protocol.update.NodeSignature;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.protocol.update.SignedAttestation;
-import java.util.stream.Stream;
-import org.tarnwell.protocol.update.Thresholds;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
+
 /** Assembles members' votes into locks, and their co-signatures or prevotes into certificates. */
 public final class SignatureCollector {
   private static final class Received {
@@ -50,13 +51,18 @@ public final class SignatureCollector {
           case VOTE -> votes;
           case COSIGN, PROPOSE -> cosignatures;
         };
-    Received earlier = table.computeIfAbsent(signed.attestation().update().height(), _ -> new TreeMap<>())
-        .putIfAbsent(signed.signer(), new Received(signed, isVerified));
-    return earlier == null || earlier.signed.attestation().equals(signed.attestation()) ? null : earlier.signed;
+    Received earlier =
+        table
+            .computeIfAbsent(signed.attestation().update().height(), _ -> new TreeMap<>())
+            .putIfAbsent(signed.signer(), new Received(signed, isVerified));
+    return earlier == null || earlier.signed.attestation().equals(signed.attestation())
+        ? null
+        : earlier.signed;
   }
 
   /** Only the leader is sent every prevote, so only it counts them. */
-  public @Nullable Certificate assembleCertificate(Header header, UpdateId id, boolean countsPrevotes) {
+  public @Nullable Certificate assembleCertificate(
+      Header header, UpdateId id, boolean countsPrevotes) {
     List<NodeSignature> signatures = collectSignatures(cosignatures, id, thresholds.majority());
     if (signatures == null && countsPrevotes) {
       signatures = collectSignatures(prevotes, id, thresholds.memberCount());

@@ -1,29 +1,30 @@
 package org.tarnwell.replication.consensus;
 
 import java.util.ArrayList;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import java.util.EnumMap;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.Limits;
 import java.util.List;
-import org.tarnwell.replication.message.LogSuffix;
-import org.tarnwell.replication.log.LogView;
-import org.tarnwell.settlement.Lottery;
 import java.util.Map;
-import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.replication.log.LogView;
+import org.tarnwell.replication.message.LogSuffix;
 import org.tarnwell.replication.message.ViewCertificate;
+import org.tarnwell.settlement.Lottery;
+
 /**
  * Decides everything that a node signs about the updates of one epoch (docs/protocol.md). The
  * caller applies events, and then carries out {@link #takeReady}.
@@ -112,7 +113,8 @@ public final class SigningRules {
 
   /** Returns whether the epoch's handover is committed, so that no more updates are due. */
   public boolean hasHandedOver() {
-    return state.proof() instanceof Certificate certificate && certificate.header().handoverEpoch() != 0;
+    return state.proof() instanceof Certificate certificate
+        && certificate.header().handoverEpoch() != 0;
   }
 
   /** Returns the height of the highest lock or certificate; the epoch's start counts as one. */
@@ -133,8 +135,9 @@ public final class SigningRules {
   public boolean canAttest() {
     // No earlier process can have signed in a new epoch. Waiting for answers there would let
     // members stall it by ignoring one participant, which the others cannot observe.
-    return stage instanceof Stage.Open && !state.hasLostState() && !isFrozen()
-        
+    return stage instanceof Stage.Open
+        && !state.hasLostState()
+        && !isFrozen()
         && (handshake.answerCount() >= thresholds.voteThreshold() || handshake.isNewEpoch());
   }
 
@@ -144,11 +147,16 @@ public final class SigningRules {
   }
 
   public boolean canPropose() {
-    return stage instanceof Stage.InView && getLeader() == self && canAttest() && isPastDroppedUpdates();
+    return stage instanceof Stage.InView
+        && getLeader() == self
+        && canAttest()
+        && isPastDroppedUpdates();
   }
 
   /** Returns whether the update at height takes the locked path. */
-  public boolean needsVote(long height) { return height <= lockRequestedHeight; }
+  public boolean needsVote(long height) {
+    return height <= lockRequestedHeight;
+  }
 
   /** Returns whether the log may take an uncommitted update that a participant proposed. */
   public boolean mayAppend(UpdateId update, int proposer) {
@@ -157,7 +165,8 @@ public final class SigningRules {
       return false;
     }
     return switch (stage) {
-      case Stage.ChangingView(LogSuffix adopted) -> adopted != null && update.hash().equals(adopted.findHash(update.height()));
+      case Stage.ChangingView(LogSuffix adopted) ->
+          adopted != null && update.hash().equals(adopted.findHash(update.height()));
       case Stage.InView(LogSuffix inherited) ->
           inherited != null && update.height() <= inherited.getLastHeight()
               ? update.hash().equals(inherited.findHash(update.height()))
@@ -194,7 +203,9 @@ public final class SigningRules {
   public void applyProof(QuorumProof proof) {
     long height = proof.header().height();
     boolean isCertificate = proof instanceof Certificate;
-    if (state.proof() == null || height > getProofHeight() || (height == getProofHeight() && isCertificate)) {
+    if (state.proof() == null
+        || height > getProofHeight()
+        || (height == getProofHeight() && isCertificate)) {
       state = state.withProof(proof);
     }
     if (isCertificate) {
@@ -225,8 +236,9 @@ public final class SigningRules {
   }
 
   /**
-   * Returns whether the log may drop its uncommitted updates, given that the committed chain differs
-   * from it at or below conflictHeight. Until a proof covers that height, a report needs them.
+   * Returns whether the log may drop its uncommitted updates, given that the committed chain
+   * differs from it at or below conflictHeight. Until a proof covers that height, a report needs
+   * them.
    */
   public boolean abandonFork(long conflictHeight) {
     if (state.proof() == null || getProofHeight() < conflictHeight) {
@@ -265,15 +277,21 @@ public final class SigningRules {
     }
   }
 
-  /** Stops signing updates for good. A later call can only raise the verdict of an unsigned report. */
+  /**
+   * Stops signing updates for good. A later call can only raise the verdict of an unsigned report.
+   */
   public void freezeEpoch(EpochState.Freeze observed) {
     EpochState.Freeze freeze = observed;
     boolean isReportDue = false;
-    if (stage instanceof Stage.Reported || stage instanceof Stage.Closed) { return; } else if (stage instanceof Stage.Frozen frozen) {
+    if (stage instanceof Stage.Reported || stage instanceof Stage.Closed) {
+      return;
+    } else if (stage instanceof Stage.Frozen frozen) {
       if (frozen.freeze().verdict().compareTo(observed.verdict()) >= 0) {
         return;
       }
-      freeze = new EpochState.Freeze(observed.verdict(), observed.invalidUpdate(), frozen.freeze().notVoting());
+      freeze =
+          new EpochState.Freeze(
+              observed.verdict(), observed.invalidUpdate(), frozen.freeze().notVoting());
       isReportDue = frozen.isReportDue();
     }
     state = state.withFreeze(freeze);
@@ -291,7 +309,9 @@ public final class SigningRules {
     }
   }
 
-  /** Takes back from a peer the report that a rolled-back disk lacks, so that it signs no second. */
+  /**
+   * Takes back from a peer the report that a rolled-back disk lacks, so that it signs no second.
+   */
   public void restoreReport(SignedReport report) {
     freezeEpoch(new EpochState.Freeze(Verdict.BLAMELESS, null, List.of()));
     state = state.withReport(report);
@@ -300,11 +320,15 @@ public final class SigningRules {
 
   /** Signs the update that the caller appends to the log before it takes the next {@link Ready}. */
   public Update signProposal(Header header, UpdateId id, UpdateBody body) {
-    
-    if (!canPropose() || id.height() <= Math.max(state.maxSignedHeight(), getAttestedHeight(Attestation.Kind.PROPOSE))) {
-      throw new IllegalStateException("this node may not propose " + id + " in " + stage + " with " + state);
+
+    if (!canPropose()
+        || id.height()
+            <= Math.max(state.maxSignedHeight(), getAttestedHeight(Attestation.Kind.PROPOSE))) {
+      throw new IllegalStateException(
+          "this node may not propose " + id + " in " + stage + " with " + state);
     }
-    Update update = new Update(header, signAttestation(Attestation.Kind.PROPOSE, id).signature(), body);
+    Update update =
+        new Update(header, signAttestation(Attestation.Kind.PROPOSE, id).signature(), body);
     proposals.add(update);
     return update;
   }
@@ -322,21 +346,33 @@ public final class SigningRules {
     } else if (isMember && canAttest() && log.getId().epoch() == record.epoch()) {
       needsChecks = signDueAttestations(attestations);
     }
-    Ready ready = new Ready(state.equals(storedState) ? null : state, List.copyOf(proposals), attestations, report, needsChecks);
+    Ready ready =
+        new Ready(
+            state.equals(storedState) ? null : state,
+            List.copyOf(proposals),
+            attestations,
+            report,
+            needsChecks);
     storedState = state;
     proposals.clear();
     return ready;
   }
 
-  /** Prevotes or votes up to the head and co-signs up to the lock. Returns whether checks are due. */
+  /**
+   * Prevotes or votes up to the head and co-signs up to the lock. Returns whether checks are due.
+   */
   private boolean signDueAttestations(List<SignedAttestation> signed) {
     QuorumProof proof = state.proof();
     Header own = proof == null ? null : log.findHeader(proof.header().height());
     boolean holdsProof = proof != null && proof.header().equals(own);
     // A proof of another fork opens no window.
     long proofHeight = own != null && !holdsProof ? getCertifiedHeight() : getProofHeight();
-    long lastHeight = Math.min(log.getId().height(),
-        Math.min(proofHeight + Limits.MAX_UNCERTIFIED_UPDATES, getCertifiedHeight() + MAX_UPDATES_PAST_CERTIFICATE));
+    long lastHeight =
+        Math.min(
+            log.getId().height(),
+            Math.min(
+                proofHeight + Limits.MAX_UNCERTIFIED_UPDATES,
+                getCertifiedHeight() + MAX_UPDATES_PAST_CERTIFICATE));
     long voteHeight = Math.min(lastHeight, lockRequestedHeight);
     signThrough(Attestation.Kind.VOTE, Math.min(voteHeight, log.getCheckedHeight()), signed);
     if (!needsVote(lastHeight)) {
@@ -350,8 +386,12 @@ public final class SigningRules {
 
   private void signThrough(Attestation.Kind kind, long lastHeight, List<SignedAttestation> signed) {
     // A committed head still gets a vote, so that a slow member does not count as absent.
-    long firstHeight = kind == Attestation.Kind.COSIGN ? getCertifiedHeight() + 1 : Math.min(getCertifiedHeight() + 1, lastHeight);
-    firstHeight = Math.max(firstHeight, Math.max(getAttestedHeight(kind), state.maxSignedHeight()) + 1);
+    long firstHeight =
+        kind == Attestation.Kind.COSIGN
+            ? getCertifiedHeight() + 1
+            : Math.min(getCertifiedHeight() + 1, lastHeight);
+    firstHeight =
+        Math.max(firstHeight, Math.max(getAttestedHeight(kind), state.maxSignedHeight()) + 1);
     firstHeight = Math.max(firstHeight, lastHeight - Limits.MAX_UNCERTIFIED_UPDATES);
     if (kind == Attestation.Kind.PREVOTE) {
       firstHeight = Math.max(firstHeight, getAttestedHeight(Attestation.Kind.VOTE) + 1);
@@ -388,17 +428,28 @@ public final class SigningRules {
     List<Hash> hashes = new ArrayList<>();
     while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
       Header header = log.findHeader(getProofHeight() + hashes.size() + 1);
-      if (header == null || header.epoch() != record.epoch() || (parent != null && !header.parent().equals(parent.hash()))) {
+      if (header == null
+          || header.epoch() != record.epoch()
+          || (parent != null && !header.parent().equals(parent.hash()))) {
         break;
       }
       last = header;
       parent = header.computeId();
       hashes.add(parent.hash());
     }
-    Report report = new Report(record.ledger(), record.epoch(), self, state.proof(), hashes,
-        last != null && last.handoverEpoch() != 0 ? last : null,
-        freeze.verdict(), freeze.invalidUpdate(), freeze.notVoting(), state.hasLostState(),
-        Lottery.deriveSecret(signer, record.ledger(), record.epoch()));
+    Report report =
+        new Report(
+            record.ledger(),
+            record.epoch(),
+            self,
+            state.proof(),
+            hashes,
+            last != null && last.handoverEpoch() != 0 ? last : null,
+            freeze.verdict(),
+            freeze.invalidUpdate(),
+            freeze.notVoting(),
+            state.hasLostState(),
+            Lottery.deriveSecret(signer, record.ledger(), record.epoch()));
     SignedReport signed = new SignedReport(report, signer.signRecord(report));
     restoreReport(signed);
     return signed;

@@ -1,7 +1,8 @@
 package org.tarnwell.replication.consensus;
 
-import org.tarnwell.replication.message.LogSuffix;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.message.LogSuffix;
+
 /** Where a node stands in an epoch. It moves between the first two, and then only forwards. */
 sealed interface Stage {
   /** The stages in which the node signs updates. */

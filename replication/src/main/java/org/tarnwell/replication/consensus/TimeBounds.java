@@ -2,17 +2,20 @@ package org.tarnwell.replication.consensus;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Header;
+
 /**
- * A member's bounds on the chain height and the time that a leader stamps on an update. Updates that
- * were in flight when an outage began are rightly old, so staleness is measured from the last moment
- * at which the member saw the ledger commit, and not from now.
+ * A member's bounds on the chain height and the time that a leader stamps on an update. Updates
+ * that were in flight when an outage began are rightly old, so staleness is measured from the last
+ * moment at which the member saw the ledger commit, and not from now.
  */
 public final class TimeBounds {
   static final int MAX_STALE_BLOCKS = 2;
 
-  /** After the first commit that follows an outage, the older updates may be fetched for this long. */
+  /**
+   * After the first commit that follows an outage, the older updates may be fetched for this long.
+   */
   static final int DELAY_TICKS = 5;
 
   private record Moment(long chainHeight, long epochMillis) {}
@@ -35,7 +38,8 @@ public final class TimeBounds {
   /** parentMillis is the time of the log's head, which an update cannot precede. */
   public boolean isTimely(Header header, long parentMillis, long nowMillis) {
     return header.chainHeight() >= floor.chainHeight() - MAX_STALE_BLOCKS
-        && header.timeMillis() >= Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS
+        && header.timeMillis()
+            >= Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS
         && header.timeMillis() <= Math.max(parentMillis, nowMillis + Limits.MAX_CLOCK_SKEW_MILLIS);
   }
 }

@@ -1,16 +1,17 @@
 package org.tarnwell.replication.context;
 
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.replication.chain.ChainView;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.LedgerRecord;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.replication.message.PeerMessage;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
+
 /** The leader of every ledger, from the chain's records and the leaders' verified announcements. */
 public final class LeaderDirectory {
   private record Announced(PeerMessage.Announce message, int leader) {}
@@ -51,7 +52,8 @@ public final class LeaderDirectory {
     ViewCertificate view = announce.justification();
     EpochRecord epoch = chain.findEpoch(announce.ledger(), view.epoch());
     Announced held = byLedger.get(announce.ledger());
-    ViewCertificate heldView = held == null ? ViewCertificate.createInitial(0) : held.message().justification();
+    ViewCertificate heldView =
+        held == null ? ViewCertificate.createInitial(0) : held.message().justification();
     if (epoch == null
         || view.epoch() < heldView.epoch()
         || (view.epoch() == heldView.epoch() && view.view() <= heldView.view())
@@ -59,17 +61,21 @@ public final class LeaderDirectory {
         || !view.isValid(epoch, context.settings().verifier())) {
       return false;
     }
-    byLedger.put(announce.ledger(), new Announced(announce, ViewCertificate.getLeader(epoch.listParticipants(), view.view())));
+    byLedger.put(
+        announce.ledger(),
+        new Announced(announce, ViewCertificate.getLeader(epoch.listParticipants(), view.view())));
     return true;
   }
 
-  private static boolean hasBegun(NodeContext context, EpochRecord epoch, @Nullable Certificate certificate) {
+  private static boolean hasBegun(
+      NodeContext context, EpochRecord epoch, @Nullable Certificate certificate) {
     if (epoch.state() != EpochRecord.State.REGISTERED) {
       return epoch.state() == EpochRecord.State.ACTIVE;
     }
     return certificate != null
         && certificate.header().ledger() == epoch.ledger()
-        && (certificate.header().epoch() == epoch.epoch() || certificate.header().handoverEpoch() == epoch.epoch())
+        && (certificate.header().epoch() == epoch.epoch()
+            || certificate.header().handoverEpoch() == epoch.epoch())
         && context.verifyProof(certificate);
   }
 
@@ -81,12 +87,16 @@ public final class LeaderDirectory {
   }
 
   private List<Integer> listOperatorIds() {
-    return chain.listOperators().stream().filter(operator -> operator.seatCount() > 0 || operator.stakedLedgerCount() > 0).map(OperatorRecord::id).toList();
+    return chain.listOperators().stream()
+        .filter(operator -> operator.seatCount() > 0 || operator.stakedLedgerCount() > 0)
+        .map(OperatorRecord::id)
+        .toList();
   }
 
   /** Sends a hint of a stall to all operators. */
   public void announceStall(NodeContext context, int ledger) {
-    listOperatorIds().forEach(peer -> context.sendMessage(peer, new PeerMessage.StallNotice(ledger)));
+    listOperatorIds()
+        .forEach(peer -> context.sendMessage(peer, new PeerMessage.StallNotice(ledger)));
   }
 
   /** Repeats this node's announcements to a tenth of the operators, which may have restarted. */
@@ -96,7 +106,9 @@ public final class LeaderDirectory {
     for (Announced announced : byLedger.values()) {
       if (announced.leader() == context.self()) {
         context.broadcastMessage(
-            listOperatorIds().stream().filter(peer -> (peer + tickCount) % NodeContext.TICKS_PER_BLOCK == 0).toList(),
+            listOperatorIds().stream()
+                .filter(peer -> (peer + tickCount) % NodeContext.TICKS_PER_BLOCK == 0)
+                .toList(),
             announced.message());
       }
     }
@@ -104,8 +116,14 @@ public final class LeaderDirectory {
 
   /** Forgets the announcements of epochs that have ended or were cancelled. */
   public void onChainAdvanced() {
-    byLedger.entrySet().removeIf(entry ->
-        chain.listOpenEpochs(entry.getKey()).stream().noneMatch(epoch -> epoch.epoch() == entry.getValue().message().justification().epoch()));
+    byLedger
+        .entrySet()
+        .removeIf(
+            entry ->
+                chain.listOpenEpochs(entry.getKey()).stream()
+                    .noneMatch(
+                        epoch ->
+                            epoch.epoch() == entry.getValue().message().justification().epoch()));
   }
 
   public void onPeerReset(int peer) {

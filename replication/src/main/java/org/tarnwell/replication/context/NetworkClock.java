@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import org.tarnwell.replication.host.NodeHost;
+
 /**
  * The time of day that stamps and bounds updates. It follows the timestamps of new blocks, so that
  * machines with a wrong clock still agree, and the machine's clock until there are any.
@@ -30,6 +31,8 @@ public final class NetworkClock {
   }
 
   public long getEpochMillis() {
-    return offsetsMillis.isEmpty() ? host.getEpochMillis() : offsetMillis + host.getTimeMicros() / 1000;
+    return offsetsMillis.isEmpty()
+        ? host.getEpochMillis()
+        : offsetMillis + host.getTimeMicros() / 1000;
   }
 }

@@ -1,10 +1,9 @@
 package org.tarnwell.replication.context;
 
-import org.tarnwell.protocol.update.Header;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -13,10 +12,10 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.chain.ChainDuties;
@@ -40,7 +39,8 @@ public record NodeContext(
     ChainView chain,
     ChainDuties duties,
     MacKeys macKeys,
-    LeaderDirectory leaders, NetworkClock clock,
+    LeaderDirectory leaders,
+    NetworkClock clock,
     int self,
     long startedAtMicros,
     long startChainHeight,
@@ -79,7 +79,8 @@ public record NodeContext(
   }
 
   /** Returns the proposal of the first of candidates that signed header, or null. */
-  public @Nullable SignedAttestation findProposal(Header header, Signature signature, List<Integer> candidates) {
+  public @Nullable SignedAttestation findProposal(
+      Header header, Signature signature, List<Integer> candidates) {
     UpdateId id = header.computeId();
     for (int candidate : candidates) {
       SignedAttestation proposal = SignedAttestation.createProposal(id, candidate, signature);
@@ -88,11 +89,6 @@ public record NodeContext(
       }
     }
     return null;
-  }
-
-  public boolean isConvicted(int operator) {
-    OperatorRecord record = chain.findOperator(operator);
-    return record != null && record.convicted();
   }
 
   /** Returns whether proof is valid for its epoch as the chain shows it now. */

@@ -1,12 +1,13 @@
 package org.tarnwell.replication.context;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.chain.ChainView;
-import java.util.HashMap;
-import org.tarnwell.protocol.update.Header;
-import java.util.Map;
 import org.tarnwell.replication.message.PeerMessage;
-import java.util.TreeMap;
+
 /**
  * Finds out whether other ledgers commit updates. A hint only starts a watch, which any one
  * participant ends with a newer certificate, so no minority can make a serving ledger look stalled.
@@ -32,7 +33,8 @@ public final class StallWatcher {
   }
 
   public void onNotice(int peer, int ledger) {
-    if (chain.listOpenEpochs(ledger).stream().anyMatch(epoch -> epoch.listParticipants().contains(peer))) {
+    if (chain.listOpenEpochs(ledger).stream()
+        .anyMatch(epoch -> epoch.listParticipants().contains(peer))) {
       watchLedger(ledger);
     }
   }

@@ -1,27 +1,28 @@
 package org.tarnwell.replication.detection;
 
 import java.util.ArrayList;
-import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.FraudVerdict;
 import java.util.HashSet;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.channel.InboundTags;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.protocol.update.NodeSignature;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.message.PeerMessage;
 import java.util.Set;
-import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.replication.consensus.SignatureCollector;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.chain.Transaction;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FraudVerdict;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.channel.InboundTags;
+import org.tarnwell.replication.consensus.SignatureCollector;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** Finds, verifies and spreads evidence of conflicting signatures and invalid updates. */
 public final class FraudMonitor {
   /** Receives what the evidence means for the epoch. */
@@ -52,7 +53,13 @@ public final class FraudMonitor {
   private final Map<Integer, PeerMessage.Conflict> conflictsByCheater = new TreeMap<>();
   private @Nullable SignedAttestation invalidProposal;
 
-  public FraudMonitor(NodeContext context, LedgerHead log, EpochRecord record, SignatureCollector collector, InboundTags inboundTags, Listener listener) {
+  public FraudMonitor(
+      NodeContext context,
+      LedgerHead log,
+      EpochRecord record,
+      SignatureCollector collector,
+      InboundTags inboundTags,
+      Listener listener) {
     this.context = context;
     this.log = log;
     this.record = record;
@@ -76,17 +83,23 @@ public final class FraudMonitor {
   /** Handles a member's unverified prevote, vote or co-signature. */
   public void inspectVote(SignedAttestation signed) {
     compareHead(signed.signer(), signed.attestation().update());
-    if (invalidProposal != null && invalidProposal.attestation().update().equals(signed.attestation().update())) {
+    if (invalidProposal != null
+        && invalidProposal.attestation().update().equals(signed.attestation().update())) {
       submitInvalidUpdate();
     }
   }
 
   /** Sends peer the proposal of this node's update if the peer holds another one. */
   public void compareHead(int peer, UpdateId update) {
-    SignedAttestation own = conflictsWithLog(update) && answeredPeers.add(peer) ? log.findProposal(update.height()) : null;
+    SignedAttestation own =
+        conflictsWithLog(update) && answeredPeers.add(peer)
+            ? log.findProposal(update.height())
+            : null;
     if (own != null) {
       // The proposal may be this node's, and not yet durable.
-      context.host().syncStore(() -> context.sendMessage(peer, new PeerMessage.Attest(record.ledger(), own)));
+      context
+          .host()
+          .syncStore(() -> context.sendMessage(peer, new PeerMessage.Attest(record.ledger(), own)));
     }
   }
 
@@ -99,7 +112,8 @@ public final class FraudMonitor {
   public void inspectPair(SignedAttestation first, SignedAttestation second) {
     UpdateId update = first.attestation().update();
     int signer = first.signer();
-    // The chain refuses a signer without the role, which must not displace evidence that it accepts.
+    // The chain refuses a signer without the role, which must not displace evidence that it
+    // accepts.
     if (signer != second.signer()
         || !record.hasSignerRole(first)
         || !record.hasSignerRole(second)
@@ -116,7 +130,8 @@ public final class FraudMonitor {
       return;
     }
     context.host().logEvent("equivocation", record.ledger(), "operator=" + signer);
-    PeerMessage.Conflict conflict = new PeerMessage.Conflict(record.ledger(), new Transaction.Equivocation(first, second));
+    PeerMessage.Conflict conflict =
+        new PeerMessage.Conflict(record.ledger(), new Transaction.Equivocation(first, second));
     conflictsByCheater.put(signer, conflict);
     context.duties().submitEvidence(signer, conflict.evidence());
     context.broadcastMessage(record.listMembers(), conflict);
@@ -124,8 +139,8 @@ public final class FraudMonitor {
   }
 
   /**
-   * Handles a proposal that this node found invalid. If only a delivery's signature is, honest members
-   * may have accepted that by its tag and voted, so the verdict convicts only the proposer.
+   * Handles a proposal that this node found invalid. If only a delivery's signature is, honest
+   * members may have accepted that by its tag and voted, so the verdict convicts only the proposer.
    */
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
     if (record.findSeat(context.self()) == null) {
@@ -134,7 +149,12 @@ public final class FraudMonitor {
     UpdateId id = proposal.attestation().update();
     if (invalidProposal == null) {
       invalidProposal = proposal;
-      PeerMessage.Invalid verdict = new PeerMessage.Invalid(record.ledger(), update, isProposerOnly, context.signRecord(new FraudVerdict(id, isProposerOnly)));
+      PeerMessage.Invalid verdict =
+          new PeerMessage.Invalid(
+              record.ledger(),
+              update,
+              isProposerOnly,
+              context.signRecord(new FraudVerdict(id, isProposerOnly)));
       verdicts.put(context.self(), verdict);
       context.broadcastMessage(record.listMembers(), verdict);
       submitInvalidUpdate();
@@ -152,17 +172,29 @@ public final class FraudMonitor {
     submitInvalidUpdate();
   }
 
-  /** Checks the deliveries of an update in the log, whose tags this node may have accepted. It stays there. */
+  /**
+   * Checks the deliveries of an update in the log, whose tags this node may have accepted. It stays
+   * there.
+   */
   private void inspectDeliveries(Update update) {
     Header header = update.header();
-    SignedAttestation proposal = header.equals(log.findHeader(header.height())) && update.hasMatchingBody() ? log.findProposal(header.height()) : null;
-    List<SignatureCheck> checks = proposal == null ? null : inboundTags.listUntaggedChecks(update, Bytes.EMPTY);
+    SignedAttestation proposal =
+        header.equals(log.findHeader(header.height())) && update.hasMatchingBody()
+            ? log.findProposal(header.height())
+            : null;
+    List<SignatureCheck> checks =
+        proposal == null ? null : inboundTags.listUntaggedChecks(update, Bytes.EMPTY);
     if (proposal != null && checks != null && !checks.isEmpty()) {
-      context.host().verifySignatures(checks, passed -> {
-        if (passed.cardinality() < checks.size() && !log.isClosed()) {
-          onInvalidUpdate(new Update(header, proposal.signature(), update.body()), proposal, true);
-        }
-      });
+      context
+          .host()
+          .verifySignatures(
+              checks,
+              passed -> {
+                if (passed.cardinality() < checks.size() && !log.isClosed()) {
+                  onInvalidUpdate(
+                      new Update(header, proposal.signature(), update.body()), proposal, true);
+                }
+              });
     }
   }
 
@@ -172,23 +204,32 @@ public final class FraudMonitor {
     if (invalidProposal == null || own == null || verdicts.size() < majority) {
       return;
     }
-    FraudVerdict verdict = new FraudVerdict(invalidProposal.attestation().update(), own.isProposerOnly());
+    FraudVerdict verdict =
+        new FraudVerdict(invalidProposal.attestation().update(), own.isProposerOnly());
     List<SignedAttestation> accused = new ArrayList<>(List.of(invalidProposal));
     if (!verdict.isProposerOnly()) {
       collector.listAttestations(verdict.invalidUpdate()).stream()
-          .filter(signed -> !context.duties().isEvidenceSubmitted(signed.signer()) && context.verifyAttestation(signed))
+          .filter(
+              signed ->
+                  !context.duties().isEvidenceSubmitted(signed.signer())
+                      && context.verifyAttestation(signed))
           .forEach(accused::add);
     }
-    if (accused.stream().allMatch(signed -> context.duties().isEvidenceSubmitted(signed.signer()))) {
+    if (accused.stream()
+        .allMatch(signed -> context.duties().isEvidenceSubmitted(signed.signer()))) {
       return;
     }
-    List<NodeSignature> signatures = verdicts.entrySet().stream()
-        .map(entry -> new NodeSignature(entry.getKey(), entry.getValue().verdictSignature()))
-        .filter(signature -> context.verifySignature(signature.signer(), verdict, signature.signature()))
-        .limit(majority)
-        .toList();
+    List<NodeSignature> signatures =
+        verdicts.entrySet().stream()
+            .map(entry -> new NodeSignature(entry.getKey(), entry.getValue().verdictSignature()))
+            .filter(
+                signature ->
+                    context.verifySignature(signature.signer(), verdict, signature.signature()))
+            .limit(majority)
+            .toList();
     if (signatures.size() == majority) {
-      Transaction transaction = new Transaction.InvalidUpdate(verdict, signatures, List.copyOf(accused));
+      Transaction transaction =
+          new Transaction.InvalidUpdate(verdict, signatures, List.copyOf(accused));
       accused.forEach(signed -> context.duties().submitEvidence(signed.signer(), transaction));
     }
   }
@@ -197,13 +238,16 @@ public final class FraudMonitor {
   public void repeatEvidence() {
     answeredPeers.clear();
     inspectedPeers.clear();
-    conflictsByCheater.forEach((cheater, conflict) -> {
-      if (!context.isConvicted(cheater)) {
-        context.broadcastMessage(record.listMembers(), conflict);
-      }
-    });
+    conflictsByCheater.forEach(
+        (cheater, conflict) -> {
+          if (!context.duties().isConvicted(cheater)) {
+            context.broadcastMessage(record.listMembers(), conflict);
+          }
+        });
     PeerMessage.Invalid own = verdicts.get(context.self());
-    if (own != null && invalidProposal != null && !context.isConvicted(invalidProposal.signer())) {
+    if (own != null
+        && invalidProposal != null
+        && !context.duties().isConvicted(invalidProposal.signer())) {
       context.broadcastMessage(record.listMembers(), own);
     }
   }

@@ -1,23 +1,26 @@
 package org.tarnwell.replication.detection;
 
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.protocol.update.NodeSignature;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.verification.QuorumChecks;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
-import java.util.TreeMap;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** What the participants of an epoch last said and signed, and which of them are alive. */
 public final class HeartbeatTracker {
-  /** A peer counts as alive for this many ticks after a heartbeat, which comes every second tick. */
+  /**
+   * A peer counts as alive for this many ticks after a heartbeat, which comes every second tick.
+   */
   public static final int ALIVE_TICKS = 7;
 
   private static final class Peer {
@@ -35,7 +38,8 @@ public final class HeartbeatTracker {
   private final List<Integer> members;
   private final Map<Integer, Peer> peers = new TreeMap<>();
 
-  public HeartbeatTracker(NodeContext context, LedgerHead log, EpochRecord record, @Nullable QuorumProof proof) {
+  public HeartbeatTracker(
+      NodeContext context, LedgerHead log, EpochRecord record, @Nullable QuorumProof proof) {
     this.context = context;
     this.log = log;
     this.record = record;
@@ -45,7 +49,8 @@ public final class HeartbeatTracker {
     // The head may be in the next epoch, and the proof is then this one's handover.
     for (long height : List.of(proof == null ? 0 : proof.header().height(), log.getHeight())) {
       UpdateId id = log.findId(height);
-      SignedAttestation proposal = id == null || id.epoch() != record.epoch() ? null : log.findProposal(height);
+      SignedAttestation proposal =
+          id == null || id.epoch() != record.epoch() ? null : log.findProposal(height);
       if (proposal != null) {
         recordSignature(proposal);
       }
@@ -71,7 +76,8 @@ public final class HeartbeatTracker {
   public void recordSignature(SignedAttestation signed) {
     Peer peer = getPeer(signed.signer());
     if (peer.newestAttestation == null
-        || signed.attestation().update().height() >= peer.newestAttestation.attestation().update().height()) {
+        || signed.attestation().update().height()
+            >= peer.newestAttestation.attestation().update().height()) {
       peer.newestAttestation = signed;
     }
   }
@@ -91,12 +97,14 @@ public final class HeartbeatTracker {
   /** Returns the newest signature of signer that this node holds, in proof or elsewhere. */
   public @Nullable SignedAttestation findNewestSignature(int signer, @Nullable QuorumProof proof) {
     SignedAttestation newest = getPeer(signer).newestAttestation;
-    if (proof == null || (newest != null && newest.attestation().update().height() >= proof.header().height())) {
+    if (proof == null
+        || (newest != null && newest.attestation().update().height() >= proof.header().height())) {
       return newest;
     }
     for (NodeSignature signature : proof.signatures()) {
       if (signature.signer() == signer) {
-        Attestation attestation = new Attestation(QuorumChecks.getKind(proof, record), proof.header().computeId());
+        Attestation attestation =
+            new Attestation(QuorumChecks.getKind(proof, record), proof.header().computeId());
         return new SignedAttestation(attestation, signer, signature.signature());
       }
     }
@@ -115,7 +123,9 @@ public final class HeartbeatTracker {
   /** Returns the peer's last heartbeat if that is recent. */
   public PeerMessage.@Nullable Status findRecentStatus(int participant) {
     Peer peer = getPeer(participant);
-    return context.getTimeMicros() - peer.heardAtMicros <= ALIVE_TICKS * context.getTickMicros() ? peer.status : null;
+    return context.getTimeMicros() - peer.heardAtMicros <= ALIVE_TICKS * context.getTickMicros()
+        ? peer.status
+        : null;
   }
 
   public boolean isAlive(int participant) {

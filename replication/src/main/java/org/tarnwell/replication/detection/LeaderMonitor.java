@@ -1,11 +1,15 @@
 package org.tarnwell.replication.detection;
 
-import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.replication.context.NodeContext;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.consensus.SigningRules;
-/** A participant's timers for the leader of its view. They follow the failover timeout, not the blocks. */
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * A participant's timers for the leader of its view. They follow the failover timeout, not the
+ * blocks.
+ */
 public final class LeaderMonitor {
   /** After its own start a node waits this many timeouts for a leader that it has not heard yet. */
   private static final int START_GRACE_TIMEOUTS = 20;
@@ -27,7 +31,8 @@ public final class LeaderMonitor {
   private long calmMicros;
   private int doublingCount;
 
-  public LeaderMonitor(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
+  public LeaderMonitor(
+      NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -67,12 +72,14 @@ public final class LeaderMonitor {
       calmMicros = 0;
     }
     boolean wasOverdue = unheardMicros >= getTimeoutMicros();
-    unheardMicros = rules.getLeader() == context.self() || isInStartGrace() ? 0 : unheardMicros + elapsedMicros;
+    unheardMicros =
+        rules.getLeader() == context.self() || isInStartGrace() ? 0 : unheardMicros + elapsedMicros;
     if (!wasOverdue && unheardMicros >= getTimeoutMicros()) {
       heartbeats.setUnreachable(rules.getLeader(), true);
     }
     // A leader is never suspected for the votes that its updates lack.
-    boolean isIdle = areUpdatesDue && rules.isMember() && log.getHeight() == rules.getCertifiedHeight();
+    boolean isIdle =
+        areUpdatesDue && rules.isMember() && log.getHeight() == rules.getCertifiedHeight();
     idleMicros = isIdle && !isInStartGrace() ? idleMicros + elapsedMicros : 0;
   }
 
@@ -81,7 +88,8 @@ public final class LeaderMonitor {
     return (status == null || (!status.ready() && !status.hasLostState()))
         && rules.getView().view() == 0
         && rules.getRecord().registeredAt() <= context.startChainHeight()
-        && context.getTimeMicros() - context.startedAtMicros() < START_GRACE_TIMEOUTS * context.settings().failoverTimeoutMicros();
+        && context.getTimeMicros() - context.startedAtMicros()
+            < START_GRACE_TIMEOUTS * context.settings().failoverTimeoutMicros();
   }
 
   /** Returns why this node suspects the leader, or null. */
@@ -96,6 +104,8 @@ public final class LeaderMonitor {
       return "disconnected";
     }
     long idleSlackMicros = IDLE_SLACK_TICKS * context.getTickMicros();
-    return idleMicros >= idleSlackMicros + Math.max(idleSlackMicros, getTimeoutMicros()) ? "no_updates" : null;
+    return idleMicros >= idleSlackMicros + Math.max(idleSlackMicros, getTimeoutMicros())
+        ? "no_updates"
+        : null;
   }
 }

@@ -1,18 +1,22 @@
 package org.tarnwell.replication.detection;
 
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.call.Escalations;
-import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+
 /**
- * A member's timers for the operator's silence and for a leader's censorship. They outlast views and
- * epochs, which a dishonest participant can change again and again.
+ * A member's timers for the operator's silence and for a leader's censorship. They outlast views
+ * and epochs, which a dishonest participant can change again and again.
  */
 public final class OperatorMonitor {
-  /** A leader hands over within this many blocks of a registration, whether or not the newcomers are ready. */
+  /**
+   * A leader hands over within this many blocks of a registration, whether or not the newcomers are
+   * ready.
+   */
   public static final int HANDOVER_BLOCKS = 10;
 
   private static final int HANDOVER_SLACK_BLOCKS = 3;
@@ -49,7 +53,8 @@ public final class OperatorMonitor {
   }
 
   /** Advances the timers with the state of the epoch that makes the next update. */
-  public void onTick(long elapsedMicros, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum) {
+  public void onTick(
+      long elapsedMicros, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum) {
     if (operator != rules.getRecord().operator()) {
       operator = rules.getRecord().operator();
       censoredThroughHeight = -1;
@@ -60,12 +65,16 @@ public final class OperatorMonitor {
       leaderMicros = 0;
     }
     boolean isConnected = heartbeats.isConnected() && !rules.isFrozen();
-    long watchedMicros = isConnected && quorum.isCommitting() && log.getHeight() >= rules.getCertifiedHeight() ? elapsedMicros : 0;
+    long watchedMicros =
+        isConnected && quorum.isCommitting() && log.getHeight() >= rules.getCertifiedHeight()
+            ? elapsedMicros
+            : 0;
     unheardMicros += isConnected && !heartbeats.isAlive(operator) ? elapsedMicros : 0;
     notLeadingMicros += watchedMicros;
     leaderMicros += watchedMicros;
     long waitMicros = escalations.advanceTimers(watchedMicros);
-    isWorkOverdue = waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue(rules.getRecord());
+    isWorkOverdue =
+        waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue(rules.getRecord());
     // An unheard operator may not have been sent the escalation, so it only loses the lead.
     if (watchedMicros > 0
         && leader == operator
@@ -77,9 +86,12 @@ public final class OperatorMonitor {
 
   private boolean isHandoverOverdue(EpochRecord current) {
     return context.chain().listOpenEpochs(log.getLedgerId()).stream()
-        .anyMatch(epoch -> epoch.epoch() > current.epoch()
-            && current.state() == EpochRecord.State.ACTIVE
-            && context.chain().getHeight() > epoch.registeredAt() + HANDOVER_BLOCKS + HANDOVER_SLACK_BLOCKS);
+        .anyMatch(
+            epoch ->
+                epoch.epoch() > current.epoch()
+                    && current.state() == EpochRecord.State.ACTIVE
+                    && context.chain().getHeight()
+                        > epoch.registeredAt() + HANDOVER_BLOCKS + HANDOVER_SLACK_BLOCKS);
   }
 
   /** Returns whether an escalation or a handover is overdue, under whichever leaders. */
@@ -89,7 +101,9 @@ public final class OperatorMonitor {
 
   /** Returns whether participant has led for long enough to have done the overdue work. */
   public boolean isNeglectedBy(int participant) {
-    return isWorkOverdue && participant == leader && leaderMicros > NEW_LEADER_TICKS * context.getTickMicros();
+    return isWorkOverdue
+        && participant == leader
+        && leaderMicros > NEW_LEADER_TICKS * context.getTickMicros();
   }
 
   /** Returns what this member holds against the operator now. */
@@ -99,6 +113,8 @@ public final class OperatorMonitor {
       return Accusation.Kind.CENSORSHIP;
     }
     // An operator that has returned gets as long again to catch up and take the lead.
-    return unheardMicros >= silenceMicros || notLeadingMicros >= 2 * silenceMicros ? Accusation.Kind.SILENCE : null;
+    return unheardMicros >= silenceMicros || notLeadingMicros >= 2 * silenceMicros
+        ? Accusation.Kind.SILENCE
+        : null;
   }
 }

@@ -1,24 +1,25 @@
 package org.tarnwell.replication.detection;
 
 import java.util.ArrayDeque;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import java.util.Deque;
-import org.tarnwell.protocol.chain.EpochRecord;
 import java.util.HashSet;
-import java.util.stream.IntStream;
-import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.protocol.Limits;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
 import java.util.Objects;
-import org.tarnwell.replication.message.PeerMessage;
 import java.util.Set;
-import org.tarnwell.replication.consensus.SignatureCollector;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.consensus.SigningRules;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.consensus.SignatureCollector;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+
 /**
  * Times an epoch's commits and its members' votes. It counts only time in which this node ran, and
  * blames only in time in which it heard a majority of the quorum.
@@ -39,7 +40,9 @@ public final class QuorumMonitor {
 
   private static final int ABSENT_BLOCKS = 3;
 
-  /** An idle ledger commits every 3 ticks, and its leader passes the certificate on a tick later. */
+  /**
+   * An idle ledger commits every 3 ticks, and its leader passes the certificate on a tick later.
+   */
   private static final int SLACK_TICKS = 7;
 
   /** The head at a moment of clockMicros. */
@@ -60,7 +63,12 @@ public final class QuorumMonitor {
   private long chainHeightAtProgress;
   private boolean hasCommitted;
 
-  public QuorumMonitor(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats, SignatureCollector collector) {
+  public QuorumMonitor(
+      NodeContext context,
+      LedgerHead log,
+      SigningRules rules,
+      HeartbeatTracker heartbeats,
+      SignatureCollector collector) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -90,8 +98,11 @@ public final class QuorumMonitor {
       watchedSinceMicros = clockMicros;
     }
     // No honest member signs past this height, however far a leader runs ahead.
-    long height = log.getId().epoch() != rules.getRecord().epoch() ? 0
-        : Math.min(log.getHeight(), rules.getCertifiedHeight() + Limits.MAX_UNCERTIFIED_UPDATES);
+    long height =
+        log.getId().epoch() != rules.getRecord().epoch()
+            ? 0
+            : Math.min(
+                log.getHeight(), rules.getCertifiedHeight() + Limits.MAX_UNCERTIFIED_UPDATES);
     recentHeights.addLast(height);
     if (recentHeights.size() > SLACK_TICKS) {
       recentHeights.removeFirst();
@@ -99,7 +110,8 @@ public final class QuorumMonitor {
     if (uncommitted.isEmpty() || uncommitted.getLast().height() < height) {
       uncommitted.addLast(new Sample(height, clockMicros));
     }
-    uncommitted.removeIf(sample -> sample.height() <= rules.getCertifiedHeight() || sample.height() > height);
+    uncommitted.removeIf(
+        sample -> sample.height() <= rules.getCertifiedHeight() || sample.height() > height);
     if (getWaitMicros() < SLACK_TICKS * context.getTickMicros() / 2) {
       chainHeightAtProgress = context.chain().getHeight();
     }
@@ -107,7 +119,10 @@ public final class QuorumMonitor {
 
   /** Members that release one vote at a time keep commits coming, so an update's age counts too. */
   private long getWaitMicros() {
-    long sinceMicros = uncommitted.isEmpty() ? committedAtMicros : Math.min(committedAtMicros, uncommitted.getFirst().clockMicros());
+    long sinceMicros =
+        uncommitted.isEmpty()
+            ? committedAtMicros
+            : Math.min(committedAtMicros, uncommitted.getFirst().clockMicros());
     return clockMicros - Math.max(sinceMicros, watchedSinceMicros);
   }
 
@@ -116,14 +131,25 @@ public final class QuorumMonitor {
     return hasCommitted && clockMicros - committedAtMicros < SLACK_TICKS * context.getTickMicros();
   }
 
-  /** Returns whether updates have been due, and have not committed, for longer than on an idle ledger. */
+  /**
+   * Returns whether updates have been due, and have not committed, for longer than on an idle
+   * ledger.
+   */
   public boolean isOverdue() {
-    return !isCommitting() && (hasCommitted || getWaitMicros() >= SLACK_TICKS * context.getTickMicros() || !heartbeats.isConnected());
+    return !isCommitting()
+        && (hasCommitted
+            || getWaitMicros() >= SLACK_TICKS * context.getTickMicros()
+            || !heartbeats.isConnected());
   }
 
-  /** Returns whether the epoch should be frozen. The chain must be making blocks to end a freeze. */
+  /**
+   * Returns whether the epoch should be frozen. The chain must be making blocks to end a freeze.
+   */
   public boolean isStalled() {
-    long timeoutMicros = Math.max(computeStallBlocks() * context.getBlockMicros(), MIN_STALL_TIMEOUTS * context.settings().failoverTimeoutMicros());
+    long timeoutMicros =
+        Math.max(
+            computeStallBlocks() * context.getBlockMicros(),
+            MIN_STALL_TIMEOUTS * context.settings().failoverTimeoutMicros());
     return getWaitMicros() >= timeoutMicros
         && context.chain().getHeight() > chainHeightAtProgress
         && members.stream().noneMatch(this::isInStartGrace);
@@ -152,11 +178,14 @@ public final class QuorumMonitor {
 
   private boolean isSyncing(int member) {
     PeerMessage.Status status = heartbeats.findRecentStatus(member);
-    return status != null && !status.hasLostState() && status.head().height() < rules.getCertifiedHeight();
+    return status != null
+        && !status.hasLostState()
+        && status.head().height() < rules.getCertifiedHeight();
   }
 
   private boolean isInStartGrace(int peer) {
-    long graceMicros = Math.max(MIN_START_GRACE_MICROS, START_GRACE_BLOCKS * context.getBlockMicros());
+    long graceMicros =
+        Math.max(MIN_START_GRACE_MICROS, START_GRACE_BLOCKS * context.getBlockMicros());
     return peer != context.self()
         && heartbeats.findStatus(peer) == null
         && context.getTimeMicros() - context.startedAtMicros() < graceMicros
@@ -166,40 +195,60 @@ public final class QuorumMonitor {
 
   /** Returns the members that have been unheard for so long that their seats should be redrawn. */
   public List<Integer> listAbsentMembers() {
-    return members.stream().filter(member -> unheardMicros.getOrDefault(member, 0L) >= ABSENT_BLOCKS * context.getBlockMicros()).toList();
+    return members.stream()
+        .filter(
+            member ->
+                unheardMicros.getOrDefault(member, 0L) >= ABSENT_BLOCKS * context.getBlockMicros())
+        .toList();
   }
 
   public int countVotingMembers() {
     long expectedHeight = getOverdueHeight();
-    return (int) members.stream().filter(member -> {
-      PeerMessage.Status status = heartbeats.findLiveStatus(member);
-      return (member == context.self() ? rules.canAttest() : status != null && status.ready())
-          && heartbeats.getVotedHeight(member) >= expectedHeight;
-    }).count();
+    return (int)
+        members.stream()
+            .filter(
+                member -> {
+                  PeerMessage.Status status = heartbeats.findLiveStatus(member);
+                  return (member == context.self()
+                          ? rules.canAttest()
+                          : status != null && status.ready())
+                      && heartbeats.getVotedHeight(member) >= expectedHeight;
+                })
+            .count();
   }
 
   private long getOverdueHeight() {
-    return recentHeights.size() < SLACK_TICKS ? 0 : Math.min(recentHeights.getFirst(), log.getHeight());
+    return recentHeights.size() < SLACK_TICKS
+        ? 0
+        : Math.min(recentHeights.getFirst(), log.getHeight());
   }
 
   /**
-   * Returns the members to name in a report: those that are unheard, or have sent no valid vote on an
-   * overdue update. A live member is never named for lacking a vote on a committed update, which
+   * Returns the members to name in a report: those that are unheard, or have sent no valid vote on
+   * an overdue update. A live member is never named for lacking a vote on a committed update, which
    * this node may simply have missed.
    */
   public List<Integer> listNotVoting() {
     Set<Integer> voters = new HashSet<>();
     long overdueHeight = getOverdueHeight();
-    for (long height = log.getHeight(); overdueHeight > rules.getCertifiedHeight() && height >= overdueHeight; height--) {
-      for (SignedAttestation signed : collector.listAttestations(Objects.requireNonNull(log.findId(height)))) {
-        if (signed.attestation().kind() == Attestation.Kind.VOTE && !voters.contains(signed.signer()) && context.verifyAttestation(signed)) {
+    for (long height = log.getHeight();
+        overdueHeight > rules.getCertifiedHeight() && height >= overdueHeight;
+        height--) {
+      for (SignedAttestation signed :
+          collector.listAttestations(Objects.requireNonNull(log.findId(height)))) {
+        if (signed.attestation().kind() == Attestation.Kind.VOTE
+            && !voters.contains(signed.signer())
+            && context.verifyAttestation(signed)) {
           voters.add(signed.signer());
         }
       }
     }
     // What kept this node from voting, such as unanswered handshakes, may hold for the others too.
     return members.stream()
-        .filter(member -> unheardMicros.containsKey(member) || (voters.contains(context.self()) && !voters.contains(member)))
+        .filter(
+            member ->
+                unheardMicros.containsKey(member)
+                    || (voters.contains(context.self()) && !voters.contains(member)))
         .toList();
   }
 }

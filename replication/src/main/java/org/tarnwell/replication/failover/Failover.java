@@ -1,11 +1,15 @@
 package org.tarnwell.replication.failover;
 
-import org.tarnwell.replication.detection.LeaderMonitor;
+import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.LeaderMonitor;
 import org.tarnwell.replication.detection.OperatorMonitor;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.consensus.SigningRules;
-/** One participant's part in keeping an epoch led: it turns observations and requests into view changes. */
+
+/**
+ * One participant's part in keeping an epoch led: it turns observations and requests into view
+ * changes.
+ */
 public final class Failover {
   private final NodeContext context;
   private final SigningRules rules;
@@ -19,7 +23,13 @@ public final class Failover {
   private boolean isStopping;
   private long yieldingUntilMicros = Long.MIN_VALUE;
 
-  public Failover(NodeContext context, SigningRules rules, LeaderMonitor leaderMonitor, OperatorMonitor operatorMonitor, LeadPolicy policy, ViewChanger viewChanger) {
+  public Failover(
+      NodeContext context,
+      SigningRules rules,
+      LeaderMonitor leaderMonitor,
+      OperatorMonitor operatorMonitor,
+      LeadPolicy policy,
+      ViewChanger viewChanger) {
     this.context = context;
     this.rules = rules;
     this.leaderMonitor = leaderMonitor;
@@ -36,7 +46,10 @@ public final class Failover {
   }
 
   public boolean canLead() {
-    return isReady && !isStopping && rules.isPastDroppedUpdates() && !policy.isBarred(context.self());
+    return isReady
+        && !isStopping
+        && rules.isPastDroppedUpdates()
+        && !policy.isBarred(context.self());
   }
 
   /** Returns whether this leader has named a successor, and so proposes nothing more. */
@@ -87,7 +100,8 @@ public final class Failover {
   /** Yields the lead, now and whenever it returns. Returns whether a successor exists. */
   public boolean prepareStop() {
     isStopping = true;
-    Integer successor = rules.getLeader() == context.self() && !rules.isFrozen() ? policy.findSuccessor(100) : null;
+    Integer successor =
+        rules.getLeader() == context.self() && !rules.isFrozen() ? policy.findSuccessor(100) : null;
     if (successor != null && !isYielding()) {
       yieldLead(successor);
     }
@@ -102,7 +116,10 @@ public final class Failover {
   }
 
   private void requestView(int view) {
-    rules.listParticipants().forEach(peer -> context.sendMessage(peer, new PeerMessage.RequestView(ledgerId, epoch, view)));
+    rules
+        .listParticipants()
+        .forEach(
+            peer -> context.sendMessage(peer, new PeerMessage.RequestView(ledgerId, epoch, view)));
   }
 
   /** While work is overdue the views go in their order, which reaches an honest leader. */

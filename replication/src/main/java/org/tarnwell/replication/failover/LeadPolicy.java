@@ -1,18 +1,22 @@
 package org.tarnwell.replication.failover;
 
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.HeartbeatTracker;
 import org.tarnwell.replication.log.LedgerHead;
-import java.util.List;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.consensus.SigningRules;
-import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.replication.message.ViewCertificate;
-/** Decides who should lead next: after a suspicion, when the leader yields, and when the operator returns. */
+
+/**
+ * Decides who should lead next: after a suspicion, when the leader yields, and when the operator
+ * returns.
+ */
 public final class LeadPolicy {
   private static final int OVERLOADED_PERCENT = 90;
   private static final int SPARE_CAPACITY_PERCENT = 65;
@@ -23,7 +27,10 @@ public final class LeadPolicy {
   /** A leader that has yielded reports itself as fully loaded for this long, doubled each time. */
   private static final int YIELD_BLOCKS = 2;
 
-  /** An operator resigns when it has yielded this often in a row to a member that can carry the load. */
+  /**
+   * An operator resigns when it has yielded this often in a row to a member that can carry the
+   * load.
+   */
   private static final int RESIGNING_YIELDS = 4;
 
   /** A process that has just started runs interpreted code, and would lead slowly. */
@@ -44,7 +51,8 @@ public final class LeadPolicy {
   /** When the operator last gained or lost the lead. */
   private long operatorChangedAtMicros;
 
-  public LeadPolicy(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
+  public LeadPolicy(
+      NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -78,14 +86,20 @@ public final class LeadPolicy {
   /** Returns whether the chain bars participant from leading: it is convicted or deposed. */
   public boolean isBarred(int participant) {
     Vacancy vacancy = log.getEpochs().getRecord().vacancy();
-    EpochRecord current = Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()));
-    return context.isConvicted(participant)
-        || (vacancy != null && vacancy.cause() != Vacancy.Cause.RESIGNATION && participant == current.operator());
+    EpochRecord current =
+        Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()));
+    return context.duties().isConvicted(participant)
+        || (vacancy != null
+            && vacancy.cause() != Vacancy.Cause.RESIGNATION
+            && participant == current.operator());
   }
 
   private boolean isCandidate(int participant) {
     PeerMessage.Status status = heartbeats.findLiveStatus(participant);
-    return participant != rules.getLeader() && !isBarred(participant) && status != null && status.canLead();
+    return participant != rules.getLeader()
+        && !isBarred(participant)
+        && status != null
+        && status.canLead();
   }
 
   /** Returns the first view after the current one that participant leads. */
@@ -95,10 +109,16 @@ public final class LeadPolicy {
     return view + Math.floorMod(participants.indexOf(participant) - view, participants.size());
   }
 
-  /** Returns the first view whose leader seems able to lead, on which members agree without talking. */
+  /**
+   * Returns the first view whose leader seems able to lead, on which members agree without talking.
+   */
   public int chooseNextView(boolean canSelfLead) {
     return rules.listParticipants().stream()
-        .filter(participant -> participant == context.self() ? canSelfLead && participant != rules.getLeader() : isCandidate(participant))
+        .filter(
+            participant ->
+                participant == context.self()
+                    ? canSelfLead && participant != rules.getLeader()
+                    : isCandidate(participant))
         .mapToInt(this::getNextViewOf)
         .min()
         .orElse(rules.getView().view() + 1);
@@ -107,9 +127,13 @@ public final class LeadPolicy {
   /** Returns the peer to yield to, with the whole history and the least load, or null. */
   public @Nullable Integer findSuccessor(int maxLoadPercent) {
     return rules.listParticipants().stream()
-        .filter(participant -> isCandidate(participant) && getStatus(participant).loadPercent() <= maxLoadPercent)
-        .min(Comparator.<Integer, Boolean>comparing(participant -> !getStatus(participant).hasHistory())
-            .thenComparing(participant -> getStatus(participant).loadPercent()))
+        .filter(
+            participant ->
+                isCandidate(participant) && getStatus(participant).loadPercent() <= maxLoadPercent)
+        .min(
+            Comparator.<Integer, Boolean>comparing(
+                    participant -> !getStatus(participant).hasHistory())
+                .thenComparing(participant -> getStatus(participant).loadPercent()))
         .orElse(null);
   }
 
@@ -117,23 +141,36 @@ public final class LeadPolicy {
     return Objects.requireNonNull(heartbeats.findStatus(participant));
   }
 
-  /** Returns a peer with spare capacity if this leader has been overloaded for a while. Called once per poll. */
+  /**
+   * Returns a peer with spare capacity if this leader has been overloaded for a while. Called once
+   * per poll.
+   */
   public @Nullable Integer pollOverload() {
-    overloadedPollCount = context.host().getLoadPercent() >= OVERLOADED_PERCENT ? overloadedPollCount + 1 : 0;
-    Integer successor = overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(SPARE_CAPACITY_PERCENT);
+    overloadedPollCount =
+        context.host().getLoadPercent() >= OVERLOADED_PERCENT ? overloadedPollCount + 1 : 0;
+    Integer successor =
+        overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(SPARE_CAPACITY_PERCENT);
     if (successor != null) {
       long now = context.getTimeMicros();
-      yieldCount = now - yieldedAtMicros > getSilenceMicros() ? 1 : Math.min(yieldCount + 1, RESIGNING_YIELDS);
+      yieldCount =
+          now - yieldedAtMicros > getSilenceMicros()
+              ? 1
+              : Math.min(yieldCount + 1, RESIGNING_YIELDS);
       yieldedAtMicros = now;
       overloadedPollCount = 0;
     }
     return successor;
   }
 
-  /** Returns the load to report. A node that could not carry this ledger must not get it straight back. */
+  /**
+   * Returns the load to report. A node that could not carry this ledger must not get it straight
+   * back.
+   */
   public int getLoadPercent() {
-    boolean hasJustYielded = yieldCount > 0
-        && context.getTimeMicros() - yieldedAtMicros < (YIELD_BLOCKS * context.getBlockMicros() << (yieldCount - 1));
+    boolean hasJustYielded =
+        yieldCount > 0
+            && context.getTimeMicros() - yieldedAtMicros
+                < (YIELD_BLOCKS * context.getBlockMicros() << (yieldCount - 1));
     return hasJustYielded ? 100 : context.host().getLoadPercent();
   }
 
@@ -160,7 +197,8 @@ public final class LeadPolicy {
         // However loaded it is, it must lead before the members take it for silent.
         && (now - operatorChangedAtMicros > getSilenceMicros() / 2
             || (getLoadPercent() <= SPARE_CAPACITY_PERCENT
-                && now - context.startedAtMicros() >= WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros()));
+                && now - context.startedAtMicros()
+                    >= WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros()));
   }
 
   /** Returns whether a member should support peer's request for view. */
@@ -170,9 +208,14 @@ public final class LeadPolicy {
       return false;
     }
     int successor = ViewCertificate.getLeader(rules.listParticipants(), view);
-    long backoffMicros = Math.min(2 * context.settings().failoverTimeoutMicros() << operatorLossCount, getSilenceMicros() / 4);
+    long backoffMicros =
+        Math.min(
+            2 * context.settings().failoverTimeoutMicros() << operatorLossCount,
+            getSilenceMicros() / 4);
     return !isBarred(successor)
         && (peer == rules.getLeader()
-            || (peer == getOperator() && successor == peer && context.getTimeMicros() - operatorChangedAtMicros >= backoffMicros));
+            || (peer == getOperator()
+                && successor == peer
+                && context.getTimeMicros() - operatorChangedAtMicros >= backoffMicros));
   }
 }

@@ -3,10 +3,11 @@ package org.tarnwell.replication.failover;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.message.Suspicion;
-import java.util.TreeMap;
 import org.tarnwell.replication.message.ViewCertificate;
+
 /** The members' unexpired suspicions, and the view that a majority of them justifies. */
 final class SuspicionTally {
   private record Held(Suspicion.Signed signed, long expiryMicros) {}
@@ -30,15 +31,22 @@ final class SuspicionTally {
     bySigner.put(signed.signer(), new Held(signed, expiryMicros));
   }
 
-  /** Returns the highest view that a majority supports, which is at most an honest member's target. */
+  /**
+   * Returns the highest view that a majority supports, which is at most an honest member's target.
+   */
   @Nullable ViewCertificate findView(long nowMicros) {
-    List<Suspicion.Signed> highest = bySigner.values().stream()
-        .filter(held -> held.expiryMicros() > nowMicros)
-        .map(Held::signed)
-        .sorted(Comparator.comparingInt(Suspicion.Signed::targetView).reversed())
-        .limit(majority)
-        .toList();
-    return highest.size() < majority ? null
-        : new ViewCertificate(epoch, highest.getLast().targetView(), highest.stream().sorted(Comparator.comparingInt(Suspicion.Signed::signer)).toList());
+    List<Suspicion.Signed> highest =
+        bySigner.values().stream()
+            .filter(held -> held.expiryMicros() > nowMicros)
+            .map(Held::signed)
+            .sorted(Comparator.comparingInt(Suspicion.Signed::targetView).reversed())
+            .limit(majority)
+            .toList();
+    return highest.size() < majority
+        ? null
+        : new ViewCertificate(
+            epoch,
+            highest.getLast().targetView(),
+            highest.stream().sorted(Comparator.comparingInt(Suspicion.Signed::signer)).toList());
   }
 }

@@ -1,27 +1,28 @@
 package org.tarnwell.replication.failover;
 
-import org.tarnwell.replication.consensus.BaseChoice;
-import java.util.function.Consumer;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.consensus.BaseChoice;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.HeartbeatTracker;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.LogSuffix;
-import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.update.QuorumProof;
-import java.util.Set;
-import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.message.Suspicion;
-import org.tarnwell.replication.sync.Synchronizer;
-import org.tarnwell.protocol.update.Thresholds;
-import java.util.TreeMap;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.ViewCertificate;
+import org.tarnwell.replication.sync.Synchronizer;
+
 /**
- * Moves an epoch to the view that a majority asks for, and starts it (docs/protocol.md). None of its
- * messages bears on safety: a false one can only stall the epoch, which a freeze resolves.
+ * Moves an epoch to the view that a majority asks for, and starts it (docs/protocol.md). None of
+ * its messages bears on safety: a false one can only stall the epoch, which a freeze resolves.
  */
 public final class ViewChanger {
   /** Receives the steps of a view change. */
@@ -36,7 +37,9 @@ public final class ViewChanger {
   /** A new leader waits this fraction of the timeout for a live member's suffix. */
   private static final int STRAGGLER_WAIT_DIVISOR = 8;
 
-  /** It waits this fraction for the vote threshold, which a minority could withhold, or for updates. */
+  /**
+   * It waits this fraction for the vote threshold, which a minority could withhold, or for updates.
+   */
   private static final int THRESHOLD_WAIT_DIVISOR = 2;
 
   private final NodeContext context;
@@ -58,8 +61,14 @@ public final class ViewChanger {
   private int fetchedMember = -1;
   private long fetchedAtMicros;
 
-  public ViewChanger(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats,
-      Synchronizer synchronizer, Consumer<QuorumProof> proofSink, Listener listener) {
+  public ViewChanger(
+      NodeContext context,
+      LedgerHead log,
+      SigningRules rules,
+      HeartbeatTracker heartbeats,
+      Synchronizer synchronizer,
+      Consumer<QuorumProof> proofSink,
+      Listener listener) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -78,10 +87,20 @@ public final class ViewChanger {
       return;
     }
     if (ownSuspicion == null || ownSuspicion.targetView() != targetView) {
-      context.host().logEvent("suspicion", log.getLedgerId(), "epoch=%d view=%d reason=%s".formatted(epoch, rules.getView().view(), reason));
-      ownSuspicion = new Suspicion.Signed(context.self(), targetView, context.signRecord(new Suspicion(log.getLedgerId(), epoch, targetView)));
+      context
+          .host()
+          .logEvent(
+              "suspicion",
+              log.getLedgerId(),
+              "epoch=%d view=%d reason=%s".formatted(epoch, rules.getView().view(), reason));
+      ownSuspicion =
+          new Suspicion.Signed(
+              context.self(),
+              targetView,
+              context.signRecord(new Suspicion(log.getLedgerId(), epoch, targetView)));
     }
-    context.broadcastMessage(rules.listParticipants(), new PeerMessage.Suspect(log.getLedgerId(), epoch, ownSuspicion));
+    context.broadcastMessage(
+        rules.listParticipants(), new PeerMessage.Suspect(log.getLedgerId(), epoch, ownSuspicion));
     addSuspicion(ownSuspicion);
   }
 
@@ -90,7 +109,10 @@ public final class ViewChanger {
         && rules.getRecord().findSeat(peer) != null
         && signed.targetView() > rules.getView().view()
         && (suspicions.containsSuspicion(signed)
-            || context.verifySignature(peer, new Suspicion(log.getLedgerId(), epoch, signed.targetView()), signed.signature()))) {
+            || context.verifySignature(
+                peer,
+                new Suspicion(log.getLedgerId(), epoch, signed.targetView()),
+                signed.signature()))) {
       addSuspicion(signed);
     }
   }
@@ -110,7 +132,8 @@ public final class ViewChanger {
 
   /** Enters the view if it is later and valid. Returns whether it is then the current one. */
   private boolean offerView(ViewCertificate view) {
-    if (view.view() > rules.getView().view() && view.isValid(rules.getRecord(), context.settings().verifier())) {
+    if (view.view() > rules.getView().view()
+        && view.isValid(rules.getRecord(), context.settings().verifier())) {
       enterView(view);
     }
     return view.view() == rules.getView().view() && !rules.isFrozen();
@@ -120,7 +143,12 @@ public final class ViewChanger {
     if (!rules.enterView(view)) {
       return;
     }
-    context.host().logEvent("leader_change", log.getLedgerId(), "epoch=%d view=%d leader=%d".formatted(epoch, view.view(), rules.getLeader()));
+    context
+        .host()
+        .logEvent(
+            "leader_change",
+            log.getLedgerId(),
+            "epoch=%d view=%d leader=%d".formatted(epoch, view.view(), rules.getLeader()));
     suffixes.clear();
     excludedMembers.clear();
     fetchedMember = -1;
@@ -134,7 +162,10 @@ public final class ViewChanger {
   public void sendView(int peer) {
     if (peer != context.self()) {
       boolean hasSuffix = peer == rules.getLeader() && rules.isMember() && rules.isChangingView();
-      context.sendMessage(peer, new PeerMessage.ViewChange(log.getLedgerId(), rules.getView(), hasSuffix ? rules.createSuffix() : null));
+      context.sendMessage(
+          peer,
+          new PeerMessage.ViewChange(
+              log.getLedgerId(), rules.getView(), hasSuffix ? rules.createSuffix() : null));
     }
   }
 
@@ -145,7 +176,10 @@ public final class ViewChanger {
     }
     if (!rules.isChangingView()) {
       context.sendMessage(peer, createNewView());
-    } else if (suffix != null && suffix.isWellFormed() && rules.getRecord().findSeat(peer) != null && !excludedMembers.contains(peer)) {
+    } else if (suffix != null
+        && suffix.isWellFormed()
+        && rules.getRecord().findSeat(peer) != null
+        && !excludedMembers.contains(peer)) {
       suffixes.put(peer, suffix);
       offerCertificate(suffix);
       if (log.getProvenHeight() > log.getHeight() && suffix.firstHeight() > log.getHeight() + 1) {
@@ -167,7 +201,10 @@ public final class ViewChanger {
 
   /** Starts the view if this node leads it, and holds a base that extends enough members' logs. */
   public void tryStartView() {
-    if (!rules.isChangingView() || rules.getLeader() != context.self() || !rules.canAttest() || log.isClosed()) {
+    if (!rules.isChangingView()
+        || rules.getLeader() != context.self()
+        || !rules.canAttest()
+        || log.isClosed()) {
       return;
     }
     LogSuffix own = rules.createSuffix();
@@ -194,11 +231,15 @@ public final class ViewChanger {
   private boolean hasEnoughSupport(BaseChoice base) {
     Thresholds thresholds = rules.getRecord().getThresholds();
     long waitedMicros = context.getTimeMicros() - enteredAtMicros;
-    boolean haveAllAnswered = rules.getRecord().listMembers().stream()
-        .allMatch(member -> suffixes.containsKey(member) || heartbeats.findLiveStatus(member) == null);
+    boolean haveAllAnswered =
+        rules.getRecord().listMembers().stream()
+            .allMatch(
+                member ->
+                    suffixes.containsKey(member) || heartbeats.findLiveStatus(member) == null);
     return base.supportCount() >= thresholds.voteThreshold()
         ? haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR
-        : base.supportCount() >= thresholds.majority() && waitedMicros >= getTimeoutMicros() / THRESHOLD_WAIT_DIVISOR;
+        : base.supportCount() >= thresholds.majority()
+            && waitedMicros >= getTimeoutMicros() / THRESHOLD_WAIT_DIVISOR;
   }
 
   private void fetchBase(BaseChoice base) {
@@ -208,7 +249,8 @@ public final class ViewChanger {
       rules.adoptSuffix(base.suffix());
       synchronizer.fetchUpdates(base.holder());
       synchronizer.getIngest().drainCandidates();
-    } else if (context.getTimeMicros() - fetchedAtMicros >= getTimeoutMicros() / NodeContext.POLLS_PER_TIMEOUT) {
+    } else if (context.getTimeMicros() - fetchedAtMicros
+        >= getTimeoutMicros() / NodeContext.POLLS_PER_TIMEOUT) {
       suffixes.remove(fetchedMember);
       excludedMembers.add(fetchedMember);
       tryStartView();
@@ -217,7 +259,10 @@ public final class ViewChanger {
 
   public void onNewView(int peer, PeerMessage.NewView newView) {
     LogSuffix suffix = newView.suffix();
-    if (!offerView(newView.justification()) || peer != rules.getLeader() || !rules.isChangingView() || !suffix.isWellFormed()) {
+    if (!offerView(newView.justification())
+        || peer != rules.getLeader()
+        || !rules.isChangingView()
+        || !suffix.isWellFormed()) {
       return;
     }
     rules.startView(suffix);

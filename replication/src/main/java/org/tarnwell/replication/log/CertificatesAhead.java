@@ -1,10 +1,11 @@
 package org.tarnwell.replication.log;
 
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
+
 /** The verified certificates of updates that the log does not hold yet. */
 public final class CertificatesAhead {
   private static final int MAX_COUNT = 64;

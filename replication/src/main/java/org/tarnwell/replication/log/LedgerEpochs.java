@@ -49,7 +49,9 @@ public final class LedgerEpochs {
     return epoch.end();
   }
 
-  /** Returns whether update is of an unknown or cancelled epoch, or cannot lead to its epoch's end. */
+  /**
+   * Returns whether update is of an unknown or cancelled epoch, or cannot lead to its epoch's end.
+   */
   public boolean isVoid(UpdateId update) {
     EpochRecord epoch = findEpoch(update.epoch());
     if (epoch == null || epoch.state() == EpochRecord.State.CANCELLED) {

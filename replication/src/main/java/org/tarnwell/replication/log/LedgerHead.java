@@ -164,7 +164,11 @@ public final class LedgerHead implements LogView {
   public void truncateLog(long height) {
     SnapshotManifest manifest = snapshots.findManifest();
     if (manifest != null && manifest.header().height() > height) {
-      snapshots.deleteSnapshot(); log.truncateLog(0); } else { log.truncateLog(height); }
+      snapshots.deleteSnapshot();
+      log.truncateLog(0);
+    } else {
+      log.truncateLog(height);
+    }
     unchecked.discardAbove(getHeight());
   }
 
@@ -263,7 +267,9 @@ public final class LedgerHead implements LogView {
   public @Nullable SignedAttestation findProposal(long height) {
     LedgerLog.SignedHeader signed = height < 1 ? null : log.findHeader(height);
     EpochRecord epoch = signed == null ? null : epochs.findEpoch(signed.header().epoch());
-    return signed == null || epoch == null ? null : context.findProposal(signed.header(), signed.signature(), epoch.listParticipants());
+    return signed == null || epoch == null
+        ? null
+        : context.findProposal(signed.header(), signed.signature(), epoch.listParticipants());
   }
 
   /** Treats every request's signature in the uncommitted updates as unchecked, as after a start. */
@@ -316,7 +322,6 @@ public final class LedgerHead implements LogView {
     }
     return epoch.state() != EpochRecord.State.CANCELLED && own.equals(epoch.start());
   }
-
 
   public @Nullable HeaderProof findHeaderProof(long height) {
     if (certificate == null || height > certificate.header().height()) {

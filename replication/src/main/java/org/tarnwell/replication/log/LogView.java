@@ -1,9 +1,10 @@
 package org.tarnwell.replication.log;
 
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.Header;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
+
 /** What the signing rules may know about a ledger's log. */
 public interface LogView {
   UpdateId getId();

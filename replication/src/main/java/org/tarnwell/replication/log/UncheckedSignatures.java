@@ -1,14 +1,15 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
-import org.tarnwell.protocol.update.Entry;
 import java.util.List;
 import java.util.NavigableMap;
-import org.tarnwell.replication.host.NodeHost;
-import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.protocol.update.Thresholds;
 import java.util.TreeMap;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.NodeHost;
+
 /**
  * The checks of requests' signatures that a member left to the others. On the unanimous path every
  * member prevotes, so it suffices that each signature is checked by some majority, which has an
@@ -50,12 +51,14 @@ public final class UncheckedSignatures {
   }
 
   /** Removes from checks, and returns, those outside the share of the member at seatIndex. */
-  public static List<SignatureCheck> takeDeferrable(List<SignatureCheck> checks, long height, int seatIndex, Thresholds thresholds) {
+  public static List<SignatureCheck> takeDeferrable(
+      List<SignatureCheck> checks, long height, int seatIndex, Thresholds thresholds) {
     List<SignatureCheck> all = List.copyOf(checks);
     List<SignatureCheck> deferred = new ArrayList<>();
     checks.clear();
     for (int index = 0; index < all.size(); index++) {
-      boolean isOwn = (height + seatIndex + index) % thresholds.memberCount() < thresholds.majority();
+      boolean isOwn =
+          (height + seatIndex + index) % thresholds.memberCount() < thresholds.majority();
       (isOwn ? checks : deferred).add(all.get(index));
     }
     return deferred;
@@ -67,7 +70,9 @@ public final class UncheckedSignatures {
     }
   }
 
-  /** Forgets the checks of updates that are committed, or that the chain has made part of a base. */
+  /**
+   * Forgets the checks of updates that are committed, or that the chain has made part of a base.
+   */
   public void discardThrough(long height) {
     byHeight.headMap(height, true).clear();
   }
@@ -85,7 +90,10 @@ public final class UncheckedSignatures {
     for (Deferred deferred : byHeight.values()) {
       if (!deferred.isStarted) {
         deferred.isStarted = true;
-        host.verifySignatures(deferred.checks, passed -> onChecked(deferred, passed.cardinality() == deferred.checks.size(), listener));
+        host.verifySignatures(
+            deferred.checks,
+            passed ->
+                onChecked(deferred, passed.cardinality() == deferred.checks.size(), listener));
       }
     }
   }

@@ -1,10 +1,8 @@
 package org.tarnwell.replication.message;
 
-import org.tarnwell.protocol.chain.SignedAccusation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.Configuration;
-import org.tarnwell.protocol.chain.SignedAcceptance;
+import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
@@ -45,7 +43,12 @@ public sealed interface PeerMessage {
       long chainHeight,
       UpdateId head,
       long certifiedHeight,
-      boolean ready, boolean hasLostState, boolean canLead, boolean hasHistory, int loadPercent, int view,
+      boolean ready,
+      boolean hasLostState,
+      boolean canLead,
+      boolean hasHistory,
+      int loadPercent,
+      int view,
       @Nullable SignedAttestation yourAttestation,
       @Nullable SignedReport yourReport)
       implements PeerMessage {}
@@ -122,8 +125,6 @@ public sealed interface PeerMessage {
   @Tag(51)
   record KeyGrant(int ledger, Hash key) implements PeerMessage {}
 
-  
-
   /** An unverified hint that source has saved messages up to sequence for ledger. */
   @Tag(12)
   record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {}
@@ -146,7 +147,8 @@ public sealed interface PeerMessage {
 
   /** An update that the sender found invalid, with its signature on the {@link FraudVerdict}. */
   @Tag(17)
-  record Invalid(int ledger, Update update, boolean isProposerOnly, Signature verdictSignature) implements PeerMessage {}
+  record Invalid(int ledger, Update update, boolean isProposerOnly, Signature verdictSignature)
+      implements PeerMessage {}
 
   @Tag(18)
   record Reports(int ledger, List<SignedReport> reports) implements PeerMessage {}
@@ -162,17 +164,23 @@ public sealed interface PeerMessage {
   @Tag(62)
   record RequestView(int ledger, int epoch, int view) implements PeerMessage {}
 
-  /** Moves the recipient to a view. suffix is the sender's, for the leader, once it is able to vote. */
+  /**
+   * Moves the recipient to a view. suffix is the sender's, for the leader, once it is able to vote.
+   */
   @Tag(63)
-  record ViewChange(int ledger, ViewCertificate justification, @Nullable LogSuffix suffix) implements PeerMessage {}
+  record ViewChange(int ledger, ViewCertificate justification, @Nullable LogSuffix suffix)
+      implements PeerMessage {}
 
   /** Starts a view from its leader's log. */
   @Tag(64)
-  record NewView(int ledger, ViewCertificate justification, LogSuffix suffix) implements PeerMessage {}
+  record NewView(int ledger, ViewCertificate justification, LogSuffix suffix)
+      implements PeerMessage {}
 
   /** Names a ledger's leader to all operators. certificate shows that a pending epoch has begun. */
   @Tag(65)
-  record Announce(int ledger, ViewCertificate justification, QuorumProof.@Nullable Certificate certificate) implements PeerMessage {}
+  record Announce(
+      int ledger, ViewCertificate justification, QuorumProof.@Nullable Certificate certificate)
+      implements PeerMessage {}
 
   /** A participant's unverified hint that its ledger commits no updates. */
   @Tag(66)

@@ -2,6 +2,7 @@ package org.tarnwell.replication.message;
 
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Signature;
+
 /** A member's statement that its epoch should be in targetView or a later one. It blames nobody. */
 @Domain(100)
 public record Suspicion(int ledger, int epoch, int targetView) {

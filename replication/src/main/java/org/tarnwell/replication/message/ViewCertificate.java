@@ -1,9 +1,10 @@
 package org.tarnwell.replication.message;
 
-import org.tarnwell.protocol.chain.EpochRecord;
 import java.util.List;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Verifier;
+
 /**
  * The justification of a view.
  *
@@ -31,7 +32,10 @@ public record ViewCertificate(int epoch, int view, List<Suspicion.Signed> suspic
       if (seat == null
           || signed.signer() <= previousSigner
           || signed.targetView() < view
-          || !verifier.verifySignature(seat.key(), new Suspicion(record.ledger(), epoch, signed.targetView()), signed.signature())) {
+          || !verifier.verifySignature(
+              seat.key(),
+              new Suspicion(record.ledger(), epoch, signed.targetView()),
+              signed.signature())) {
         return false;
       }
       previousSigner = signed.signer();

@@ -1,46 +1,48 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.replication.consensus.EpochState;
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.replication.failover.Failover;
-import org.tarnwell.replication.detection.FraudMonitor;
-import org.tarnwell.replication.consensus.Handshake;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.detection.HeartbeatTracker;
-import org.tarnwell.replication.failover.LeadPolicy;
-import org.tarnwell.replication.detection.LeaderMonitor;
-import org.tarnwell.replication.context.Leadership;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.detection.QuorumMonitor;
-import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.replication.consensus.Ready;
-import org.tarnwell.replication.storage.Rows;
-import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.replication.consensus.SignatureCollector;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.consensus.SigningRules;
-import org.tarnwell.replication.storage.Table;
-import org.tarnwell.replication.takeover.TakeoverCoordinator;
-import org.tarnwell.replication.log.UncheckedSignatures;
-import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.sync.UpdateJudge;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.consensus.EpochState;
+import org.tarnwell.replication.consensus.Handshake;
+import org.tarnwell.replication.consensus.Ready;
+import org.tarnwell.replication.consensus.SignatureCollector;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.FraudMonitor;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.detection.LeaderMonitor;
+import org.tarnwell.replication.detection.QuorumMonitor;
+import org.tarnwell.replication.failover.Failover;
+import org.tarnwell.replication.failover.LeadPolicy;
 import org.tarnwell.replication.failover.ViewChanger;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.UncheckedSignatures;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.sync.UpdateJudge;
+import org.tarnwell.replication.takeover.TakeoverCoordinator;
+
 /**
  * A node's part in one epoch. It routes events to the signing rules and the monitors, and it is the
  * driver: {@link #advanceRules} alone persists what the rules return, syncs, and then sends.
  */
-final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Listener, FraudMonitor.Listener {
+final class EpochSession
+    implements ViewChanger.Listener, TakeoverCoordinator.Listener, FraudMonitor.Listener {
   /** What a session asks of its replica. */
   interface Owner extends UncheckedSignatures.Listener {
     void onLeadershipChanged();
@@ -80,7 +82,8 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     this.owner = owner;
     epoch = record.epoch();
     rows = new Rows(context.store());
-    EpochState stored = Objects.requireNonNullElse(rows.findRow(EpochState.class, createKey()), EpochState.INITIAL);
+    EpochState stored =
+        Objects.requireNonNullElse(rows.findRow(EpochState.class, createKey()), EpochState.INITIAL);
     rules = new SigningRules(record, context.self(), context.settings().signer(), log, stored);
     if (record.registeredAt() <= context.lostStateHeight()) {
       rules.markStateLost();
@@ -92,8 +95,18 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     takeover = new TakeoverCoordinator(context, log, rules, heartbeats, quorum, this);
     leaderMonitor = new LeaderMonitor(context, log, rules, heartbeats);
     leadPolicy = new LeadPolicy(context, log, rules, heartbeats);
-    viewChanger = new ViewChanger(context, log, rules, heartbeats, parts.synchronizer(), parts.writer()::offerProof, this);
-    failover = new Failover(context, rules, leaderMonitor, parts.operatorMonitor(), leadPolicy, viewChanger);
+    viewChanger =
+        new ViewChanger(
+            context,
+            log,
+            rules,
+            heartbeats,
+            parts.synchronizer(),
+            parts.writer()::offerProof,
+            this);
+    failover =
+        new Failover(
+            context, rules, leaderMonitor, parts.operatorMonitor(), leadPolicy, viewChanger);
     member = new MemberSession(parts, rules);
     leader = rules.isChangingView() ? null : createLeaderSession();
   }
@@ -103,10 +116,15 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
   }
 
   private @Nullable LeaderSession createLeaderSession() {
-    return rules.getLeader() == context.self() ? new LeaderSession(parts, rules, heartbeats, failover::isYielding, this::advanceRules) : null;
+    return rules.getLeader() == context.self()
+        ? new LeaderSession(parts, rules, heartbeats, failover::isYielding, this::advanceRules)
+        : null;
   }
 
-  /** Carries out whatever the rules call for now. It must end every event that changed them or the log. */
+  /**
+   * Carries out whatever the rules call for now. It must end every event that changed them or the
+   * log.
+   */
   void advanceRules() {
     if (isClosed) {
       return;
@@ -155,12 +173,19 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
   /** Returns whether this node may sign, and holds the state that the epoch needs. */
   boolean isReady() {
     UpdateId start = rules.getRecord().start();
-    return rules.canAttest() && (start == null ? log.findLedger() != null : log.getId().epoch() == epoch || log.containsUpdate(start));
+    return rules.canAttest()
+        && (start == null
+            ? log.findLedger() != null
+            : log.getId().epoch() == epoch || log.containsUpdate(start));
   }
 
-  /** Returns whether the epoch has begun, which a pending one does with its predecessor's handover. */
+  /**
+   * Returns whether the epoch has begun, which a pending one does with its predecessor's handover.
+   */
   boolean hasBegun() {
-    return rules.getRecord().state() != EpochRecord.State.REGISTERED || log.getId().epoch() == epoch || log.isNextIn(rules.getRecord());
+    return rules.getRecord().state() != EpochRecord.State.REGISTERED
+        || log.getId().epoch() == epoch
+        || log.isNextIn(rules.getRecord());
   }
 
   private boolean areUpdatesDue() {
@@ -169,26 +194,45 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
 
   /** See {@link Leadership#getLeader}. */
   int getLeader() {
-    boolean isServing = rules.getLeader() == context.self() ? wasReady && rules.canPropose() && !isIsolated : !failover.isLeaderSuspected();
+    boolean isServing =
+        rules.getLeader() == context.self()
+            ? wasReady && rules.canPropose() && !isIsolated
+            : !failover.isLeaderSuspected();
     return isServing && !rules.isFrozen() ? rules.getLeader() : Leadership.NO_LEADER;
   }
 
   UpdateJudge.Permission getPermission(Header header, SignedAttestation proposal) {
     if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
-      return proposal.signer() == rules.getLeader() ? UpdateJudge.Permission.HOLD : UpdateJudge.Permission.DROP;
+      return proposal.signer() == rules.getLeader()
+          ? UpdateJudge.Permission.HOLD
+          : UpdateJudge.Permission.DROP;
     }
     Header head = log.findHeader(log.getHeight());
-    if (!rules.isFrozen() && !parts.timeBounds().isTimely(header, head == null ? 0 : head.timeMillis(), context.clock().getEpochMillis())) {
+    if (!rules.isFrozen()
+        && !parts
+            .timeBounds()
+            .isTimely(
+                header, head == null ? 0 : head.timeMillis(), context.clock().getEpochMillis())) {
       return UpdateJudge.Permission.HOLD;
     }
     // This bounds what a dishonest leader can make this node store.
-    return header.height() <= Math.max(rules.getProofHeight(), log.getProvenHeight()) + LedgerHead.WINDOW ? UpdateJudge.Permission.APPEND : UpdateJudge.Permission.HOLD;
+    return header.height()
+            <= Math.max(rules.getProofHeight(), log.getProvenHeight()) + LedgerHead.WINDOW
+        ? UpdateJudge.Permission.APPEND
+        : UpdateJudge.Permission.HOLD;
   }
 
   List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
     EpochRecord record = rules.getRecord();
-    return rules.isMember() && !rules.isFrozen() && !rules.needsVote(header.height()) && context.settings().tuning().sharedChecks()
-        ? UncheckedSignatures.takeDeferrable(checks, header.height(), record.listMembers().indexOf(context.self()), record.getThresholds())
+    return rules.isMember()
+            && !rules.isFrozen()
+            && !rules.needsVote(header.height())
+            && context.settings().tuning().sharedChecks()
+        ? UncheckedSignatures.takeDeferrable(
+            checks,
+            header.height(),
+            record.listMembers().indexOf(context.self()),
+            record.getThresholds())
         : List.of();
   }
 
@@ -219,7 +263,9 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     long certifiedHeight = rules.getCertifiedHeight();
     boolean isFirst = !(rules.getState().proof() instanceof Certificate);
     rules.applyProof(proof);
-    if (proof instanceof Certificate certificate && proof.header().height() + (isFirst && rules.getRecord().start() == null ? 1 : 0) > certifiedHeight) {
+    if (proof instanceof Certificate certificate
+        && proof.header().height() + (isFirst && rules.getRecord().start() == null ? 1 : 0)
+            > certifiedHeight) {
       collector.discardThrough(proof.header().height());
       quorum.onCommitted();
       leaderMonitor.onProgress();
@@ -250,7 +296,10 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     }
     Header header = Objects.requireNonNull(log.findHeader(height));
     Certificate certificate = collector.assembleCertificate(header, id, leader != null);
-    QuorumProof.Lock lock = certificate == null && rules.isMember() && height > rules.getProofHeight() ? collector.assembleLock(header, id) : null;
+    QuorumProof.Lock lock =
+        certificate == null && rules.isMember() && height > rules.getProofHeight()
+            ? collector.assembleLock(header, id)
+            : null;
     if (certificate != null) {
       parts.writer().addCertificate(certificate);
     } else if (lock != null) {
@@ -265,20 +314,31 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     switch (message) {
       case PeerMessage.Status status when status.epoch() == epoch -> onStatus(peer, status);
       case PeerMessage.Attest attest -> onAttestation(peer, attest);
-      case PeerMessage.Propose propose when propose.update().header().epoch() == epoch -> onLeaderMessage(peer);
-      case PeerMessage.Beacon beacon when beacon.epoch() == epoch && beacon.view() == rules.getView().view() -> onLeaderMessage(peer);
-      case PeerMessage.RequestLock request when request.epoch() == epoch && peer == rules.getLeader() -> {
+      case PeerMessage.Propose propose when propose.update().header().epoch() == epoch ->
+          onLeaderMessage(peer);
+      case PeerMessage.Beacon beacon
+          when beacon.epoch() == epoch && beacon.view() == rules.getView().view() ->
+          onLeaderMessage(peer);
+      case PeerMessage.RequestLock request
+          when request.epoch() == epoch && peer == rules.getLeader() -> {
         rules.requestLock(request.throughHeight());
         advanceRules();
       }
-      case PeerMessage.Suspect suspect when suspect.epoch() == epoch -> viewChanger.onSuspicion(peer, suspect.suspicion());
-      case PeerMessage.RequestView request when request.epoch() == epoch -> failover.onViewRequest(peer, request.view());
-      case PeerMessage.ViewChange change when change.justification().epoch() == epoch -> viewChanger.onViewChange(peer, change);
-      case PeerMessage.NewView newView when newView.justification().epoch() == epoch -> viewChanger.onNewView(peer, newView);
+      case PeerMessage.Suspect suspect when suspect.epoch() == epoch ->
+          viewChanger.onSuspicion(peer, suspect.suspicion());
+      case PeerMessage.RequestView request when request.epoch() == epoch ->
+          failover.onViewRequest(peer, request.view());
+      case PeerMessage.ViewChange change when change.justification().epoch() == epoch ->
+          viewChanger.onViewChange(peer, change);
+      case PeerMessage.NewView newView when newView.justification().epoch() == epoch ->
+          viewChanger.onNewView(peer, newView);
       case PeerMessage.Accuse accuse -> takeover.onAccusations(accuse.accusations());
       case PeerMessage.Reports reports -> takeover.onReports(reports.reports());
-      case PeerMessage.Conflict conflict -> fraud.inspectPair(conflict.evidence().first(), conflict.evidence().second());
-      case PeerMessage.Invalid invalid when invalid.update().header().epoch() == epoch && rules.getRecord().findSeat(peer) != null -> {
+      case PeerMessage.Conflict conflict ->
+          fraud.inspectPair(conflict.evidence().first(), conflict.evidence().second());
+      case PeerMessage.Invalid invalid
+          when invalid.update().header().epoch() == epoch
+              && rules.getRecord().findSeat(peer) != null -> {
         fraud.onVerdict(peer, invalid);
         parts.synchronizer().offerPushedUpdate(peer, invalid.update(), -1, Bytes.EMPTY);
         log.getUncheckedSignatures().startChecks(owner);
@@ -314,7 +374,7 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
           && !rules.needsVote(update.height())
           && update.height() > rules.getCertifiedHeight()
           && update.height() <= log.getHeight() + LedgerHead.WINDOW
-          && !context.isConvicted(peer)) {
+          && !context.duties().isConvicted(peer)) {
         rules.requestLock(update.height());
         advanceRules();
       }
@@ -331,7 +391,8 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     if (status.yourReport() != null && rules.getState().report() == null) {
       takeover.onReports(List.of(status.yourReport()));
     }
-    // The view goes before the answer, so that a restarted leader does not resume a view that is over.
+    // The view goes before the answer, so that a restarted leader does not resume a view that is
+    // over.
     if (status.view() < rules.getView().view() && !rules.isFrozen()) {
       viewChanger.sendView(peer);
     }
@@ -354,8 +415,11 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
   }
 
   private void applyHandshake() {
-    rules.applyHandshake(new Handshake(heartbeats.countAnswers(), context.chain().isRegisteredSinceStart(rules.getRecord()),
-        rules.getState().hasLostState() && heartbeats.hasRecovered()));
+    rules.applyHandshake(
+        new Handshake(
+            heartbeats.countAnswers(),
+            context.chain().isRegisteredSinceStart(rules.getRecord()),
+            rules.getState().hasLostState() && heartbeats.hasRecovered()));
     advanceRules();
   }
 
@@ -382,13 +446,27 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
   private PeerMessage.Status createStatus(int recipient) {
     boolean isParticipant = rules.listParticipants().contains(recipient);
     PeerMessage.Status heard = isParticipant ? heartbeats.findStatus(recipient) : null;
-    return new PeerMessage.Status(log.getLedgerId(), epoch, context.settings().incarnation(), heard == null ? 0 : heard.incarnation(),
-        context.chain().getHeight(), log.getId(), log.getCertifiedHeight(), isReady(), rules.getState().hasLostState(),
-        failover.canLead(), log.hasHistory(), leadPolicy.getLoadPercent(), rules.getView().view(),
-        isParticipant ? heartbeats.findNewestSignature(recipient, rules.getState().proof()) : null, takeover.findReport(recipient));
+    return new PeerMessage.Status(
+        log.getLedgerId(),
+        epoch,
+        context.settings().incarnation(),
+        heard == null ? 0 : heard.incarnation(),
+        context.chain().getHeight(),
+        log.getId(),
+        log.getCertifiedHeight(),
+        isReady(),
+        rules.getState().hasLostState(),
+        failover.canLead(),
+        log.hasHistory(),
+        leadPolicy.getLoadPercent(),
+        rules.getView().view(),
+        isParticipant ? heartbeats.findNewestSignature(recipient, rules.getState().proof()) : null,
+        takeover.findReport(recipient));
   }
 
-  /** A pending epoch's heartbeats also go to the current one, whose leader decides on the handover. */
+  /**
+   * A pending epoch's heartbeats also go to the current one, whose leader decides on the handover.
+   */
   void broadcastStatus() {
     boolean isPending = rules.getRecord().state() == EpochRecord.State.REGISTERED;
     for (int peer : isPending ? log.getEpochs().listParticipants() : rules.listParticipants()) {
@@ -436,10 +514,16 @@ final class EpochSession implements ViewChanger.Listener, TakeoverCoordinator.Li
     parts.writer().offerProof(proof);
   }
 
-  /** Any other cheater cannot have split the members, and could otherwise freeze all its quorums for free. */
+  /**
+   * Any other cheater cannot have split the members, and could otherwise freeze all its quorums for
+   * free.
+   */
   @Override
   public void onFraud(int cheater, @Nullable UpdateId invalidUpdate) {
-    if (cheater == rules.getRecord().operator() && (invalidUpdate != null || cheater == rules.getLeader() || !context.isConvicted(cheater))) {
+    if (cheater == rules.getRecord().operator()
+        && (invalidUpdate != null
+            || cheater == rules.getLeader()
+            || !context.duties().isConvicted(cheater))) {
       takeover.freezeEpoch(Verdict.FRAUD, invalidUpdate);
     } else if (cheater == rules.getLeader() || invalidUpdate != null) {
       takeover.freezeEpoch(Verdict.BLAMELESS, null);

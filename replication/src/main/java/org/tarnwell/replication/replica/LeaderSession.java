@@ -1,26 +1,27 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import java.util.Deque;
-import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.ledger.EntryChecks;
-import org.tarnwell.ledger.Execution;
 import java.util.HashMap;
-import org.tarnwell.replication.detection.HeartbeatTracker;
-import org.tarnwell.ledger.Ledger;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.consensus.SigningRules;
-import org.tarnwell.protocol.update.Update;
+import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** The leader's role in one view: turns waiting work into signed updates. */
 final class LeaderSession {
   private static final int MAX_UPDATES_IN_FLIGHT = 12;
@@ -66,7 +67,12 @@ final class LeaderSession {
   private boolean hasProposedSincePoll;
   private int idleTickCount;
 
-  LeaderSession(ReplicaParts parts, SigningRules rules, HeartbeatTracker heartbeats, BooleanSupplier isYielding, Runnable onRulesChanged) {
+  LeaderSession(
+      ReplicaParts parts,
+      SigningRules rules,
+      HeartbeatTracker heartbeats,
+      BooleanSupplier isYielding,
+      Runnable onRulesChanged) {
     this.parts = parts;
     this.context = parts.context();
     this.log = parts.log();
@@ -81,8 +87,11 @@ final class LeaderSession {
     chainHeight = context.chain().getHeight();
   }
 
-  /** Has the inherited updates committed, which may fill the window or end the epoch. */
-  void commitInheritedUpdates() {
+  /**
+   * Takes the locked path for the updates in flight. Inherited ones may fill the window or end the
+   * epoch.
+   */
+  void lockUncommittedUpdates() {
     if (log.getId().epoch() == epoch && log.getHeight() > rules.getCertifiedHeight()) {
       requestLock(log.getHeight());
     }
@@ -96,17 +105,22 @@ final class LeaderSession {
     // Members cannot execute an update before they hold its block, so they get a head start.
     long height = context.chain().getHeight();
     chainHeight = Math.max(chainHeight, height - 1);
-    context.host().scheduleTask(context.getTickMicros() / 2, () -> {
-      isEmptyUpdateDue |= height > chainHeight;
-      chainHeight = Math.max(chainHeight, height);
-      scheduleProposal();
-    });
+    context
+        .host()
+        .scheduleTask(
+            context.getTickMicros() / 2,
+            () -> {
+              isEmptyUpdateDue |= height > chainHeight;
+              chainHeight = Math.max(chainHeight, height);
+              scheduleProposal();
+            });
   }
 
   /** isReady is whether this node holds the state that the epoch needs. */
   void onPoll(boolean isReady) {
     if (isReady && isCurrent() && !hasProposedSincePoll && !isYielding.getAsBoolean()) {
-      context.broadcastMessage(rules.listParticipants(), new PeerMessage.Beacon(log.getLedgerId(), epoch, view));
+      context.broadcastMessage(
+          rules.listParticipants(), new PeerMessage.Beacon(log.getLedgerId(), epoch, view));
     }
     hasProposedSincePoll = false;
   }
@@ -123,7 +137,9 @@ final class LeaderSession {
   }
 
   private void broadcastCertificate(Certificate certificate) {
-    context.broadcastMessage(log.getEpochs().listParticipants(), new PeerMessage.Certified(log.getLedgerId(), certificate));
+    context.broadcastMessage(
+        log.getEpochs().listParticipants(),
+        new PeerMessage.Certified(log.getLedgerId(), certificate));
   }
 
   /** Schedules the next update, at the earliest after the events that are already queued. */
@@ -156,7 +172,8 @@ final class LeaderSession {
         && !isYielding.getAsBoolean()
         && log.getHeight() >= rules.getCertifiedHeight()
         && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
-        && (fullUpdateHeights.size() < MAX_FULL_UPDATES_IN_FLIGHT || fullUpdateHeights.getFirst() <= rules.getCertifiedHeight())
+        && (fullUpdateHeights.size() < MAX_FULL_UPDATES_IN_FLIGHT
+            || fullUpdateHeights.getFirst() <= rules.getCertifiedHeight())
         && log.isNextIn(rules.getRecord());
   }
 
@@ -167,7 +184,10 @@ final class LeaderSession {
         || parts.handoverPolicy().findDueSuccessor(epoch, chainHeight) != 0;
   }
 
-  /** Returns whether a majority has blocks that this node lacks, so that it would stamp a stale height. */
+  /**
+   * Returns whether a majority has blocks that this node lacks, so that it would stamp a stale
+   * height.
+   */
   private boolean isBehindChain() {
     int aheadCount = 0;
     for (int member : members) {
@@ -184,8 +204,17 @@ final class LeaderSession {
     }
     chainHeight = Math.max(chainHeight, ledger.getChainHeight());
     int handoverEpoch = parts.handoverPolicy().findDueSuccessor(epoch, chainHeight);
-    List<Integer> acknowledgements = areAcknowledgementsDue ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK) : List.of();
-    UpdateBuilder builder = ledger.beginUpdate(epoch, chainHeight, parts.inbound().chooseTimeMillis(), context.macKeys().createSalt(ledger.getHeadId()), context.chain());
+    List<Integer> acknowledgements =
+        areAcknowledgementsDue
+            ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
+            : List.of();
+    UpdateBuilder builder =
+        ledger.beginUpdate(
+            epoch,
+            chainHeight,
+            parts.inbound().chooseTimeMillis(),
+            context.macKeys().createSalt(ledger.getHeadId()),
+            context.chain());
     parts.queue().addEscalatedRequests(builder);
     parts.inbound().addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
@@ -208,7 +237,11 @@ final class LeaderSession {
     Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
     unsentTags.put(height, parts.inboundTags().takeMemberTags(update, members));
     pacer.onProposed(height);
-    parts.writer().appendUpdate(execution, SignedAttestation.createProposal(execution.id(), context.self(), update.signature()));
+    parts
+        .writer()
+        .appendUpdate(
+            execution,
+            SignedAttestation.createProposal(execution.id(), context.self(), update.signature()));
     scheduleProposal();
   }
 
@@ -221,17 +254,25 @@ final class LeaderSession {
     }
     hasProposedSincePoll = true;
     if (height > lockRequestedHeight) {
-      context.host().scheduleTask(pacer.getUnanimityTimeoutMicros(), () -> onUnanimityTimeout(height));
+      context
+          .host()
+          .scheduleTask(pacer.getUnanimityTimeoutMicros(), () -> onUnanimityTimeout(height));
     }
-    tags.forEach((member, own) -> context.broadcastMessage(List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
+    tags.forEach(
+        (member, own) ->
+            context.broadcastMessage(
+                List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
     int stride = update.body().entries().size() < LARGE_UPDATE_ENTRIES ? CERTIFICATE_STRIDE : 1;
-    context.broadcastMessage(log.getEpochs().listParticipants(), new PeerMessage.Propose(log.getLedgerId(), update, takeCertificate(stride)));
+    context.broadcastMessage(
+        log.getEpochs().listParticipants(),
+        new PeerMessage.Propose(log.getLedgerId(), update, takeCertificate(stride)));
   }
 
   private void onUnanimityTimeout(long height) {
     if (height > Math.max(rules.getCertifiedHeight(), lockRequestedHeight) && isCurrent()) {
       pacer.onUnanimityTimeout();
-      List<Integer> slowMembers = members.stream().filter(member -> heartbeats.getVotedHeight(member) < height).toList();
+      List<Integer> slowMembers =
+          members.stream().filter(member -> heartbeats.getVotedHeight(member) < height).toList();
       context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + slowMembers);
       isLocking = true;
       requestLock(log.getHeight());
@@ -253,7 +294,8 @@ final class LeaderSession {
   private void requestLock(long height) {
     lockRequestedHeight = Math.max(lockRequestedHeight, height);
     rules.requestLock(height);
-    context.broadcastMessage(members, new PeerMessage.RequestLock(log.getLedgerId(), epoch, height));
+    context.broadcastMessage(
+        members, new PeerMessage.RequestLock(log.getLedgerId(), epoch, height));
   }
 
   /** Returns whether the locked path shows that no member is dead or lagging. */
@@ -262,7 +304,9 @@ final class LeaderSession {
     return members.stream().allMatch(member -> heartbeats.getVotedHeight(member) >= expectedHeight);
   }
 
-  /** Returns the newest certificate if it is at least stride updates past the last one passed on. */
+  /**
+   * Returns the newest certificate if it is at least stride updates past the last one passed on.
+   */
   private @Nullable Certificate takeCertificate(int stride) {
     Certificate certificate = log.findCertificate();
     if (certificate == null || certificate.header().height() < passedOnHeight + stride) {

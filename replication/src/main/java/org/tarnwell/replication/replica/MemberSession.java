@@ -1,22 +1,26 @@
 package org.tarnwell.replication.replica;
 
 import java.util.ArrayDeque;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.replication.message.ChannelTags;
 import java.util.Deque;
 import java.util.EnumMap;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.channel.OutboundTags;
-import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.protocol.update.UpdateId;
-/** Sends a member's durable prevotes, votes and co-signatures, and repeats them where they are missed. */
+import org.tarnwell.replication.channel.OutboundTags;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.ChannelTags;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * Sends a member's durable prevotes, votes and co-signatures, and repeats them where they are
+ * missed.
+ */
 final class MemberSession {
   /** The leader passes certificates on once a tick, so an older uncommitted update is stuck. */
   private static final int STUCK_TICKS = 3;
@@ -26,7 +30,8 @@ final class MemberSession {
   private final OutboundTags tags;
   private final SigningRules rules;
   private final List<Integer> members;
-  private final Map<Attestation.Kind, SignedAttestation> newest = new EnumMap<>(Attestation.Kind.class);
+  private final Map<Attestation.Kind, SignedAttestation> newest =
+      new EnumMap<>(Attestation.Kind.class);
   private final Deque<Long> headHeightsAtTicks = new ArrayDeque<>();
   private @Nullable SignedAttestation unshared;
 
@@ -48,7 +53,9 @@ final class MemberSession {
     if (rules.getLeader() == context.self()) {
       tags.addTags(signed, created);
     }
-    context.broadcastMessage(kind == Attestation.Kind.VOTE ? members : List.of(rules.getLeader()), new PeerMessage.Attest(log.getLedgerId(), signed, created));
+    context.broadcastMessage(
+        kind == Attestation.Kind.VOTE ? members : List.of(rules.getLeader()),
+        new PeerMessage.Attest(log.getLedgerId(), signed, created));
   }
 
   private static long getHeight(SignedAttestation signed) {
@@ -58,7 +65,8 @@ final class MemberSession {
   /** Shows the participants, which otherwise get no prevotes, that this member takes part. */
   void shareAttestation() {
     if (unshared != null) {
-      context.broadcastMessage(rules.listParticipants(), new PeerMessage.Attest(log.getLedgerId(), unshared));
+      context.broadcastMessage(
+          rules.listParticipants(), new PeerMessage.Attest(log.getLedgerId(), unshared));
       unshared = null;
     }
   }
@@ -72,11 +80,15 @@ final class MemberSession {
     }
   }
 
-  /** Takes the locked path for a stuck update, so that the members can commit it without the leader. */
+  /**
+   * Takes the locked path for a stuck update, so that the members can commit it without the leader.
+   */
   void onTick() {
     UpdateId head = log.getId();
     headHeightsAtTicks.addLast(head.epoch() == rules.getRecord().epoch() ? head.height() : 0);
-    if (headHeightsAtTicks.size() < STUCK_TICKS || headHeightsAtTicks.removeFirst() <= rules.getCertifiedHeight() || !rules.isMember()) {
+    if (headHeightsAtTicks.size() < STUCK_TICKS
+        || headHeightsAtTicks.removeFirst() <= rules.getCertifiedHeight()
+        || !rules.isMember()) {
       return;
     }
     rules.requestLock(head.height());

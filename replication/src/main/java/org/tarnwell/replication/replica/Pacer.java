@@ -6,8 +6,8 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.CommitTuning;
 
 /**
- * Decides when the leader proposes and on which commit path. An update's fixed cost in packets
- * and syncs exceeds that of dozens of entries, so updates are spaced further apart as the commit
+ * Decides when the leader proposes and on which commit path. An update's fixed cost in packets and
+ * syncs exceeds that of dozens of entries, so updates are spaced further apart as the commit
  * latency shows that the quorum's machines are queueing.
  */
 final class Pacer {

@@ -1,21 +1,17 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.replication.log.LedgerEpochs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.settlement.Lottery;
 
 /**
  * Answers the requests that any operator may send, within a budget of response bytes per peer and
@@ -48,16 +44,22 @@ public final class PeerRequests {
     if (!isPermitted(peer, message)) {
       return true;
     }
-    switch (message) { case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
+    switch (message) {
+      case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
       case PeerMessage.FetchUpdates fetch ->
           respondAfterSync(peer, () -> archive.getUpdates(fetch));
       case PeerMessage.FetchHistory fetch ->
           respondAfterSync(peer, () -> archive.findHistory(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
-      case PeerMessage.FetchCertificate fetch -> sendResponse(peer, () -> {
-        Certificate certificate = replica == null ? null : replica.log.findCertificate();
-        return certificate == null ? null : new PeerMessage.Certified(fetch.ledger(), certificate);
-      });
+      case PeerMessage.FetchCertificate fetch ->
+          sendResponse(
+              peer,
+              () -> {
+                Certificate certificate = replica == null ? null : replica.log.findCertificate();
+                return certificate == null
+                    ? null
+                    : new PeerMessage.Certified(fetch.ledger(), certificate);
+              });
       case PeerMessage.ChannelPull pull ->
           sendResponse(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
       case PeerMessage.FetchKey _ ->
@@ -70,17 +72,22 @@ public final class PeerRequests {
     return true;
   }
 
-  /** A ledger's data goes only to its current and next participants, and a channel's to its destination's. */
+  /**
+   * A ledger's data goes only to its current and next participants, and a channel's to its
+   * destination's.
+   */
   private boolean isPermitted(int peer, PeerMessage message) {
     return switch (message) {
-      case PeerMessage.FetchUpdates _, PeerMessage.FetchHistory _, PeerMessage.FetchSnapshot _ -> isParticipant(peer, message.ledger());
+      case PeerMessage.FetchUpdates _, PeerMessage.FetchHistory _, PeerMessage.FetchSnapshot _ ->
+          isParticipant(peer, message.ledger());
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
       default -> true;
     };
   }
 
   private boolean isParticipant(int peer, int ledger) {
-    return context.chain().listOpenEpochs(ledger).stream().anyMatch(epoch -> LedgerEpochs.isParticipant(epoch, peer));
+    return context.chain().listOpenEpochs(ledger).stream()
+        .anyMatch(epoch -> LedgerEpochs.isParticipant(epoch, peer));
   }
 
   public void sendBlocks(int peer, long fromHeight) {
@@ -117,8 +124,6 @@ public final class PeerRequests {
               () -> runAfterSnapshot(replica, remainingPollCount - 1, task));
     }
   }
-
-
 
   private void sendResponse(int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = createWithinBudget(peer, createResponse);

@@ -1,52 +1,58 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.replication.sync.Backfill;
-import org.tarnwell.replication.call.CallHandler;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.replication.takeover.CertificateSubmitter;
-import java.util.function.Consumer;
-import org.tarnwell.replication.channel.DeliveryChecks;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.replication.call.Escalations;
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.channel.InboundChannels;
-import org.tarnwell.replication.channel.InboundTags;
-import org.tarnwell.replication.context.Leadership;
-import org.tarnwell.ledger.Ledger;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.replication.log.LedgerEpochs;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
-import org.tarnwell.replication.sync.LogWriter;
 import java.util.NavigableMap;
-import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.host.NodeStatus;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.replication.detection.OperatorMonitor;
-import org.tarnwell.replication.channel.OutboundChannels;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.call.PendingCalls;
-import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.replication.call.RequestQueue;
-import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.sync.SnapshotDownload;
-import org.tarnwell.replication.message.SnapshotManifest;
-import org.tarnwell.replication.log.Snapshotter;
-import org.tarnwell.replication.sync.Synchronizer;
-import org.tarnwell.protocol.update.Thresholds;
-import org.tarnwell.replication.consensus.TimeBounds;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.CallHandler;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.call.PendingCalls;
+import org.tarnwell.replication.call.RequestQueue;
+import org.tarnwell.replication.chain.LiquidityKeeper;
+import org.tarnwell.replication.chain.PayoutSubmitter;
+import org.tarnwell.replication.channel.DeliveryChecks;
+import org.tarnwell.replication.channel.InboundChannels;
+import org.tarnwell.replication.channel.InboundTags;
+import org.tarnwell.replication.channel.OutboundChannels;
+import org.tarnwell.replication.consensus.TimeBounds;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.OperatorMonitor;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.Snapshotter;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.sync.Backfill;
+import org.tarnwell.replication.sync.LogWriter;
+import org.tarnwell.replication.sync.SnapshotDownload;
+import org.tarnwell.replication.sync.Synchronizer;
 import org.tarnwell.replication.sync.UpdateIngest;
 import org.tarnwell.replication.sync.UpdateJudge;
-/** A node's copy of one ledger. It is the only writer of the log, and routes events to its parts and epochs. */
+import org.tarnwell.replication.takeover.CertificateSubmitter;
+
+/**
+ * A node's copy of one ledger. It is the only writer of the log, and routes events to its parts and
+ * epochs.
+ */
 public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochSession.Owner {
   final LedgerHead log;
   final Snapshotter snapshotter;
@@ -65,6 +71,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   private final Escalations escalations;
   private final CallHandler calls;
   private final CertificateSubmitter certificateSubmitter;
+  private final PayoutSubmitter payouts;
+  private final LiquidityKeeper liquidity;
   private final NavigableMap<Integer, EpochSession> sessions = new TreeMap<>();
   private Lead knownLead = new Lead(0, 0, NO_LEADER);
   private boolean isLeadCheckScheduled;
@@ -92,8 +100,30 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     synchronizer = new Synchronizer(context, log, this, download, inboundTags, this);
     ingest = synchronizer.getIngest();
     certificateSubmitter = new CertificateSubmitter(context, log, this);
-    parts = new ReplicaParts(context, log, synchronizer, inbound, inboundTags, outbound, queue,
-        new OperatorMonitor(context, log, escalations), new HandoverPolicy(context, log), new TimeBounds(), this);
+    payouts =
+        new PayoutSubmitter(
+            context.settings(),
+            context.host(),
+            context.chain(),
+            log.getStorage(),
+            id,
+            context.self());
+    liquidity =
+        new LiquidityKeeper(
+            context.settings(), context.host(), context.chain(), id, context.self());
+    parts =
+        new ReplicaParts(
+            context,
+            log,
+            synchronizer,
+            inbound,
+            inboundTags,
+            outbound,
+            queue,
+            new OperatorMonitor(context, log, escalations),
+            new HandoverPolicy(context, log),
+            new TimeBounds(),
+            this);
     reloadState();
     log.resetChecks();
   }
@@ -101,7 +131,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   /** Applies the chain's current records of this ledger. Called at start and after blocks. */
   public void onChainAdvanced() {
     List<EpochRecord> open = context.chain().listOpenEpochs(id);
-    boolean isResigning = sessions.values().stream().anyMatch(session -> session.rules.getState().isResigning());
+    boolean isResigning =
+        sessions.values().stream().anyMatch(session -> session.rules.getState().isResigning());
     for (EpochSession session : listSessions()) {
       if (open.stream().noneMatch(epoch -> epoch.epoch() == session.rules.getRecord().epoch())) {
         session.closeSession();
@@ -119,7 +150,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     for (EpochRecord epoch : open) {
       if (LedgerEpochs.isParticipant(epoch, context.self())) {
         boolean isNew = !sessions.containsKey(epoch.epoch());
-        EpochSession session = sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(parts, epoch, this));
+        EpochSession session =
+            sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(parts, epoch, this));
         if (isResigning && epoch.operator() == context.self()) {
           session.rules.markResigning();
         }
@@ -145,8 +177,14 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   private void discardVoidUpdates() {
     while (log.getId().epoch() > 0 && log.getEpochs().isVoid(log.getId())) {
       EpochRecord epoch = Objects.requireNonNull(log.getEpochs().findEpoch(log.getId().epoch()));
-      UpdateId end = epoch.state() == EpochRecord.State.CANCELLED ? null : log.getEpochs().findFinalUpdate(epoch);
-      rollBack(end != null && log.containsUpdate(end) ? end.height() : Math.min((end == null ? log.getHeight() : end.height()) - 1, log.getFinalHeight()));
+      UpdateId end =
+          epoch.state() == EpochRecord.State.CANCELLED
+              ? null
+              : log.getEpochs().findFinalUpdate(epoch);
+      rollBack(
+          end != null && log.containsUpdate(end)
+              ? end.height()
+              : Math.min((end == null ? log.getHeight() : end.height()) - 1, log.getFinalHeight()));
     }
   }
 
@@ -155,10 +193,14 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
     EpochSession session = sessions.get(log.getId().epoch());
     // Without a session, or after the chain has decided the epoch, no report depends on the fork.
-    if (epoch != null && log.getFinalHeight() < log.getHeight()
-        && (session == null || log.getEpochs().findFinalUpdate(epoch) != null || session.rules.abandonFork(conflictHeight))) {
+    if (epoch != null
+        && log.getFinalHeight() < log.getHeight()
+        && (session == null
+            || log.getEpochs().findFinalUpdate(epoch) != null
+            || session.rules.abandonFork(conflictHeight))) {
       UpdateId start = epoch.start();
-      boolean keepsStart = start != null && start.height() < log.getHeight() && log.containsUpdate(start);
+      boolean keepsStart =
+          start != null && start.height() < log.getHeight() && log.containsUpdate(start);
       rollBack(Math.max(log.getFinalHeight(), start != null && keepsStart ? start.height() : 0));
     }
   }
@@ -175,11 +217,12 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   public void reloadState() {
     snapshotter.resetSnapshot();
     outbound.resetChannels();
-    log.loadState(execution -> {
-      snapshotter.countUpdate(execution);
-      outbound.onExecuted(execution);
-      inbound.onExecuted(execution);
-    });
+    log.loadState(
+        execution -> {
+          snapshotter.countUpdate(execution);
+          outbound.onExecuted(execution);
+          inbound.onExecuted(execution);
+        });
     outbound.onCertified();
   }
 
@@ -217,10 +260,15 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   public void offerProof(QuorumProof proof) {
     Header header = proof.header();
     EpochSession session = sessions.get(header.epoch());
-    boolean isNew = proof instanceof Certificate
-        ? header.height() > log.getCertifiedHeight() && log.getCertificatesAhead().findCertificate(header.height()) == null
-        : session != null && header.height() > session.rules.getProofHeight();
-    if (header.ledger() != id || !isNew || log.getEpochs().isVoid(header.computeId()) || !context.verifyProof(proof)) {
+    boolean isNew =
+        proof instanceof Certificate
+            ? header.height() > log.getCertifiedHeight()
+                && log.getCertificatesAhead().findCertificate(header.height()) == null
+            : session != null && header.height() > session.rules.getProofHeight();
+    if (header.ledger() != id
+        || !isNew
+        || log.getEpochs().isVoid(header.computeId())
+        || !context.verifyProof(proof)) {
       return;
     }
     if (proof instanceof Certificate certificate) {
@@ -306,10 +354,13 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
         if (propose.certificate() != null) {
           offerProof(propose.certificate());
         }
-        synchronizer.offerPushedUpdate(peer, propose.update(), peer, parts.inboundTags().takeProposalTags(peer));
+        synchronizer.offerPushedUpdate(
+            peer, propose.update(), peer, parts.inboundTags().takeProposalTags(peer));
       }
-      case PeerMessage.ProposalTags tags when isParticipant -> parts.inboundTags().onProposalTags(peer, tags.tags());
-      case PeerMessage.Forward forward when isParticipant && isLeading() -> parts.queue().onForward(peer, forward);
+      case PeerMessage.ProposalTags tags when isParticipant ->
+          parts.inboundTags().onProposalTags(peer, tags.tags());
+      case PeerMessage.Forward forward when isParticipant && isLeading() ->
+          parts.queue().onForward(peer, forward);
       case PeerMessage.Status status -> parts.handoverPolicy().onStatus(peer, status);
       case PeerMessage.Certified certified -> offerProof(certified.proof());
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
@@ -319,7 +370,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
         parts.inboundTags().onDeliver(peer, deliver);
         deliveryChecks.addDelivery(peer, deliver.delivery());
       }
-      case PeerMessage.ChannelNotice notice -> inbound.expectMessages(notice.source(), notice.sequence(), peer);
+      case PeerMessage.ChannelNotice notice ->
+          inbound.expectMessages(notice.source(), notice.sequence(), peer);
       default -> {}
     }
     if (isParticipant) {
@@ -354,7 +406,10 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     onLeadershipChanged();
   }
 
-  /** Runs the timers that count in blocks. elapsedMicros excludes time in which the process did not run. */
+  /**
+   * Runs the timers that count in blocks. elapsedMicros excludes time in which the process did not
+   * run.
+   */
   public void onTick(long elapsedMicros) {
     boolean isHeartbeat = ++tickCount % 2 == 0;
     parts.timeBounds().onTick();
@@ -368,7 +423,9 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     // The next epoch certifies nothing without its newcomer's vote, so until then the base is the
     // only new state whose snapshot can be proven.
     Thresholds thresholds = live.rules.getRecord().getThresholds();
-    if (live.rules.isMember() && live.rules.isFrozen() && thresholds.voteThreshold() == thresholds.memberCount()) {
+    if (live.rules.isMember()
+        && live.rules.isFrozen()
+        && thresholds.voteThreshold() == thresholds.memberCount()) {
       snapshotter.snapshotHead();
     }
     stalledTickCount = live.isReady() && live.quorum.isOverdue() ? stalledTickCount + 1 : 0;
@@ -384,6 +441,12 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     pendingCalls.expireWaiters();
     escalations.onTick();
     certificateSubmitter.onTick();
+    Ledger ledger = log.findLedger();
+    Certificate certificate = log.findCertificate();
+    if (ledger != null && certificate != null) {
+      payouts.submitPayouts(certificate.header(), isLeading());
+      liquidity.topUpLiquidity(ledger);
+    }
   }
 
   /** Only the current epoch's members can accuse, also a newcomer of a pending one. */
@@ -402,7 +465,10 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     }
   }
 
-  /** Defers the reaction to an event of its own, because a session may call it in the middle of an update. */
+  /**
+   * Defers the reaction to an event of its own, because a session may call it in the middle of an
+   * update.
+   */
   @Override
   public void onLeadershipChanged() {
     if (!isLeadCheckScheduled && !getLead().equals(knownLead)) {
@@ -413,7 +479,10 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
 
   private Lead getLead() {
     EpochSession session = findLiveSession();
-    return session == null ? new Lead(0, 0, NO_LEADER) : new Lead(session.rules.getRecord().epoch(), session.rules.getView().view(), session.getLeader());
+    return session == null
+        ? new Lead(0, 0, NO_LEADER)
+        : new Lead(
+            session.rules.getRecord().epoch(), session.rules.getView().view(), session.getLeader());
   }
 
   private void applyLead() {
@@ -422,7 +491,11 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     int previousLeader = knownLead.leader();
     knownLead = getLead();
     if (session != null && isLeading() && session.hasBegun()) {
-      context.leaders().announceLead(context, new PeerMessage.Announce(id, session.rules.getView(), log.findCertificate()));
+      context
+          .leaders()
+          .announceLead(
+              context,
+              new PeerMessage.Announce(id, session.rules.getView(), log.findCertificate()));
     }
     calls.onLeaderChanged();
     if (knownLead.leader() != previousLeader) {
@@ -431,7 +504,9 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     }
   }
 
-  /** Yields the lead. Returns whether this node has nothing left to yield, or nobody to yield to. */
+  /**
+   * Yields the lead. Returns whether this node has nothing left to yield, or nobody to yield to.
+   */
   public boolean prepareStop() {
     boolean isDone = true;
     for (EpochSession session : listSessions()) {
@@ -528,6 +603,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   }
 
   public NodeStatus.ReplicaStatus getStatus() {
-    return StatusReader.createStatus(context, log, Objects.requireNonNull(findLiveSession()), getLeader());
+    return StatusReader.createStatus(
+        context, log, Objects.requireNonNull(findLiveSession()), getLeader());
   }
 }

@@ -1,17 +1,22 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.api.Health;
 import org.tarnwell.ledger.Ledger;
-import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
-import org.tarnwell.protocol.update.Totals;
-/** Describes a replica for metrics and administration. It holds the one definition of a ledger's health. */
+import org.tarnwell.replication.log.LedgerHead;
+
+/**
+ * Describes a replica for metrics and administration. It holds the one definition of a ledger's
+ * health.
+ */
 final class StatusReader {
   private StatusReader() {}
 
-  static NodeStatus.ReplicaStatus createStatus(NodeContext context, LedgerHead log, EpochSession session, int leader) {
+  static NodeStatus.ReplicaStatus createStatus(
+      NodeContext context, LedgerHead log, EpochSession session, int leader) {
     Ledger ledger = log.findLedger();
     EpochRecord record = session.rules.getRecord();
     NodeStatus.Role role = NodeStatus.Role.MEMBER;
@@ -21,17 +26,32 @@ final class StatusReader {
       role = NodeStatus.Role.NEWCOMER;
     }
     int votingCount = session.quorum.countVotingMembers();
-    return new NodeStatus.ReplicaStatus(log.getLedgerId(), record.epoch(), role, getPhase(session), log.getHeight(), log.getCertifiedHeight(),
-        Math.max(0, log.getProvenHeight() - log.getHeight()), ledger == null ? 0 : ledger.getWalletCount(),
-        ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(), ledger == null ? 0 : ledger.getMaxChannelBacklog(),
-        session.takeover.countAccusers(), log.getStorage().getState().backfillHeight(), getHealth(session, votingCount), leader, session.rules.getView().view(), votingCount);
+    return new NodeStatus.ReplicaStatus(
+        log.getLedgerId(),
+        record.epoch(),
+        role,
+        getPhase(session),
+        log.getHeight(),
+        log.getCertifiedHeight(),
+        Math.max(0, log.getProvenHeight() - log.getHeight()),
+        ledger == null ? 0 : ledger.getWalletCount(),
+        ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(),
+        ledger == null ? 0 : ledger.getMaxChannelBacklog(),
+        session.takeover.countAccusers(),
+        log.getStorage().getState().backfillHeight(),
+        getHealth(session, votingCount),
+        leader,
+        session.rules.getView().view(),
+        votingCount);
   }
 
   private static Health getHealth(EpochSession session, int votingCount) {
     if (session.rules.isFrozen() || session.quorum.isOverdue()) {
       return Health.STALLED;
     }
-    return votingCount < session.rules.getRecord().members().size() ? Health.DEGRADED : Health.SERVING;
+    return votingCount < session.rules.getRecord().members().size()
+        ? Health.DEGRADED
+        : Health.SERVING;
   }
 
   private static NodeStatus.Phase getPhase(EpochSession session) {

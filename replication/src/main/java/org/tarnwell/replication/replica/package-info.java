@@ -1,9 +1,9 @@
 /**
- * The driver of one ledger on one node (docs/protocol.md). All of it runs on one thread, and reaches
- * the outside only through {@code NodeHost} and {@code Store}.
+ * The driver of one ledger on one node (docs/protocol.md). All of it runs on one thread, and
+ * reaches the outside only through {@code NodeHost} and {@code Store}.
  *
- * <p>A {@code Replica} owns the log and the parts that outlive an epoch, and one {@code EpochSession}
- * per open epoch. An update passes through them in this order:
+ * <p>A {@code Replica} owns the log and the parts that outlive an epoch, and one {@code
+ * EpochSession} per open epoch. An update passes through them in this order:
  *
  * <ol>
  *   <li>On the leader, {@code CallHandler} admits requests and {@code InboundChannels} holds

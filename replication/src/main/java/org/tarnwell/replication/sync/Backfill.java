@@ -75,8 +75,7 @@ public final class Backfill {
     if (peer < 0) {
       // After a quick series of epochs, only the members of that time may hold an old update.
       Header child = log.findHeader(Math.min(height + 1, log.getHeight()));
-      List<Integer> holders =
-          log.getEpochs().listHolders(child == null ? 1 : child.epoch());
+      List<Integer> holders = log.getEpochs().listHolders(child == null ? 1 : child.epoch());
       peer = holders.get(Math.floorMod(attemptCount, holders.size()));
     }
     requestedAtMicros = context.getTimeMicros();
@@ -138,6 +137,11 @@ public final class Backfill {
       return false;
     }
     EpochRecord epoch = context.chain().findEpoch(log.getLedgerId(), id.epoch());
-    return update.hasMatchingBody() && (id.epoch() == 0 || (epoch != null && context.findProposal(update.header(), update.signature(), epoch.listParticipants()) != null));
+    return update.hasMatchingBody()
+        && (id.epoch() == 0
+            || (epoch != null
+                && context.findProposal(
+                        update.header(), update.signature(), epoch.listParticipants())
+                    != null));
   }
 }

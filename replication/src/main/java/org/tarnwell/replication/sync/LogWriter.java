@@ -1,11 +1,14 @@
 package org.tarnwell.replication.sync;
 
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.replication.message.SnapshotManifest;
-/** The changes to a log that synchronization asks of its replica, which all its other parts follow. */
+
+/**
+ * The changes to a log that synchronization asks of its replica, which all its other parts follow.
+ */
 public interface LogWriter {
   /** Verifies and applies a peer's lock or certificate if it is news. */
   void offerProof(QuorumProof proof);
@@ -19,7 +22,10 @@ public interface LogWriter {
   /** Rebuilds the state from storage, after it executed an update that is not appended. */
   void reloadState();
 
-  /** Drops the uncommitted updates if it is safe, given a committed chain that differs at or below conflictHeight. */
+  /**
+   * Drops the uncommitted updates if it is safe, given a committed chain that differs at or below
+   * conflictHeight.
+   */
   void abandonFork(long conflictHeight);
 
   /** Handles a snapshot from peer that has replaced the state. */

@@ -20,7 +20,9 @@ public final class RotationDelay {
   private boolean isScheduled;
 
   /** step runs when a delay that {@link #deferStep} reported has passed. */
-  RotationDelay(NodeContext context, int ledger, Runnable step) { this.context = context; this.delayMicros = computeDelayMicros(context, ledger);
+  RotationDelay(NodeContext context, int ledger, Runnable step) {
+    this.context = context;
+    this.delayMicros = computeDelayMicros(context, ledger);
     this.step = step;
     dueAtMicros = context.getTimeMicros();
   }

@@ -1,6 +1,5 @@
 package org.tarnwell.replication.sync;
 
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
@@ -14,6 +13,7 @@ import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.SnapshotStore;
@@ -93,7 +93,6 @@ public final class SnapshotDownload {
     List<EpochRecord> open = context.chain().listOpenEpochs(log.getLedgerId());
     return attemptCount == 0
         && !LedgerEpochs.isParticipant(open.getFirst(), context.self())
-        
         && rotationDelay.deferStep();
   }
 

@@ -1,6 +1,5 @@
 package org.tarnwell.replication.sync;
 
-import org.tarnwell.replication.channel.InboundTags;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
@@ -43,7 +43,13 @@ public final class Synchronizer {
   /** The peers that owe a response. Updates from any other peer are ignored. */
   private final Set<Integer> requestedPeers = new HashSet<>();
 
-  public Synchronizer(NodeContext context, LedgerHead log, LogWriter writer, SnapshotDownload download, InboundTags inboundTags, UpdateJudge judge) {
+  public Synchronizer(
+      NodeContext context,
+      LedgerHead log,
+      LogWriter writer,
+      SnapshotDownload download,
+      InboundTags inboundTags,
+      UpdateJudge judge) {
     this.ingest = new UpdateIngest(context, log, inboundTags, writer, judge, this::onAdvanced);
     this.context = context;
     this.log = log;
@@ -63,7 +69,9 @@ public final class Synchronizer {
    */
   public void offerPushedUpdate(int peer, Update update, int proposer, Bytes tags) {
     EpochRecord epoch = log.getEpochs().findEpoch(update.header().epoch());
-    if (epoch != null && log.getEpochs().findFinalUpdate(epoch) == null && ingest.offerUpdate(update, proposer, false, tags)) {
+    if (epoch != null
+        && log.getEpochs().findFinalUpdate(epoch) == null
+        && ingest.offerUpdate(update, proposer, false, tags)) {
       fetchNow(peer, update.header().height());
     }
   }
@@ -83,10 +91,7 @@ public final class Synchronizer {
   /** Fetches from peer now if it claims more than the head and no fetch is outstanding. */
   public void fetchNow(int peer, long height) {
     recordClaim(peer, height);
-    if (height > log.getHeight()
-        && !isAwaiting()
-        && !ingest.isBusy()
-        && isHolder(peer)) {
+    if (height > log.getHeight() && !isAwaiting() && !ingest.isBusy() && isHolder(peer)) {
       fetchUpdates(peer);
     }
   }
@@ -151,8 +156,7 @@ public final class Synchronizer {
     awaitedPeer = peer;
     requestedAtMicros = context.getTimeMicros();
     claimedHeights.remove(peer);
-    context.sendMessage(
-        peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
+    context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
   }
 
   public void onUpdates(int peer, PeerMessage.Updates response) {
@@ -191,6 +195,4 @@ public final class Synchronizer {
       fetchUpdates(peer);
     }
   }
-
-
 }

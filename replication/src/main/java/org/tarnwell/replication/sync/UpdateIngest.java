@@ -1,31 +1,32 @@
 package org.tarnwell.replication.sync;
 
 import java.util.ArrayList;
-import org.tarnwell.protocol.encoding.Bytes;
 import java.util.Collections;
-import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.protocol.crypto.Hash;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.channel.InboundTags;
-import org.tarnwell.ledger.InvalidUpdateException;
-import org.tarnwell.ledger.Ledger;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
 import java.util.Objects;
 import java.util.Set;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.InvalidUpdateException;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.channel.InboundTags;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.UncheckedSignatures;
+
 /** Verifies updates from peers, several at a time, and executes them in order. */
 public final class UpdateIngest {
   /** Candidates beyond this many count towards a byte limit. */
@@ -86,7 +87,13 @@ public final class UpdateIngest {
   private int stuckTickCount;
   private boolean isDraining;
 
-  UpdateIngest(NodeContext context, LedgerHead log, InboundTags inboundTags, LogWriter writer, UpdateJudge judge, Runnable onAdvanced) {
+  UpdateIngest(
+      NodeContext context,
+      LedgerHead log,
+      InboundTags inboundTags,
+      LogWriter writer,
+      UpdateJudge judge,
+      Runnable onAdvanced) {
     this.context = context;
     this.log = log;
     this.inboundTags = inboundTags;
@@ -111,7 +118,8 @@ public final class UpdateIngest {
       return true;
     }
     UpdateId id = header.computeId();
-    boolean isUnlinked = header.height() == log.getHeight() + 1 && !header.parent().equals(log.getId().hash());
+    boolean isUnlinked =
+        header.height() == log.getHeight() + 1 && !header.parent().equals(log.getId().hash());
     Candidate rival = byParent.get(header.parent());
     if (isUnlinked && (isCommitted || isHeadShortOfEnd())) {
       writer.abandonFork(header.height());
@@ -124,21 +132,26 @@ public final class UpdateIngest {
     if (log.getEpochs().isVoid(id) || id.equals(log.findId(id.height()))) {
       return false;
     }
-    SignedAttestation proposal = context.findProposal(header, update.signature(), listProposers(epoch, proposer));
+    SignedAttestation proposal =
+        context.findProposal(header, update.signature(), listProposers(epoch, proposer));
     if (proposal == null || !update.hasMatchingBody()) {
       return false;
     }
     lastProposer = proposal.signer();
     judge.onProposal(proposal, rival == null ? null : rival.proposal);
-    Candidate candidate = new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
-    if (header.height() <= log.getHeight() || getPermission(candidate) == UpdateJudge.Permission.DROP || (rival != null && precedes(rival, candidate))) {
+    Candidate candidate =
+        new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
+    if (header.height() <= log.getHeight()
+        || getPermission(candidate) == UpdateJudge.Permission.DROP
+        || (rival != null && precedes(rival, candidate))) {
       return false;
     }
     holdCandidate(candidate);
     drainCandidates();
     return header.height() > log.getHeight()
         && !header.parent().equals(log.getId().hash())
-        && byParent.values().stream().noneMatch(held -> held.getId().hash().equals(header.parent()));
+        && byParent.values().stream()
+            .noneMatch(held -> held.getId().hash().equals(header.parent()));
   }
 
   private List<Integer> listProposers(EpochRecord epoch, int proposer) {
@@ -150,7 +163,9 @@ public final class UpdateIngest {
     return participants;
   }
 
-  /** A head that has reached its epoch's decided end is never dropped, so the base keeps a holder. */
+  /**
+   * A head that has reached its epoch's decided end is never dropped, so the base keeps a holder.
+   */
   private boolean isHeadShortOfEnd() {
     EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
     UpdateId end = epoch == null ? null : log.getEpochs().findFinalUpdate(epoch);
@@ -158,13 +173,16 @@ public final class UpdateIngest {
   }
 
   private UpdateJudge.Permission getPermission(Candidate candidate) {
-    if (candidate.stage == Stage.COMMITTED || log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
+    if (candidate.stage == Stage.COMMITTED
+        || log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
       return UpdateJudge.Permission.APPEND;
     }
-    if (invalidProposers.contains(new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
+    if (invalidProposers.contains(
+        new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
       return UpdateJudge.Permission.DROP;
     }
-    // The updates up to the next certificate may not fit in one response, and be an earlier leader's.
+    // The updates up to the next certificate may not fit in one response, and be an earlier
+    // leader's.
     return stuckTickCount >= STUCK_TICKS && candidate.getId().height() <= log.getProvenHeight()
         ? UpdateJudge.Permission.APPEND
         : judge.getPermission(candidate.update.header(), candidate.proposal);
@@ -178,16 +196,19 @@ public final class UpdateIngest {
   private boolean precedes(Candidate held, Candidate offered) {
     return offered.stage != Stage.COMMITTED
         && !log.getEpochs().isVoid(held.getId())
-        && (held.stage == Stage.COMMITTED || (log.isNextIn(getEpoch(held)) && !log.isNextIn(getEpoch(offered))));
+        && (held.stage == Stage.COMMITTED
+            || (log.isNextIn(getEpoch(held)) && !log.isNextIn(getEpoch(offered))));
   }
 
   private void holdCandidate(Candidate candidate) {
     if (byParent.size() >= 2 * LedgerHead.WINDOW
-        || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum() > MAX_METERED_BYTES) {
+        || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum()
+            > MAX_METERED_BYTES) {
       byParent.clear();
     }
     if (byParent.size() >= UNMETERED_CANDIDATES) {
-      candidate.meteredBytes = Encoding.encodeValue(UpdateBody.class, candidate.update.body()).length;
+      candidate.meteredBytes =
+          Encoding.encodeValue(UpdateBody.class, candidate.update.body()).length;
     }
     byParent.put(candidate.update.header().parent(), candidate);
     if (log.getCertificatesAhead().isCertified(candidate.getId())) {
@@ -200,7 +221,9 @@ public final class UpdateIngest {
   public void markCommitted(Hash certified) {
     Map<Hash, Candidate> byHash = new HashMap<>();
     byParent.values().forEach(candidate -> byHash.put(candidate.getId().hash(), candidate));
-    for (Candidate candidate = byHash.get(certified); candidate != null; candidate = byHash.get(candidate.update.header().parent())) {
+    for (Candidate candidate = byHash.get(certified);
+        candidate != null;
+        candidate = byHash.get(candidate.update.header().parent())) {
       candidate.stage = Stage.COMMITTED;
     }
   }
@@ -211,7 +234,8 @@ public final class UpdateIngest {
         || getPermission(candidate) != UpdateJudge.Permission.APPEND) {
       return;
     }
-    List<SignatureCheck> deliveryChecks = inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
+    List<SignatureCheck> deliveryChecks =
+        inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
     if (deliveryChecks == null) {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
@@ -225,14 +249,19 @@ public final class UpdateIngest {
       return;
     }
     candidate.stage = Stage.VERIFYING;
-    context.host().verifySignatures(checks, passed -> {
-      int firstFailed = passed.nextClearBit(0);
-      if (candidate.stage == Stage.VERIFYING) {
-        Stage failure = firstFailed < requestCheckCount ? Stage.BAD_SIGNATURE : Stage.BAD_DELIVERY;
-        candidate.stage = firstFailed < checks.size() ? failure : Stage.VERIFIED;
-        drainCandidates();
-      }
-    });
+    context
+        .host()
+        .verifySignatures(
+            checks,
+            passed -> {
+              int firstFailed = passed.nextClearBit(0);
+              if (candidate.stage == Stage.VERIFYING) {
+                Stage failure =
+                    firstFailed < requestCheckCount ? Stage.BAD_SIGNATURE : Stage.BAD_DELIVERY;
+                candidate.stage = firstFailed < checks.size() ? failure : Stage.VERIFIED;
+                drainCandidates();
+              }
+            });
   }
 
   /** Executes every candidate that is ready and extends the head. */
@@ -274,7 +303,11 @@ public final class UpdateIngest {
     }
     byParent.remove(header.parent());
     if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
-      rejectUpdate(candidate.update, candidate.proposal, false, "an entry's signature or the handover is invalid");
+      rejectUpdate(
+          candidate.update,
+          candidate.proposal,
+          false,
+          "an entry's signature or the handover is invalid");
       return false;
     }
     Execution execution;
@@ -282,7 +315,8 @@ public final class UpdateIngest {
       execution = ledger.executeUpdate(candidate.update, context.chain());
     } catch (InvalidUpdateException exception) {
       writer.reloadState();
-      rejectUpdate(candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
+      rejectUpdate(
+          candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
       return false;
     }
     // It is executed first, or that signature would protect the voters on an update that is invalid
@@ -304,13 +338,20 @@ public final class UpdateIngest {
       return true;
     }
     EpochRecord successor = log.getEpochs().findEpoch(header.handoverEpoch());
-    return successor != null && successor.epoch() > header.epoch() && successor.registeredAt() <= header.chainHeight();
+    return successor != null
+        && successor.epoch() > header.epoch()
+        && successor.registeredAt() <= header.chainHeight();
   }
 
-  public void rejectUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly, String reason) {
+  public void rejectUpdate(
+      Update update, SignedAttestation proposal, boolean isProposerOnly, String reason) {
     Header header = update.header();
-    context.host().logEvent("invalid_update", log.getLedgerId(), "height=" + header.height() + " reason=" + reason);
-    invalidProposers.removeIf(proposer -> proposer.epoch() < log.getEpochs().getRecord().currentEpoch());
+    context
+        .host()
+        .logEvent(
+            "invalid_update", log.getLedgerId(), "height=" + header.height() + " reason=" + reason);
+    invalidProposers.removeIf(
+        proposer -> proposer.epoch() < log.getEpochs().getRecord().currentEpoch());
     invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));
     judge.onInvalidUpdate(update, proposal, isProposerOnly);
   }
@@ -322,7 +363,9 @@ public final class UpdateIngest {
   }
 
   void onTick() {
-    boolean isStuck = log.getProvenHeight() > log.getHeight() && log.getCertifiedHeight() == certifiedHeightAtTick;
+    boolean isStuck =
+        log.getProvenHeight() > log.getHeight()
+            && log.getCertifiedHeight() == certifiedHeightAtTick;
     stuckTickCount = isStuck ? stuckTickCount + 1 : 0;
     certifiedHeightAtTick = log.getCertifiedHeight();
   }

@@ -1,11 +1,12 @@
 package org.tarnwell.replication.sync;
 
-import org.tarnwell.protocol.update.Header;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+
 /** What the epochs' signing rules say about the updates that peers send. */
 public interface UpdateJudge {
   /** What may happen to an update that is not known to be committed. */
@@ -21,9 +22,15 @@ public interface UpdateJudge {
   /** Removes from checks, and returns, those that this node may leave to other members. */
   List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks);
 
-  /** Handles a verified proposal that is not in the log. rival is a waiting one with the same parent. */
+  /**
+   * Handles a verified proposal that is not in the log. rival is a waiting one with the same
+   * parent.
+   */
   void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival);
 
-  /** isProposerOnly is whether the only defect is a delivery's signature, which others may accept by its tag. */
+  /**
+   * isProposerOnly is whether the only defect is a delivery's signature, which others may accept by
+   * its tag.
+   */
   void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly);
 }

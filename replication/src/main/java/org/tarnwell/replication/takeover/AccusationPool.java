@@ -1,19 +1,20 @@
 package org.tarnwell.replication.takeover;
 
-import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.chain.EpochRecord;
 import java.util.HashSet;
-import org.tarnwell.replication.log.LedgerEpochs;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.message.PeerMessage;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.Transaction;
-import java.util.TreeMap;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** The members' unexpired accusations in one epoch. It submits those that a majority shares. */
 final class AccusationPool {
   private static final int LIFETIME_BLOCKS = 2;
@@ -39,29 +40,50 @@ final class AccusationPool {
 
   /** Signs and sends this member's accusation. It expires unless it is repeated. */
   void accuseParticipant(int accused, Accusation.Kind kind) {
-    Accusation accusation = new Accusation(record.ledger(), record.epoch(), context.self(), accused, kind, context.chain().getHeight() + LIFETIME_BLOCKS);
+    Accusation accusation =
+        new Accusation(
+            record.ledger(),
+            record.epoch(),
+            context.self(),
+            accused,
+            kind,
+            context.chain().getHeight() + LIFETIME_BLOCKS);
     SignedAccusation held = findHeld(accusation);
     if (held == null) {
-      context.host().logEvent("accusation", record.ledger(), "epoch=%d kind=%s accused=%d".formatted(record.epoch(), kind, accused));
+      context
+          .host()
+          .logEvent(
+              "accusation",
+              record.ledger(),
+              "epoch=%d kind=%s accused=%d".formatted(record.epoch(), kind, accused));
     }
-    SignedAccusation signed = held != null && held.accusation().equals(accusation) ? held : new SignedAccusation(accusation, context.signRecord(accusation));
-    context.broadcastMessage(record.listMembers(), new PeerMessage.Accuse(record.ledger(), List.of(signed)));
+    SignedAccusation signed =
+        held != null && held.accusation().equals(accusation)
+            ? held
+            : new SignedAccusation(accusation, context.signRecord(accusation));
+    context.broadcastMessage(
+        record.listMembers(), new PeerMessage.Accuse(record.ledger(), List.of(signed)));
     addAccusation(signed);
   }
 
   private @Nullable SignedAccusation findHeld(Accusation accusation) {
-    return byCharge.getOrDefault(getCharge(accusation.accused(), accusation.kind()), Map.of()).get(accusation.accuser());
+    return byCharge
+        .getOrDefault(getCharge(accusation.accused(), accusation.kind()), Map.of())
+        .get(accusation.accuser());
   }
 
   void offerAccusations(List<SignedAccusation> received) {
     long height = context.chain().getHeight();
-    for (SignedAccusation signed : received.subList(0, Math.min(received.size(), record.members().size()))) {
+    for (SignedAccusation signed :
+        received.subList(0, Math.min(received.size(), record.members().size()))) {
       Accusation accusation = signed.accusation();
       SignedAccusation held = findHeld(accusation);
       if (accusation.ledger() == record.ledger()
           && accusation.epoch() == record.epoch()
           && record.findSeat(accusation.accuser()) != null
-          && (accusation.kind() == Accusation.Kind.ABSENCE ? epochs.listParticipants().contains(accusation.accused()) : accusation.accused() == record.operator())
+          && (accusation.kind() == Accusation.Kind.ABSENCE
+              ? epochs.listParticipants().contains(accusation.accused())
+              : accusation.accused() == record.operator())
           && accusation.expiry() > height
           && accusation.expiry() <= height + Accusation.MAX_EXPIRY_BLOCKS
           && (held == null || accusation.expiry() > held.accusation().expiry())
@@ -73,30 +95,47 @@ final class AccusationPool {
 
   private void addAccusation(SignedAccusation signed) {
     Charge charge = getCharge(signed.accusation().accused(), signed.accusation().kind());
-    Map<Integer, SignedAccusation> byAccuser = byCharge.computeIfAbsent(charge, _ -> new TreeMap<>());
+    Map<Integer, SignedAccusation> byAccuser =
+        byCharge.computeIfAbsent(charge, _ -> new TreeMap<>());
     byAccuser.put(signed.accusation().accuser(), signed);
     int majority = record.getThresholds().majority();
-    if (charge.kind() != Accusation.Kind.STALL && byAccuser.size() >= majority && submittedCharges.add(charge)) {
-      context.host().submitTransaction(new Transaction.Accuse(byAccuser.values().stream().limit(majority).toList()));
+    if (charge.kind() != Accusation.Kind.STALL
+        && byAccuser.size() >= majority
+        && submittedCharges.add(charge)) {
+      context
+          .host()
+          .submitTransaction(
+              new Transaction.Accuse(byAccuser.values().stream().limit(majority).toList()));
     }
   }
 
   List<SignedAccusation> listStallAccusations() {
-    return List.copyOf(byCharge.getOrDefault(new Charge(record.operator(), Accusation.Kind.STALL), Map.of()).values());
+    return List.copyOf(
+        byCharge
+            .getOrDefault(new Charge(record.operator(), Accusation.Kind.STALL), Map.of())
+            .values());
   }
 
   /** Returns how many members accuse the operator or the epoch. */
   int countAccusers() {
-    return (int) byCharge.entrySet().stream()
-        .filter(entry -> entry.getKey().kind() != Accusation.Kind.ABSENCE)
-        .flatMap(entry -> entry.getValue().keySet().stream())
-        .distinct()
-        .count();
+    return (int)
+        byCharge.entrySet().stream()
+            .filter(entry -> entry.getKey().kind() != Accusation.Kind.ABSENCE)
+            .flatMap(entry -> entry.getValue().keySet().stream())
+            .distinct()
+            .count();
   }
 
   void onChainAdvanced() {
     submittedCharges.clear();
-    byCharge.values().forEach(byAccuser -> byAccuser.values().removeIf(signed -> signed.accusation().expiry() <= context.chain().getHeight()));
+    byCharge
+        .values()
+        .forEach(
+            byAccuser ->
+                byAccuser
+                    .values()
+                    .removeIf(
+                        signed -> signed.accusation().expiry() <= context.chain().getHeight()));
     byCharge.values().removeIf(Map::isEmpty);
   }
 }

@@ -1,16 +1,16 @@
 package org.tarnwell.replication.takeover;
 
 import java.util.Arrays;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.replication.context.Leadership;
-import org.tarnwell.replication.log.LedgerHead;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 
 /** Brings a ledger's certificates to the chain: anchors, handovers, and evidence for a takeover. */
 public final class CertificateSubmitter {
@@ -24,15 +24,24 @@ public final class CertificateSubmitter {
   private final Leadership leadership;
   private final NodeContext context;
   private int ticksSinceBlock;
-  
-  /** The height of the certificate in which this member first saw what is still due; 0 if nothing is. */
+
+  /**
+   * The height of the certificate in which this member first saw what is still due; 0 if nothing
+   * is.
+   */
   private long dueHeight;
 
   private int dueBlockCount;
 
-  public CertificateSubmitter(NodeContext context, LedgerHead log, Leadership leadership) { this.context = context; this.log = log; this.leadership = leadership; }
+  public CertificateSubmitter(NodeContext context, LedgerHead log, Leadership leadership) {
+    this.context = context;
+    this.log = log;
+    this.leadership = leadership;
+  }
 
-  /** proof is the highest lock or certificate of the current epoch, which may be ahead of the log. */
+  /**
+   * proof is the highest lock or certificate of the current epoch, which may be ahead of the log.
+   */
   public void onChainAdvanced(@Nullable QuorumProof proof) {
     ticksSinceBlock = 0;
     for (QuorumProof held : Arrays.asList(log.findCertificate(), proof)) {

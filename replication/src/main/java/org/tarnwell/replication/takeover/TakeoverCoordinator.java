@@ -1,32 +1,33 @@
 package org.tarnwell.replication.takeover;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
-import org.tarnwell.replication.consensus.EpochState;
-import java.util.HashSet;
-import org.tarnwell.replication.detection.HeartbeatTracker;
-import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import java.util.List;
-import java.util.Map;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.detection.QuorumMonitor;
-import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.chain.Report;
-import org.tarnwell.settlement.ReportChecks;
-import java.util.Set;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedReport;
-import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.protocol.chain.Takeover;
-import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.chain.Transaction;
-import java.util.TreeMap;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.consensus.EpochState;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.detection.QuorumMonitor;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.settlement.ReportChecks;
+
 /**
  * A participant's dealings with the chain about one epoch (docs/protocol.md): it accuses, freezes,
  * gathers the reports and submits them, and asks for a new epoch. The chain does the rest.
@@ -41,7 +42,9 @@ public final class TakeoverCoordinator {
     void onReportedProof(QuorumProof proof);
   }
 
-  /** A member that has been frozen for this long without a majority can vote only in a new epoch. */
+  /**
+   * A member that has been frozen for this long without a majority can vote only in a new epoch.
+   */
   private static final int FROZEN_ALONE_BLOCKS = 3;
 
   private final NodeContext context;
@@ -60,7 +63,13 @@ public final class TakeoverCoordinator {
   private long frozenMicros;
   private long requestedAtHeight = -1;
 
-  public TakeoverCoordinator(NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum, Listener listener) {
+  public TakeoverCoordinator(
+      NodeContext context,
+      LedgerHead log,
+      SigningRules rules,
+      HeartbeatTracker heartbeats,
+      QuorumMonitor quorum,
+      Listener listener) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -78,13 +87,17 @@ public final class TakeoverCoordinator {
   /** Accuses a participant, unless the chain has already acted on that. */
   public void accuseParticipant(int accused, Accusation.Kind kind) {
     LedgerRecord ledger = log.getEpochs().getRecord();
-    boolean isRedundant = switch (kind) {
-      case STALL -> rules.isFrozen();
-      case ABSENCE -> ledger.isRemovalPending(accused);
-      case SILENCE, CENSORSHIP -> ledger.vacancy() != null;
-    };
-    if (rules.isMember() && !isRedundant && heartbeats.countAnswers() >= thresholds.majority()
-        && (kind == Accusation.Kind.STALL || rules.getRecord().state() == EpochRecord.State.ACTIVE)) {
+    boolean isRedundant =
+        switch (kind) {
+          case STALL -> rules.isFrozen();
+          case ABSENCE -> ledger.isRemovalPending(accused);
+          case SILENCE, CENSORSHIP -> ledger.vacancy() != null;
+        };
+    if (rules.isMember()
+        && !isRedundant
+        && heartbeats.countAnswers() >= thresholds.majority()
+        && (kind == Accusation.Kind.STALL
+            || rules.getRecord().state() == EpochRecord.State.ACTIVE)) {
       accusations.accuseParticipant(accused, kind);
       freezeIfAccused();
     }
@@ -102,7 +115,9 @@ public final class TakeoverCoordinator {
 
   private void freezeIfAccused() {
     Set<Integer> accusers = new HashSet<>(reports.keySet());
-    accusations.listStallAccusations().forEach(signed -> accusers.add(signed.accusation().accuser()));
+    accusations
+        .listStallAccusations()
+        .forEach(signed -> accusers.add(signed.accusation().accuser()));
     if (accusers.size() >= thresholds.majority() && rules.getState().freeze() == null) {
       freezeEpoch(Verdict.BLAMELESS, null);
     }
@@ -115,10 +130,14 @@ public final class TakeoverCoordinator {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
       repeatStallAccusations();
       listener.onFrozen();
-      context.host().scheduleTask(context.getTickMicros() / 2, () -> {
-        rules.markReportDue();
-        listener.onRulesChanged();
-      });
+      context
+          .host()
+          .scheduleTask(
+              context.getTickMicros() / 2,
+              () -> {
+                rules.markReportDue();
+                listener.onRulesChanged();
+              });
     }
     listener.onRulesChanged();
   }
@@ -126,19 +145,22 @@ public final class TakeoverCoordinator {
   private void repeatStallAccusations() {
     List<SignedAccusation> held = accusations.listStallAccusations();
     if (!held.isEmpty()) {
-      context.broadcastMessage(rules.getRecord().listMembers(), new PeerMessage.Accuse(log.getLedgerId(), held));
+      context.broadcastMessage(
+          rules.getRecord().listMembers(), new PeerMessage.Accuse(log.getLedgerId(), held));
     }
   }
 
   /** Publishes this member's report, which is now durable. */
   public void onOwnReport(SignedReport signed) {
     context.host().logEvent("report", log.getLedgerId(), "verdict=" + signed.report().verdict());
-    context.broadcastMessage(rules.listParticipants(), new PeerMessage.Reports(log.getLedgerId(), List.of(signed)));
+    context.broadcastMessage(
+        rules.listParticipants(), new PeerMessage.Reports(log.getLedgerId(), List.of(signed)));
     addReport(signed);
   }
 
   public void onReports(List<SignedReport> received) {
-    for (SignedReport signed : received.subList(0, Math.min(received.size(), thresholds.memberCount()))) {
+    for (SignedReport signed :
+        received.subList(0, Math.min(received.size(), thresholds.memberCount()))) {
       Report report = signed.report();
       if (report.ledger() != log.getLedgerId()
           || report.epoch() != rules.getRecord().epoch()
@@ -169,7 +191,10 @@ public final class TakeoverCoordinator {
 
   /** Applies the chain's newest record of the epoch. */
   public void onChainAdvanced(EpochRecord record) {
-    rules.applyRecord(record, log.getEpochs().findFinalUpdate(record) != null || listReporters(record).contains(context.self()));
+    rules.applyRecord(
+        record,
+        log.getEpochs().findFinalUpdate(record) != null
+            || listReporters(record).contains(context.self()));
     accusations.onChainAdvanced();
     if (record.state() == EpochRecord.State.FROZEN && rules.getState().freeze() == null) {
       freezeEpoch(Verdict.BLAMELESS, null);
@@ -180,7 +205,9 @@ public final class TakeoverCoordinator {
 
   private List<Integer> listReporters(EpochRecord record) {
     Takeover takeover = log.getEpochs().getRecord().takeover();
-    return takeover == null || record.state() != EpochRecord.State.FROZEN ? List.of() : takeover.reporters();
+    return takeover == null || record.state() != EpochRecord.State.FROZEN
+        ? List.of()
+        : takeover.reporters();
   }
 
   private boolean isDecided() {
@@ -191,10 +218,15 @@ public final class TakeoverCoordinator {
   private void submitReports() {
     EpochRecord record = rules.getRecord();
     List<Integer> reporters = listReporters(record);
-    List<SignedReport> missing = reports.values().stream().filter(signed -> !reporters.contains(signed.report().member())).toList();
+    List<SignedReport> missing =
+        reports.values().stream()
+            .filter(signed -> !reporters.contains(signed.report().member()))
+            .toList();
     if (missing.size() > submittedReportCount
         && !isDecided()
-        && (record.state() == EpochRecord.State.FROZEN || (record.state() == EpochRecord.State.ACTIVE && missing.size() >= thresholds.majority()))) {
+        && (record.state() == EpochRecord.State.FROZEN
+            || (record.state() == EpochRecord.State.ACTIVE
+                && missing.size() >= thresholds.majority()))) {
       submittedReportCount = missing.size();
       context.host().submitTransaction(new Transaction.Freeze(missing));
     }
@@ -204,34 +236,49 @@ public final class TakeoverCoordinator {
     frozenMicros += rules.isFrozen() ? elapsedMicros : 0;
     if (isHeartbeat && !reports.isEmpty() && !isDecided()) {
       repeatStallAccusations();
-      context.broadcastMessage(rules.listParticipants(), new PeerMessage.Reports(log.getLedgerId(), List.copyOf(reports.values())));
+      context.broadcastMessage(
+          rules.listParticipants(),
+          new PeerMessage.Reports(log.getLedgerId(), List.copyOf(reports.values())));
     }
     EpochRequest.Kind kind = findDueRequest();
     if (kind != null && requestedAtHeight < context.chain().getHeight()) {
       requestedAtHeight = context.chain().getHeight();
-      EpochRequest request = new EpochRequest(log.getLedgerId(), rules.getRecord().epoch(), context.self(), kind);
-      context.host().submitTransaction(new Transaction.RequestEpoch(request, context.signRecord(request)));
+      EpochRequest request =
+          new EpochRequest(log.getLedgerId(), rules.getRecord().epoch(), context.self(), kind);
+      context
+          .host()
+          .submitTransaction(new Transaction.RequestEpoch(request, context.signRecord(request)));
     }
   }
 
   private EpochRequest.@Nullable Kind findDueRequest() {
     LedgerRecord ledger = log.getEpochs().getRecord();
     EpochRecord record = rules.getRecord();
-    if (rules.getState().isResigning() && record.state() == EpochRecord.State.ACTIVE && ledger.vacancy() == null && doesMajorityHoldHistory()) {
+    if (rules.getState().isResigning()
+        && record.state() == EpochRecord.State.ACTIVE
+        && ledger.vacancy() == null
+        && doesMajorityHoldHistory()) {
       return EpochRequest.Kind.RESIGN;
     }
-    boolean isFrozenAlone = frozenMicros >= FROZEN_ALONE_BLOCKS * context.getBlockMicros() && reports.size() < thresholds.majority();
+    boolean isFrozenAlone =
+        frozenMicros >= FROZEN_ALONE_BLOCKS * context.getBlockMicros()
+            && reports.size() < thresholds.majority();
     return (isFrozenAlone || (rules.getState().hasLostState() && log.findLedger() != null))
             && record.state() != EpochRecord.State.FROZEN
             && record.epoch() == Math.max(ledger.currentEpoch(), ledger.pendingEpoch())
-        ? EpochRequest.Kind.RENEW : null;
+        ? EpochRequest.Kind.RENEW
+        : null;
   }
 
   /** A resigning operator's copy of the history may be one of the last. */
   private boolean doesMajorityHoldHistory() {
-    return rules.getRecord().listMembers().stream().filter(member -> {
-      PeerMessage.Status status = heartbeats.findRecentStatus(member);
-      return status != null && status.hasHistory();
-    }).count() >= thresholds.majority();
+    return rules.getRecord().listMembers().stream()
+            .filter(
+                member -> {
+                  PeerMessage.Status status = heartbeats.findRecentStatus(member);
+                  return status != null && status.hasHistory();
+                })
+            .count()
+        >= thresholds.majority();
   }
 }
