@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,15 +24,17 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.SeatAcceptance;
-import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.Suspicion;
+import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.CoreLoop;
 
@@ -68,7 +69,7 @@ class PeerFloodIT {
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       List<Signer> signers = registerKeys(cluster, client);
       ChainFact.Route route = client.getChain().getRoute(0).join();
-      PeerMessage message = createForgedAcceptances(signers.getFirst(), route.ledger().nextEpoch());
+      PeerMessage message = createForgedAnnouncement(signers.getFirst(), route.epochs().getFirst());
       Verifier verifier = new Verifier(Ed25519.SCHEME, client.getNetwork().networkId());
       Future<Integer> flood =
           executor.submit(() -> runFlood(signers, verifier, route.operators().getFirst(), message));
@@ -129,11 +130,15 @@ class PeerFloodIT {
         .forEach(CompletableFuture::join);
   }
 
-  /** Each acceptance costs its recipient one failed signature check. */
-  private static PeerMessage createForgedAcceptances(Signer signer, int epoch) {
-    SeatAcceptance acceptance = new SeatAcceptance(0, epoch, 1, Hash.ZERO);
-    return new PeerMessage.Accept(
-        0, Collections.nCopies(7, new SignedAcceptance(acceptance, signer.signRecord(acceptance))));
+  /** Each announcement costs its recipient a failed signature check. */
+  private static PeerMessage createForgedAnnouncement(Signer signer, EpochRecord epoch) {
+    Signature signature = signer.signRecord(new Suspicion(0, epoch.epoch(), 1000));
+    List<Suspicion.Signed> suspicions =
+        epoch.listMembers().stream()
+            .limit(epoch.getThresholds().majority())
+            .map(member -> new Suspicion.Signed(member, 1000, signature))
+            .toList();
+    return new PeerMessage.Announce(0, new ViewCertificate(epoch.epoch(), 1000, suspicions), null);
   }
 
   /** Keeps each key's connection full until stopping, and returns how many keys ever connected. */

@@ -34,8 +34,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.SeatAcceptance;
-import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -44,6 +42,8 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.Suspicion;
+import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Sockets;
 import org.tarnwell.server.testing.LoopThread;
@@ -168,9 +168,10 @@ class PeerTransportTest {
 
   private static PeerMessage createLargeMessage(int bytes) {
     Signature signature = Signature.wrapArray(new byte[Signature.LENGTH]);
-    SignedAcceptance item = new SignedAcceptance(new SeatAcceptance(0, 1, 2, Hash.ZERO), signature);
-    int itemCount = bytes / Encoding.encodeValue(SignedAcceptance.class, item).length;
-    return new PeerMessage.Accept(0, Collections.nCopies(itemCount, item));
+    Suspicion.Signed item = new Suspicion.Signed(1, 2, signature);
+    int itemCount = bytes / Encoding.encodeValue(Suspicion.Signed.class, item).length;
+    return new PeerMessage.ViewChange(
+        0, new ViewCertificate(1, 2, Collections.nCopies(itemCount, item)), null);
   }
 
   @Test

@@ -1,0 +1,37 @@
+# Leader failover inside an epoch
+
+## Problem
+
+Only the operator could propose. When it died its customers waited 27 s, and up to 222 s when a large ledger was reassigned to a small
+machine, while five current replicas stood idle. Four outages of 7 blocks on 8 operators moved four ledgers.
+
+## The design we started from, and what changed
+
+The plan was a PBFT-style view change: signed `ViewChange` messages, a `NewView` that carries a vote threshold of them, evidence for two
+`NewView`s, probes of the leader, and forwarding of calls by every participant. `tools/check_failover.py` checks its fork and stranding
+rules, which were kept. The rest was simplified by reasoning, before any of it was built, so the alternatives have no measurements.
+
+| planned | built | why |
+| --- | --- | --- |
+| Signed heads, checked by every member | Unsigned suffixes, seen only by the leader | Safety never depended on them. They stop a dishonest leader from splitting the members only together with new evidence on the chain, because two `NewView`s with different valid bases split them just as well. Without either, the attack needs the lead at a moment when heads differ, and gains one blameless freeze. |
+| A view starts with a vote threshold of heads | After half a timeout, a majority suffices | Two of five could otherwise withhold their heads from the operator's views only. It would never lead, and be deposed for silence with no network fault. |
+| A request justifies a view | Only a majority of suspicions does; members answer a request with one | One kind of justification. It costs a planned transfer half a round trip. |
+| Suspicions name one view | A suspicion supports every view up to its target | Members that disagree on who is alive still move, and a minority cannot steer the operator's grant to an accomplice for good. |
+| Probe, then suspect; redial, then suspect | The leader sends beacons; a closed connection is suspected at once | A majority is needed anyway, so one member's false suspicion costs nothing. |
+| Timeouts follow round trips | One setting, doubled after each timeout | Silence between beacons does not depend on the round trip. |
+| Members suspect a slow leader | The leader yields when its own thread is saturated and a peer's is not | A member cannot tell a slow leader from slow members. A dishonest slow leader meets the escalation and stall timers. |
+| Participants forward calls | They redirect, and hold a call while there is no leader | Forwarding doubles the work per call just when a node is short of it, and followers learn of certificates up to a tick late. |
+| Finish signature checks before fencing | No wait | A vote or a report still waits for them, and a head vouches for nothing. |
+| A freeze ends with the winner's claim | The chain starts the next epoch when the window closes | With failover an epoch needs no live operator. That deleted claims, their endorsements, the predicted outcome and the predicted base, and a crashed winner delays no payment. |
+
+## Smaller decisions
+
+- **No new field names the proposer.** A stored update is tried against each participant's key, the last proposer first. Pushed updates
+  are tried only against their sender.
+- **A node without a seat appends only committed updates.** A returned operator and a newcomer then check no request signature, and
+  cannot be stranded. A member that falls behind also skips the checks of every waiting update that a certificate covers, so its work
+  per transfer falls while it catches up.
+- **The censorship timer never restarts.** Two dishonest leaders could otherwise pass the lead back and forth. A new leader gets 3 ticks.
+- **Staleness is measured from the last commit seen, 5 ticks ago.** A bound against the present would refuse the updates that were in
+  flight when an outage began, which some members already hold, and turn every recovery into a freeze.
+- **Time comes from the chain's blocks.** Bounding an update's time by each machine's clock would let two wrong clocks stop a ledger.
