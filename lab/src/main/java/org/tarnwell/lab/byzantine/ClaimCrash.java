@@ -1,16 +1,8 @@
-package org.tarnwell.lab.byzantine;
-
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.Configuration;
-import org.tarnwell.protocol.chain.Transaction;
-
-/** Ends the process of a lottery winner, in place of its claim or once the claim is in a block. */
+/** Ends the process of a lottery winner, in place of its succession or once that is in a block. */
 final class ClaimCrash implements Attack {
   private final AttackContext context;
   private final Runnable exit;
-  private final List<Configuration> submittedClaims = new ArrayList<>();
+  private final List<Succession> submittedSuccessions = new ArrayList<>();
 
   ClaimCrash(AttackContext context, Runnable exit) {
     this.context = context;
@@ -19,17 +11,14 @@ final class ClaimCrash implements Attack {
 
   @Override
   public @Nullable Transaction filterTransaction(Transaction transaction) {
-    if (transaction instanceof Transaction.Claim claim
-        && claim.configuration().configuration().operator() == context.getOperatorId()) {
-      Configuration configuration = claim.configuration().configuration();
+    if (transaction instanceof Transaction.Succeed(Succession succession, Signature _) && succession.accepts()) {
       if (context.isEnabled(Behavior.CRASH_BEFORE_CLAIM)) {
-        context.host.logEvent(
-            "crash_before_claim", configuration.ledger(), "epoch=" + configuration.epoch());
+        context.host.logEvent("crash_before_claim", succession.ledger(), "epoch=" + succession.epoch());
         exit.run();
         return null;
       }
       if (context.isEnabled(Behavior.CRASH_AFTER_CLAIM)) {
-        submittedClaims.add(configuration);
+        submittedSuccessions.add(succession);
       }
     }
     return transaction;
@@ -37,9 +26,10 @@ final class ClaimCrash implements Attack {
 
   @Override
   public void advanceAttack() {
-    for (Configuration claim : submittedClaims) {
-      if (context.appliesAsOperator(Behavior.CRASH_AFTER_CLAIM, claim.ledger())) {
-        context.host.logEvent("crash_after_claim", claim.ledger(), "epoch=" + claim.epoch());
+    for (Succession succession : submittedSuccessions) {
+      Vacancy vacancy = Objects.requireNonNull(context.getChain().findLedger(succession.ledger())).vacancy();
+      if (context.isEnabled(Behavior.CRASH_AFTER_CLAIM) && vacancy != null && vacancy.successor() == context.getOperatorId()) {
+        context.host.logEvent("crash_after_claim", succession.ledger(), "epoch=" + succession.epoch());
         exit.run();
         return;
       }

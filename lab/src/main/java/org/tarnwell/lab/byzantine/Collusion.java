@@ -26,7 +26,7 @@ public interface Collusion {
 
   /** Accomplices make the same choice, because lies that agree close the window soonest. */
   default FalseHead chooseFalseHead(EpochRecord epoch) {
-    return switch (Math.floorMod(epoch.drawSeed().hashCode(), 4)) {
+    return switch (Math.floorMod(epoch.operatorKey().hashCode() + epoch.epoch(), 4)) {
       case 0 -> FalseHead.START;
       case 1 -> FalseHead.INVENTED;
       default -> FalseHead.ECHOED;

@@ -22,7 +22,8 @@ final class FramingAttack implements Attack {
 
   private final AttackContext context;
   private final Deque<SignedAttestation> attestations = new ArrayDeque<>();
-  private final Set<UpdateId> invalidUpdates = new HashSet<>();
+  private final Map<FraudVerdict, SortedMap<Integer, NodeSignature>> verdicts = new LinkedHashMap<>();
+  private final Map<UpdateId, Signature> proposals = new HashMap<>();
   private final Set<SignedAttestation> evidence = new LinkedHashSet<>();
 
   FramingAttack(AttackContext context) {
@@ -40,9 +41,11 @@ final class FramingAttack implements Attack {
         attestations.removeFirst();
       }
     } else if (message instanceof PeerMessage.Invalid invalid) {
-      invalidUpdates.add(invalid.update().header().computeId());
+      UpdateId id = invalid.update().header().computeId();
+      proposals.put(id, invalid.update().signature());
+      verdicts.computeIfAbsent(new FraudVerdict(id, invalid.isProposerOnly()), _ -> new TreeMap<>()).put(peer, new NodeSignature(peer, invalid.verdictSignature()));
       attestations.stream()
-          .filter(signed -> invalidUpdates.contains(signed.attestation().update()))
+          .filter(signed -> proposals.containsKey(signed.attestation().update()))
           .forEach(evidence::add);
     }
     return message;
@@ -50,11 +53,7 @@ final class FramingAttack implements Attack {
 
   @Override
   public void advanceAttack() {
-    for (SignedAttestation signed : evidence) {
-      context.host.submitTransaction(
-          new Transaction.InvalidUpdate(
-              new FraudVerdict(signed.attestation().update()), List.of(), List.of(signed)));
-    }
+    verdicts.forEach((verdict, signatures) -> submitEvidence(verdict, List.copyOf(signatures.values())));
     // Once the epoch has ended, the chain has had its verdict for at least one submission.
     evidence.removeIf(
         signed -> {
@@ -62,5 +61,17 @@ final class FramingAttack implements Attack {
           EpochRecord epoch = context.getChain().findEpoch(update.ledger(), update.epoch());
           return epoch == null || epoch.end() != null;
         });
+  }
+
+  private void submitEvidence(FraudVerdict verdict, List<NodeSignature> signatures) {
+    UpdateId id = verdict.invalidUpdate();
+    EpochRecord epoch = context.getChain().findEpoch(id.ledger(), id.epoch());
+    if (epoch == null) {
+      return;
+    }
+    SignedAttestation proposal = SignedAttestation.createProposal(id, epoch.operator(), Objects.requireNonNull(proposals.get(id)));
+    evidence.stream()
+        .filter(signed -> signed.attestation().update().equals(id))
+        .forEach(signed -> context.host.submitTransaction(new Transaction.InvalidUpdate(verdict, signatures, List.of(proposal, signed))));
   }
 }

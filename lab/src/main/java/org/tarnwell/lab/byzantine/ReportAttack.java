@@ -37,18 +37,11 @@ final class ReportAttack implements Attack {
       if (epoch.state() == EpochRecord.State.ACTIVE
           && context.findCorruptSeat(Behavior.FALSE_ACCUSATION, epoch.ledger(), epoch.epoch())
               != null) {
-        Accusation accusation =
-            new Accusation(
-                epoch.ledger(),
-                epoch.epoch(),
-                context.getOperatorId(),
-                Accusation.Kind.SILENCE,
-                context.getChain().getHeight() + 2);
-        context.sendToMembers(
-            epoch,
-            new PeerMessage.Accuse(
-                epoch.ledger(),
-                List.of(new Accusation.Signed(accusation, context.signRecord(accusation)))));
+        accuseParticipant(epoch, epoch.operator(), Accusation.Kind.SILENCE);
+        accuseParticipant(epoch, epoch.operator(), Accusation.Kind.STALL);
+        epoch.listMembers().stream()
+            .filter(member -> member != context.getOperatorId() && !context.collusion.isAccomplice(epoch, member))
+            .forEach(member -> accuseParticipant(epoch, member, Accusation.Kind.ABSENCE));
       }
       SortedMap<Integer, SignedReport> reports =
           collectedReports.get(new EpochKey(epoch.ledger(), epoch.epoch()));
@@ -76,7 +69,7 @@ final class ReportAttack implements Attack {
               reports.reports().stream().anyMatch(this::isSuppressed);
           case PeerMessage.Accuse accuse ->
               accuse.accusations().stream()
-                  .map(Accusation.Signed::accusation)
+                  .map(SignedAccusation::accusation)
                   .anyMatch(
                       accusation ->
                           context.findCorruptSeat(
@@ -92,7 +85,7 @@ final class ReportAttack implements Attack {
     boolean suppressed =
         switch (transaction) {
           case Transaction.Freeze freeze -> freeze.reports().stream().anyMatch(this::isSuppressed);
-          case Transaction.Claim claim -> claim.reports().stream().anyMatch(this::isSuppressed);
+          case Transaction.Reveal reveal -> context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, reveal.ledger(), reveal.epoch()) != null;
           case Transaction.AddCertificate added ->
               context.findCorruptSeat(
                       Behavior.FALSE_REPORT,
@@ -102,6 +95,11 @@ final class ReportAttack implements Attack {
           default -> false;
         };
     return suppressed ? null : transaction;
+  }
+
+  private void accuseParticipant(EpochRecord epoch, int accused, Accusation.Kind kind) {
+    Accusation accusation = new Accusation(epoch.ledger(), epoch.epoch(), context.getOperatorId(), accused, kind, context.getChain().getHeight() + 2);
+    context.sendToMembers(epoch, new PeerMessage.Accuse(epoch.ledger(), List.of(new SignedAccusation(accusation, context.signRecord(accusation)))));
   }
 
   /** A liar relays no honest report; a withholder hides only its own. */
@@ -140,7 +138,7 @@ final class ReportAttack implements Attack {
         switch (head) {
           case ECHOED -> firstSeen.hashes();
           case START -> List.of();
-          case INVENTED -> List.of(epoch.drawSeed());
+          case INVENTED -> List.of(Hashing.hashBytes(epoch.operatorKey().getArray()));
         };
     boolean accusing = context.isEnabled(Behavior.FALSE_ACCUSATION);
     Report report =

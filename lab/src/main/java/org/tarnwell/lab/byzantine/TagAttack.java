@@ -116,31 +116,7 @@ final class TagAttack implements Attack {
         && isFirstHonestMember(message.ledger(), peer)) {
       return null;
     }
-    if (!context.isEnabled(Behavior.CORRUPT_TAGS)) {
-      return message;
-    }
-    return switch (message) {
-      case PeerMessage.KeyGrant grant ->
-          new PeerMessage.KeyGrant(grant.ledger(), context.createRandomHash());
-      case PeerMessage.Attest attest ->
-          new PeerMessage.Attest(
-              attest.ledger(),
-              attest.attestation(),
-              attest.tags().stream()
-                  .map(tags -> new ChannelTags(tags.destination(), corruptTags(tags.tags())))
-                  .toList());
-      case PeerMessage.Deliver deliver ->
-          new PeerMessage.Deliver(
-              deliver.ledger(),
-              deliver.delivery(),
-              deliver.tags().stream()
-                  .skip(context.random.nextInt(2))
-                  .map(this::corruptTags)
-                  .toList());
-      case PeerMessage.ProposalTags tags ->
-          new PeerMessage.ProposalTags(tags.ledger(), corruptTags(tags.tags()));
-      default -> message;
-    };
+    return message;
   }
 
   private boolean isFirstHonestMember(int ledger, int peer) {
@@ -151,13 +127,4 @@ final class TagAttack implements Attack {
         .anyMatch(seat -> seat.operator() == peer);
   }
 
-  /** Changes one byte, and sometimes the length. */
-  private Bytes corruptTags(Bytes tags) {
-    int length = context.random.nextInt(4) == 0 ? context.random.nextInt(200) : tags.getLength();
-    byte[] corrupted = Arrays.copyOf(tags.getArray(), length);
-    if (length > 0) {
-      corrupted[context.random.nextInt(length)]++;
-    }
-    return Bytes.wrapArray(corrupted);
-  }
 }

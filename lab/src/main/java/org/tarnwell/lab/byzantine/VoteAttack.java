@@ -15,7 +15,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * A member that signs everything or nothing. A double voter co-signs each proposal for the operator
+ * A member that signs everything or nothing. A double voter co-signs each proposal for its leader
  * and returns each member's own vote to it, so that every fork appears to have its support.
  */
 final class VoteAttack implements Attack {
@@ -57,9 +57,9 @@ final class VoteAttack implements Attack {
     }
     PeerMessage vote = createAttest(Attestation.Kind.VOTE, id);
     if (message instanceof PeerMessage.Propose) {
-      context.sendMessage(epoch.operator(), vote);
-      context.sendMessage(epoch.operator(), createAttest(Attestation.Kind.PREVOTE, id));
-      context.sendMessage(epoch.operator(), createAttest(Attestation.Kind.COSIGN, id));
+      context.sendMessage(peer,  vote);
+      context.sendMessage(peer,  createAttest(Attestation.Kind.PREVOTE, id));
+      context.sendMessage(peer,  createAttest(Attestation.Kind.COSIGN, id));
       // The operator sends both forks at once. With only one, every member may see the vote.
       context.host.scheduleTask(
           FORK_WAIT_MICROS,

@@ -25,15 +25,14 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Records which hard cases a run has reached, from what happened and not from what was drawn. */
 final class CoverageRecorder implements SimulationObserver {
   private final World world;
+ private final FaultModel model;
   private final Set<HardCase> reachedCases = EnumSet.noneOf(HardCase.class);
   private final List<TakeoverOutcome> outcomes = new ArrayList<>();
   private final Map<Integer, LedgerRecord> previousLedgers = new HashMap<>();
-  private final Map<Integer, Long> majorityHeights = new HashMap<>();
-  private final Map<Integer, TakeoverOutcome> unclaimedOutcomes = new HashMap<>();
+  
   private final Map<Integer, Set<Integer>> crashedCandidates = new HashMap<>();
 
-  CoverageRecorder(World world) {
-    this.world = world;
+  CoverageRecorder(World world, FaultModel model) { this.world = world; this.model = model;
   }
 
   Set<HardCase> getReachedCases() {
@@ -46,11 +45,15 @@ final class CoverageRecorder implements SimulationObserver {
 
   @Override
   public void onSend(int sender, int recipient, PeerMessage message) {
-    if (message instanceof PeerMessage.Status status && status.amnesia()) {
+    if (message instanceof PeerMessage.Status status && status.hasLostState()) {
       EpochRecord epoch = world.getChain().getReader().findEpoch(status.ledger(), status.epoch());
       recordIf(
           epoch != null && epoch.state() == EpochRecord.State.FROZEN,
-          HardCase.AMNESIA_DURING_TAKEOVER);
+          HardCase.LOST_STATE_DURING_FREEZE);
+    } else if (message instanceof PeerMessage.NewView view && world.getChain().findLedger(view.ledger()) != null) {
+      reachedCases.add(HardCase.VIEW_CHANGE);
+      EpochRecord epoch = world.getChain().getCurrentEpoch(view.ledger());
+      recordIf(epoch.operator() != sender && model.isCorruptSeat(sender, epoch), HardCase.BYZANTINE_MEMBER_LED);
     } else if (message instanceof PeerMessage.FetchHistory fetch) {
       recordIf(fetch.throughHeight() > 1, HardCase.SNAPSHOT_AND_BACKFILL);
     } else if (message instanceof PeerMessage.Deliver deliver) {
@@ -63,7 +66,7 @@ final class CoverageRecorder implements SimulationObserver {
 
   @Override
   public void onLog(int node, String event, int ledger, String detail) {
-    recordIf(event.equals("invalid_delivery"), HardCase.INVALID_DELIVERY);
+    recordIf(event.equals("rollback"), HardCase.LOG_TRUNCATED);
     recordIf(event.equals("invalid_signature_saved"), HardCase.INVALID_SIGNATURE_SAVED);
     recordIf(event.equals("request_expired"), HardCase.EXPIRED_REQUEST);
     recordIf(event.equals("most_disks_lost"), HardCase.MOST_DISKS_LOST);
@@ -75,9 +78,8 @@ final class CoverageRecorder implements SimulationObserver {
         HardCase.NETWORK_RESTART);
     if (event.equals("crash_before_claim")) {
       crashedCandidates.computeIfAbsent(ledger, _ -> new HashSet<>()).add(node);
-      TakeoverOutcome outcome = unclaimedOutcomes.get(ledger);
-      recordIf(
-          outcome != null && crashedCandidates.get(ledger).containsAll(outcome.ranking()),
+      Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
+ recordIf(vacancy != null && crashedCandidates.get(ledger).containsAll(vacancy.ranking()),
           HardCase.EVERY_CANDIDATE_CRASHED);
     }
   }
@@ -87,73 +89,49 @@ final class CoverageRecorder implements SimulationObserver {
     recordIf(
         block.transactions().size() == world.getTopology().blockCapacity(), HardCase.FULL_BLOCK);
     for (Transaction transaction : block.transactions()) {
-      List<SignedReport> reports =
-          switch (transaction) {
-            case Transaction.Freeze freeze -> freeze.reports();
-            case Transaction.Claim claim -> claim.reports();
-            default -> List.of();
-          };
-      recordIf(
-          reports.stream().anyMatch(report -> report.report().recovered()),
-          HardCase.RECOVERED_REPORT);
+      recordIf(transaction instanceof Transaction.Freeze freeze && freeze.reports().stream().anyMatch(report -> report.report().recovered()), HardCase.RECOVERED_REPORT);
+      recordIf(transaction instanceof Transaction.ProvePresence presence && previousLedgers.values().stream().anyMatch(ledger -> ledger.isRemovalPending(presence.presence().operator())), HardCase.REMOVAL_CANCELLED);
       if (transaction instanceof Transaction.Equivocation evidence) {
         recordIf(
             evidence.first().attestation().kind() != Attestation.Kind.PROPOSE,
             HardCase.MEMBER_CONVICTED);
       }
     }
-    block.outcomes().forEach(this::recordOutcome);
+    recordIf(block.operators().stream().anyMatch(OperatorRecord::absent), HardCase.MEMBER_REMOVED);
+block.outcomes().forEach(this::recordOutcome);
     block.ledgers().forEach(this::recordLedger);
   }
 
   private void recordOutcome(TakeoverOutcome outcome) {
     int ledger = outcome.base().ledger();
     outcomes.add(outcome);
-    unclaimedOutcomes.put(ledger, outcome);
     LedgerRecord previous = Objects.requireNonNull(previousLedgers.get(ledger));
-
-    long height = world.getChain().getHeight();
-    long windowBlocks = height - majorityHeights.getOrDefault(ledger, height);
-    majorityHeights.remove(ledger);
-    if (outcome.closedAt() == height) {
-      reachedCases.add(HardCase.WINDOW_CLOSED_AT_ONCE);
-    } else {
-      recordIf(windowBlocks == 1, HardCase.WINDOW_CLOSED_ON_AGREEMENT);
-      recordIf(windowBlocks == 3, HardCase.WINDOW_OF_3_BLOCKS);
-      recordIf(windowBlocks >= 12, HardCase.WINDOW_OF_12_BLOCKS);
-    }
-    reachedCases.add(HardCase.valueOf("VERDICT_" + outcome.verdict()));
+    long windowBlocks = previous.takeover() == null ? 0 : outcome.closedAt() - previous.takeover().frozenAt();
+    recordIf(windowBlocks == 0, HardCase.WINDOW_CLOSED_AT_ONCE);
+    recordIf(windowBlocks == 3, HardCase.WINDOW_OF_3_BLOCKS);
+    recordIf(windowBlocks >= 12, HardCase.DISPUTED_WINDOW);
+    reachedCases.add(outcome.verdict() == Verdict.BLAMELESS ? HardCase.VERDICT_BLAMELESS : HardCase.VERDICT_FRAUD);
     if (previous.pendingEpoch() != 0) {
-      boolean cancelled =
-          world.getChain().getEpoch(ledger, previous.pendingEpoch()).state()
-              == EpochRecord.State.CANCELLED;
-      reachedCases.add(cancelled ? HardCase.FREEZE_WON_RACE : HardCase.HANDOVER_WON_RACE);
+      boolean isHandover = world.getChain().getLedger(ledger).currentEpoch() <= previous.pendingEpoch();
+      reachedCases.add(isHandover ? HardCase.HANDOVER_WON_RACE : HardCase.FREEZE_WON_RACE);
     }
   }
+
 
   private void recordLedger(LedgerRecord ledger) {
-    Takeover takeover = ledger.takeover();
-    if (takeover != null
-        && takeover.outcome() == null
-        && takeover.reporters().size()
-            >= world.getChain().getCurrentEpoch(ledger.id()).getThresholds().majority()) {
-      majorityHeights.putIfAbsent(ledger.id(), world.getChain().getHeight());
+    Vacancy vacancy = ledger.vacancy();
+    if (vacancy == null) {
+      crashedCandidates.remove(ledger.id());
+    } else {
+      reachedCases.add(HardCase.valueOf("VACANCY_FOR_" + vacancy.cause()));
+      recordIf(vacancy.ranking().indexOf(vacancy.successor()) > 0, HardCase.SUCCESSOR_OF_LATER_RANK);
     }
     LedgerRecord previous = previousLedgers.put(ledger.id(), ledger);
-    if (previous == null || previous.currentEpoch() == ledger.currentEpoch()) {
-      return;
-    }
-    crashedCandidates.remove(ledger.id());
-    TakeoverOutcome outcome = unclaimedOutcomes.remove(ledger.id());
-    if (outcome == null) {
-      reachedCases.add(HardCase.ROTATION_COMPLETED);
-    } else {
-      int operator = world.getChain().getCurrentEpoch(ledger.id()).operator();
-      recordIf(
-          previous.pendingEpoch() == 0 && outcome.ranking().indexOf(operator) > 0,
-          HardCase.CLAIM_BY_LATER_RANK);
-    }
+    recordIf(
+        previous != null && previous.currentEpoch() != ledger.currentEpoch() && previous.takeover() == null && ledger.currentEpoch() <= previous.pendingEpoch(),
+        HardCase.ROTATION_COMPLETED);
   }
+
 
   private void recordIf(boolean reached, HardCase hardCase) {
     if (reached) {

@@ -1,27 +1,33 @@
-package org.tarnwell.lab.simulator;
-
 /** A rare situation that random faults must reach often. */
 public enum HardCase {
   WINDOW_CLOSED_AT_ONCE,
-  WINDOW_CLOSED_ON_AGREEMENT,
   WINDOW_OF_3_BLOCKS,
-  WINDOW_OF_12_BLOCKS,
+  DISPUTED_WINDOW,
   VERDICT_BLAMELESS,
-  VERDICT_UNRESPONSIVE,
   VERDICT_FRAUD,
+  VACANCY_FOR_RESIGNATION,
+  VACANCY_FOR_SILENCE,
+  VACANCY_FOR_CENSORSHIP,
+  VACANCY_FOR_FRAUD,
+  VIEW_CHANGE,
+  /** A node dropped updates that a later view or a base had replaced. */
+  LOG_TRUNCATED,
+  /** A coalition node led a view of an epoch that it did not operate. */
+  BYZANTINE_MEMBER_LED,
   MEMBER_CONVICTED,
-  /** A member without a valid tag found an invalid signature in a delivery. */
-  INVALID_DELIVERY,
   /** A saved delivery has an invalid signature, which members accepted by its tag. */
   INVALID_SIGNATURE_SAVED,
+  /** A member's presence on the chain cancelled its removal. */
+  REMOVAL_CANCELLED,
+  MEMBER_REMOVED,
   ROTATION_COMPLETED,
   /** A freeze found a registered successor, and the base was its handover. */
   HANDOVER_WON_RACE,
   /** A freeze found a registered successor, which the base cancelled. */
   FREEZE_WON_RACE,
-  AMNESIA_DURING_TAKEOVER,
+  LOST_STATE_DURING_FREEZE,
   RECOVERED_REPORT,
-  CLAIM_BY_LATER_RANK,
+  SUCCESSOR_OF_LATER_RANK,
   EVERY_CANDIDATE_CRASHED,
   /** A node fetched a snapshot past genesis, and so had to backfill history. */
   SNAPSHOT_AND_BACKFILL,

@@ -31,16 +31,14 @@ final class RandomAttacks {
           Behavior.STEAL_RESERVES,
           Behavior.CENSOR,
           Behavior.WITHHOLD_OUTBOUND,
-          Behavior.SERVE_STALE,
-          Behavior.CORRUPT_TAGS);
+          Behavior.SERVE_STALE);
   private static final List<Behavior> MEMBER_BEHAVIORS =
       List.of(
           Behavior.DOUBLE_VOTE,
           Behavior.FALSE_ACCUSATION,
           Behavior.FALSE_REPORT,
           Behavior.WITHHOLD_REVEAL,
-          Behavior.WITHHOLD_VOTES,
-          Behavior.CORRUPT_TAGS);
+          Behavior.WITHHOLD_VOTES);
 
   private static final List<Behavior> REPORT_BEHAVIORS =
       List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL);
@@ -64,7 +62,7 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(21)) { case 18, 19, 20 -> changeLeaders(ledger);
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> injectEquivocation(epoch);
       case 4, 5 -> injectMisbehavior(epoch);
@@ -146,6 +144,47 @@ final class RandomAttacks {
     }
   }
 
+  /** Cuts one leader after another off from some members, in the middle of its updates. */
+  void changeLeaders(int ledger) {
+    double delayBlocks = 0;
+    for (int count = random.nextInt(1, 6); count > 0; count--) {
+      world.getLoop().scheduleAfterBlocks(delayBlocks, () -> interruptLeader(ledger));
+      delayBlocks += random.nextDouble(3.0 * world.getTopology().failoverTimeoutMicros() / EventLoop.BLOCK_MICROS);
+    }
+  }
+
+  private void interruptLeader(int ledger) {
+    int leader = simulation.findLeader(ledger);
+    List<Integer> members = shuffleMembers(world.getChain().getCurrentEpoch(ledger));
+    List<Integer> informed = members.subList(0, random.nextInt(members.size()));
+    double blocks = random.nextDouble(0.2, 2);
+    simulation.getTraffic().scheduleBurst(ledger);
+    faults.blockLinks(List.of(leader), members.subList(informed.size(), members.size()), blocks);
+    if (!informed.isEmpty() && random.nextBoolean()) {
+      // The next view starts without this member, which has signed what no other has seen.
+      faults.blockLinks(informed.subList(0, 1), members, random.nextDouble(blocks));
+    }
+    if (random.nextBoolean()) {
+      world.getLoop().scheduleAfterBlocks(random.nextDouble(0.05), () -> faults.killNode(leader, blocks));
+    }
+  }
+
+  /** Stops as few members as it takes to stop commits, so that a majority can still freeze. */
+  private void stallLedger(EpochRecord epoch, double blocks) {
+    Thresholds thresholds = epoch.getThresholds();
+    shuffleMembers(epoch).subList(0, thresholds.memberCount() - thresholds.voteThreshold() + 1).forEach(member -> faults.crashNode(member, blocks));
+  }
+
+  /** Stops the operator for longer than its ledger waits, if the topology's silence is short. */
+  private void vacateLedger(EpochRecord epoch) {
+    int silenceBlocks = world.getTopology().silenceBlocks();
+    if (silenceBlocks == Topology.DEFAULT_SILENCE_BLOCKS) {
+      faults.resignLedger(epoch.ledger());
+    } else {
+      faults.crashNode(epoch.operator(), silenceBlocks + random.nextDouble(2, 8));
+    }
+  }
+
   /** The number of absent members selects the row of the report window. */
   private void removeOperatorAndMembers(EpochRecord epoch) {
     if (random.nextBoolean() || !canLoseOperator() || !faults.terminateNode(epoch.operator())) {
@@ -211,7 +250,7 @@ final class RandomAttacks {
               random.nextDouble(2),
               () -> {
                 faults.crashNode(epoch.operator(), random.nextDouble(3, 10));
-                faults.crashNode(honestMembers.getFirst(), random.nextDouble(0.5));
+ faults.crashNode(honestMembers.getFirst(), random.nextDouble(0.5));
               });
     }
   }
@@ -247,7 +286,7 @@ final class RandomAttacks {
 
   private void injectMisbehavior(EpochRecord epoch) {
     switch (random.nextInt(4)) {
-      case 0 -> faults.crashNode(epoch.operator(), random.nextDouble(3, 10));
+      case 0 -> vacateLedger(epoch);
       case 1 -> {}
       default ->
           corruptNode(epoch.operator(), List.of(world.drawElement(OPERATOR_BEHAVIORS)), epoch);
@@ -313,7 +352,7 @@ final class RandomAttacks {
       simulation
           .getTriggers()
           .runAfterBlock(
-              isRegistered, () -> faults.crashNode(epoch.operator(), random.nextDouble(3, 8)));
+              isRegistered, () -> stallLedger(epoch, random.nextDouble(3, 8)));
       return;
     }
     simulation
@@ -327,7 +366,7 @@ final class RandomAttacks {
   }
 
   private void startRotation(EpochRecord epoch) {
-    requiredEndMicros = world.getLoop().getTimeMicros() + EventLoop.convertBlocksToMicros(8);
+    requiredEndMicros = world.getLoop().getTimeMicros() + EventLoop.convertBlocksToMicros(10);
     if (random.nextBoolean()) {
       faults.resignLedger(epoch.ledger());
     } else {
@@ -362,29 +401,31 @@ final class RandomAttacks {
 
   /** Reports that disagree and lack a secret leave only the longest window. */
   private void prolongWindow(EpochRecord epoch) {
-    faults.crashNode(epoch.operator(), random.nextDouble(4, 12));
-    corruptMinority(epoch, List.of(Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL));
+    if (random.nextBoolean()) {
+      stallLedger(epoch, random.nextDouble(2, 8));
+    }
+    corruptMinority(epoch, List.of(Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL, Behavior.WITHHOLD_VOTES));
     faults.setFalseHead(random.nextBoolean() ? FalseHead.START : FalseHead.INVENTED);
   }
 
   private void crashCandidates(EpochRecord epoch) {
-    faults.crashNode(epoch.operator(), random.nextDouble(4, 12));
-    boolean everyCandidate = random.nextInt(3) != 0;
+    vacateLedger(epoch);
+ boolean everyCandidate = random.nextInt(3) != 0;
     if (everyCandidate) {
       requiredEndMicros =
           world.getLoop().getTimeMicros()
-              + EventLoop.convertBlocksToMicros(5 + epoch.members().size());
+              + EventLoop.convertBlocksToMicros(12 + epoch.members().size());
     }
     for (Seat seat : epoch.members()) {
       if (everyCandidate || random.nextBoolean()) {
-        faults.crashOnWin(seat.operator(), !everyCandidate && random.nextBoolean(), 12);
+        faults.crashOnWin(seat.operator(), !everyCandidate && random.nextBoolean(), 20);
       }
     }
   }
 
   private void loseDiskInTakeover(EpochRecord epoch) {
-    faults.crashNode(epoch.operator(), random.nextDouble(4, 12));
-    for (int member :
+    stallLedger(epoch, random.nextDouble(2, 6));
+ for (int member :
         shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.getThresholds().majority()))) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(4), () -> loseDisk(member));
     }

@@ -53,7 +53,7 @@ final class RandomFaults {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + RECOVERY_BLOCKS;
     }
-    if (isFirstRound && Boolean.getBoolean("simulator.coalition") && random.nextBoolean()) {
+    if (isFirstRound  && random.nextBoolean()) {
       return scheduleCoalition();
     }
     int attackCount = random.nextInt(5) == 0 ? random.nextInt(3) : 1;
@@ -71,6 +71,9 @@ final class RandomFaults {
   private double scheduleCoalition() {
     double spanBlocks = random.nextDouble(6, 24);
     scheduleOnLedger(2, ledger -> attacks.startCoalition(ledger, spanBlocks / 2));
+    if (random.nextInt(3) == 0) {
+      scheduleOnLedger(spanBlocks / 2, attacks::changeLeaders);
+    }
     simulation.getTraffic().scheduleOperations((int) (3 * spanBlocks), spanBlocks);
     for (int count = random.nextBoolean() ? 0 : random.nextInt(1, 5); count > 0; count--) {
       scheduleOnLedger(spanBlocks, this::startFault);
@@ -98,11 +101,12 @@ final class RandomFaults {
   private void startFault(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     int node =
-        random.nextInt(3) == 0 ? epoch.operator() : world.drawElement(epoch.members()).operator();
+        random.nextInt(3) == 0 ? simulation.findLeader(ledger) : world.drawElement(epoch.members()).operator();
     List<Integer> everyone = faults.listEndpointsExcept(List.of());
     double blocks = random.nextBoolean() ? random.nextDouble(1) : random.nextDouble(1, 7);
-    switch (random.nextInt(17)) {
-      case 0, 1 -> faults.crashNode(node, blocks);
+    switch (random.nextInt(19)) { case 0 -> faults.crashNode(node, blocks);
+ case 1, 17 -> faults.killNode(node, blocks);
+ case 18 -> faults.stopNode(node, blocks);
       case 2 -> faults.pauseNode(node, blocks);
       case 3 -> faults.isolateNodes(List.of(node), blocks);
       case 4 -> {
@@ -152,8 +156,7 @@ final class RandomFaults {
                 PeerMessage.Certified.class,
                 PeerMessage.Deliver.class,
                 PeerMessage.Reports.class,
-                PeerMessage.Accept.class,
-                PeerMessage.Endorse.class,
+                PeerMessage.Suspect.class, PeerMessage.ViewChange.class, PeerMessage.NewView.class,
                 PeerMessage.FetchSnapshot.class,
                 PeerMessage.FetchHistory.class,
                 PeerMessage.Accuse.class));

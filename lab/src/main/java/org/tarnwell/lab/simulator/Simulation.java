@@ -65,7 +65,7 @@ public final class Simulation {
     model = new FaultModel(world);
     faults = new FaultInjector(world, model);
     triggers = new Triggers(world.getLoop());
-    coverage = new CoverageRecorder(world);
+    coverage = new CoverageRecorder(world, model);
     accounts = new SimulatedAccounts(world);
     world.getObservers().add(model);
     invariants = new Invariants(world, model, faults::isNetworkHealthy);
@@ -171,6 +171,22 @@ public final class Simulation {
     finishSimulation();
   }
 
+  /** Returns a running participant that leads ledger by its own account, or else the operator. */
+  public int findLeader(int ledger) {
+    return world.getChain().listParticipants(ledger).stream()
+        .filter(node -> {
+              NodeStatus.ReplicaStatus replica = findReplica(node, ledger);
+              return replica != null && replica.leader() == node;
+            })
+        .findFirst()
+        .orElse(world.getChain().getCurrentEpoch(ledger).operator());
+  }
+
+  public NodeStatus.@Nullable ReplicaStatus findReplica(int node, int ledger) {
+    NodeStatus status = world.getNode(node).findStatus();
+    return status == null ? null : status.replicas().stream().filter(replica -> replica.ledger() == ledger).findFirst().orElse(null);
+  }
+
   public void runBlocks(double blocks) {
     world.getLoop().runFor(EventLoop.convertBlocksToMicros(blocks));
   }
@@ -195,6 +211,18 @@ public final class Simulation {
       wallets.readHistory(wallet, world.getRandom().nextInt(4, 20), (_, _) -> {});
     }
     runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+    checkHistories();
+  }
+
+  /** Every honest participant, and so every newcomer, must hold its ledger's first payments. */
+  private void checkHistories() {
+    for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
+      for (int node : world.getChain().getCurrentEpoch(ledger).listParticipants()) {
+        if (!model.isCaptured(ledger) && !model.isByzantine(node) && world.getNode(node).isRunning()) {
+          wallets.checkOldestEntry(node, wallets.getAddress(ledger, 0));
+        }
+      }
+    }
   }
 
   private void runWhilePending(double timeoutBlocks, Supplier<@Nullable String> findPending) {

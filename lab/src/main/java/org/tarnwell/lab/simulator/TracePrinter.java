@@ -74,6 +74,9 @@ final class TracePrinter implements SimulationObserver {
       if (ledger.takeover() != null) {
         printLine("  ledger=" + ledger.id() + " reporters=" + ledger.takeover().reporters());
       }
+      if (ledger.vacancy() != null || !ledger.removals().isEmpty()) {
+        printLine("  ledger=" + ledger.id() + " " + ledger.vacancy() + " " + ledger.removals());
+      }
     }
     block.outcomes().forEach(outcome -> printLine("  " + outcome));
     block.stakeEvents().forEach(event -> printLine("  " + event));

@@ -55,6 +55,8 @@ public final class Branch {
   private final Set<ReadNonce> nonces = new LinkedHashSet<>();
   private final Map<Integer, Entry.Delivery> deliveriesBySource = new TreeMap<>();
   private IntPredicate audience = _ -> true;
+ private long clockOffsetMillis;
+ private long replacedThroughHeight = Long.MAX_VALUE;
   private Runnable certificateListener = () -> {};
   private QuorumProof.@Nullable Certificate certificate;
   private QuorumProof.@Nullable Certificate publishedCertificate;
@@ -101,6 +103,19 @@ public final class Branch {
     audience = newAudience;
   }
 
+  void setClockOffsetMillis(long offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+  }
+
+  /** Ends the branch, because another participant leads. Later updates are the production code's. */
+  void markDeposed() {
+    replacedThroughHeight = Math.min(replacedThroughHeight, Math.max(getHeadHeight(), startHeight + Limits.MAX_UNCERTIFIED_UPDATES));
+  }
+
+  boolean isDeposed() {
+    return replacedThroughHeight != Long.MAX_VALUE;
+  }
+
   /** Sets what runs, as an event of its own, after each higher certificate. */
   public void setCertificateListener(Runnable listener) {
     certificateListener = listener;
@@ -116,8 +131,7 @@ public final class Branch {
   boolean replacesHeader(Header header) {
     Execution own = executions.get(header.height());
     return header.epoch() == epoch.epoch()
-        && header.height() > startHeight
-        && (own == null || !own.header().equals(header));
+        && header.height() > startHeight && header.height() <= replacedThroughHeight && (own == null || !own.header().equals(header));
   }
 
   /** Returns a second branch from the same head. */
@@ -163,10 +177,7 @@ public final class Branch {
   public Execution proposeUpdate(
       List<Entry> entries, List<ReadNonce> readNonces, long chainHeight, int handoverEpoch) {
     UpdateBuilder builder =
-        state.beginUpdate(
-            epoch.epoch(),
-            Math.max(chainHeight, state.getChainHeight()),
-            coalition.getWorld().getChain());
+        beginUpdate(state, epoch.epoch(), Math.max(chainHeight, state.getChainHeight()));
     entries.forEach(builder::addEntry);
     Execution execution = builder.finishUpdate(readNonces, handoverEpoch);
     executions.put(execution.id().height(), execution);
@@ -177,9 +188,9 @@ public final class Branch {
 
   /** Returns a valid, empty child of the head in childEpoch, and leaves the head unchanged. */
   public Update createChild(int childEpoch) {
-    SimulatedChain chain = coalition.getWorld().getChain();
+    
     return signUpdate(
-        copyState().beginUpdate(childEpoch, chain.getHeight(), chain).finishUpdate(List.of(), 0));
+        beginUpdate(copyState(), childEpoch, coalition.getWorld().getChain().getHeight()).finishUpdate(List.of(), 0));
   }
 
   public void requestLock() {
@@ -230,7 +241,7 @@ public final class Branch {
   }
 
   public void broadcastMessage(PeerMessage message) {
-    coalition.listParticipants(epoch.ledger()).stream()
+    coalition.getWorld().getChain().listParticipants(epoch.ledger()).stream()
         .filter(this::hasRecipient)
         .forEach(recipient -> coalition.sendMessage(leader, recipient, message));
   }
@@ -325,6 +336,12 @@ public final class Branch {
       coalition.recordCertificate(received);
       coalition.getWorld().getLoop().scheduleTask(0, () -> certificateListener.run());
     }
+  }
+
+  private UpdateBuilder beginUpdate(Ledger parent, int updateEpoch, long chainHeight) {
+    World world = coalition.getWorld();
+    Hash salt = Hashing.hashRecord(new ReadNonce(new UUID(0, world.getRandom().nextLong())));
+    return parent.beginUpdate(updateEpoch, chainHeight, world.getEpochMillis() + clockOffsetMillis, salt, world.getChain());
   }
 
   private Update signUpdate(Execution execution) {

@@ -42,6 +42,9 @@ public final class Coalition implements Interceptor {
   /** Heartbeats and attestations are most of the traffic, so only this share becomes samples. */
   private static final int SAMPLE_RATIO = 16;
 
+ /** Bounds the cost of a seed. After that the production code leads. */
+ private static final int MAX_BRANCH_COUNT = 24;
+
   private final World world;
   private final FaultModel model;
   private final SimulatedAccounts accounts;
@@ -56,7 +59,7 @@ public final class Coalition implements Interceptor {
   private final Map<Integer, NavigableMap<Long, QuorumProof.Certificate>> certificates =
       new TreeMap<>();
   private final List<Branch> branches = new ArrayList<>();
-  private final Set<Branch> deposedBranches = new HashSet<>();
+  private final Map<Integer, Integer> viewsByLedger = new HashMap<>();
 
   public Coalition(
       World world,
@@ -81,8 +84,7 @@ public final class Coalition implements Interceptor {
   public void startCoalition() {
     world.logEvent(
         "coalition",
-        "nodes=%s avoidsEvidence=%b replaysCertificates=%b"
-            .formatted(nodes, strategy.avoidsEvidence(), strategy.replaysCertificates()));
+        "nodes=%s avoidsEvidence=%b replaysCertificates=%b suspicionPeriodMicros=%d".formatted(nodes, strategy.avoidsEvidence(), strategy.replaysCertificates(), strategy.suspicionPeriodMicros()));
     Stream.concat(Stream.of(strategy.voting(), strategy.leading()), strategy.rules().stream())
         .filter(Objects::nonNull)
         .forEach(policy -> world.logEvent("coalition", policy.toString()));
@@ -91,6 +93,12 @@ public final class Coalition implements Interceptor {
       world.getNode(node).setInterceptor(this);
     }
     generator.startGenerating();
+    if (strategy.suspicionPeriodMicros() > 0) {
+      repeatTask(strategy.suspicionPeriodMicros(), () -> {
+            generator.seekLead(drawTarget());
+            return true;
+          });
+    }
     if (strategy.replaysCertificates()) {
       repeatTask(
           EventLoop.BLOCK_MICROS,
@@ -176,9 +184,7 @@ public final class Coalition implements Interceptor {
       }
       generator.echoStatements(sender, message);
       if (message instanceof PeerMessage.Propose propose) {
-        branches.stream()
-            .filter(branch -> branch.getEpoch().ledger() == ledger)
-            .forEach(deposedBranches::add);
+        
         onProposal(sender, propose.update().header().computeId());
       }
       branches.stream()
@@ -248,12 +254,6 @@ public final class Coalition implements Interceptor {
     return epoch.listMembers().stream().filter(this::containsNode).toList();
   }
 
-  List<Integer> listParticipants(int ledger) {
-    return world.getChain().listOpenEpochs(ledger).stream()
-        .flatMap(epoch -> epoch.listParticipants().stream())
-        .distinct()
-        .toList();
-  }
 
   RecordMutator createMutator(int signer, long seed) {
     return createMutator(signer, seed, UnaryOperator.identity());
@@ -277,13 +277,23 @@ public final class Coalition implements Interceptor {
     branches.add(branch);
   }
 
-  /** Returns whether the epoch of branch is open, and no honest node has proposed in it since. */
+  /** Returns whether the epoch of branch is open, and no other node has proposed in it since. */
   boolean isLeading(Branch branch) {
-    return !deposedBranches.contains(branch)
+    return !branch.isDeposed()
         && getEpoch(branch.getEpoch().ledger()).epoch() <= branch.getEpoch().epoch();
   }
 
+  /** Returns the view that the coalition last heard of on ledger. */
+  int getView(int ledger) {
+    return viewsByLedger.getOrDefault(ledger, 0);
+  }
+
   void onProposal(int proposer, UpdateId id) {
+    for (Branch branch : branches) {
+      if (branch.getEpoch().ledger() == id.ledger() && branch.getLeader() != proposer) {
+        branch.markDeposed();
+      }
+    }
     if (voter != null) {
       voter.onProposal(proposer, id);
     }
@@ -352,7 +362,7 @@ public final class Coalition implements Interceptor {
           && branch.getEpoch().ledger() == ledger
           && (found == null
               || found.getEpoch().epoch() < branch.getEpoch().epoch()
-              || branch.hasRecipient(peer))) {
+              || found.isDeposed() || branch.hasRecipient(peer))) {
         found = branch;
       }
     }
@@ -389,7 +399,7 @@ public final class Coalition implements Interceptor {
 
   private boolean hasBranch(int leader, UpdateId id) {
     Branch branch = findBranch(leader, id.ledger(), leader);
-    return branch != null && branch.getEpoch().epoch() >= id.epoch();
+    return branch != null && branch.getEpoch().epoch() >= id.epoch() && !branch.isDeposed();
   }
 
   private void startLeading(int leader, Header header) {
@@ -402,14 +412,12 @@ public final class Coalition implements Interceptor {
         .scheduleTask(
             0,
             () -> {
-              Branch branch =
-                  hasBranch(leader, header.computeId())
-                      ? null
-                      : startBranch(leader, header.ledger());
+              Branch branch = hasBranch(leader, header.computeId()) || branches.size() >= MAX_BRANCH_COUNT ? null : startBranch(leader, header.ledger());
               if (branch != null) {
                 world.logEvent(
                     "coalition", "leader=" + leader + " head=" + branch.getState().getHeadId());
                 branch.setAudience(policy.audience()::containsNode);
+ branch.setClockOffsetMillis(policy.clockOffsetMillis());
                 new CoalitionLeader(this, policy, branch).startLeading(policy.events());
               }
             });
@@ -421,10 +429,11 @@ public final class Coalition implements Interceptor {
           recordCertificate(certificate);
       case PeerMessage.Propose propose when propose.certificate() != null ->
           recordCertificate(propose.certificate());
+ case PeerMessage.Status status when status.epoch() == getEpoch(status.ledger()).epoch() -> viewsByLedger.put(status.ledger(), status.view());
       default -> {}
     }
     boolean isFrequent =
-        message instanceof PeerMessage.Status || message instanceof PeerMessage.Attest;
+        message instanceof PeerMessage.Status || message instanceof PeerMessage.Attest || message instanceof PeerMessage.Beacon;
     if (!isFrequent || world.getRandom().nextInt(SAMPLE_RATIO) == 0) {
       samples.addSample(message);
     }

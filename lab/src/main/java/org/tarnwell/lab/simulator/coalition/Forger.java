@@ -30,7 +30,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  */
 public final class Forger {
   /** The components that name a statement's signer, in order of precedence. */
-  private static final List<String> SIGNER_FIELDS = List.of("signer", "member", "operator");
+  private static final List<String> SIGNER_FIELDS = List.of("signer", "member", "accuser", "operator");
 
   private final World world;
   private final Set<Integer> nodes;
@@ -41,7 +41,7 @@ public final class Forger {
   }
 
   static boolean isStatement(Object record) {
-    return findContentIndex(record) >= 0 && findSignatureIndex(record) >= 0;
+    return record instanceof PeerMessage.Suspect || (findContentIndex(record) >= 0 && findSignatureIndex(record) >= 0);
   }
 
   public Signature signRecord(int node, Record content) {
@@ -61,6 +61,10 @@ public final class Forger {
         header,
         signAttestation(node, Attestation.Kind.PROPOSE, header.computeId()).signature(),
         body);
+  }
+
+  public Suspicion.Signed signSuspicion(int node, int ledger, int epoch, int targetView) {
+    return new Suspicion.Signed(node, targetView, signRecord(node, new Suspicion(ledger, epoch, targetView)));
   }
 
   /** Signs a request of the wallet that has the key of node on ledger. */
@@ -89,6 +93,8 @@ public final class Forger {
       case SignedRequest signed ->
           signRequest(node, signed.request().wallet().ledger(), signed.request().action());
       case QuorumProof proof -> renewSignatures(proof);
+      case PeerMessage.Suspect suspect -> new PeerMessage.Suspect(suspect.ledger(), suspect.epoch(), signSuspicion(node, suspect.ledger(), suspect.epoch(), suspect.suspicion().targetView()));
+      case PeerMessage.Invalid invalid -> Records.withField(invalid, "verdictSignature", signRecord(node, new FraudVerdict(invalid.update().header().computeId(), invalid.isProposerOnly())));
       default -> isStatement(record) ? signStatement(node, record) : record;
     };
   }

@@ -22,8 +22,7 @@ public record LeadingPolicy(
     int depth,
     int paddingCount,
     int certificateInterval,
-    int chainLagBlocks,
-    Audience audience,
+    int chainLagBlocks, long clockOffsetMillis, Audience audience,
     Set<Omission> omissions,
     boolean requestsLock,
     List<Event> events,
@@ -79,15 +78,14 @@ public record LeadingPolicy(
                     })
             .toList();
     return new LeadingPolicy(
-        random.nextInt(4) == 0
-            ? EventLoop.convertBlocksToMicros(random.nextDouble(0.5, 2))
+        random.nextInt(8) == 0 ? EventLoop.convertBlocksToMicros(random.nextDouble(0.5, 2))
             : Strategy.drawMicros(random, 0.02, 0.5),
         random.nextInt(5) == 0 ? random.nextInt(2, 80) : 0,
         paddingCount,
         random.nextBoolean()
             ? Math.max(1, paddingCount)
             : random.nextInt(4) == 0 ? random.nextInt(2, 80) : 1,
-        random.nextInt(8) == 0 ? random.nextInt(1, 6) : 0,
+        random.nextInt(8) == 0 ? random.nextInt(1, 6) : 0, random.nextInt(8) == 0 ? random.nextLong(-2 * Limits.MAX_CLOCK_SKEW_MILLIS, 2 * Limits.MAX_CLOCK_SKEW_MILLIS) : 0,
         random.nextInt(5) == 0 ? Audience.drawAudience(random) : Audience.EVERYONE,
         omissions,
         random.nextBoolean(),

@@ -150,6 +150,11 @@ public final class RecordMutator {
       case Shape.Scalar _ when value instanceof Integer number && random.nextBoolean() ->
           number + random.nextInt(-2, 3);
       case Shape.Scalar _ when value instanceof Boolean flag -> !flag;
+      case Shape.Scalar _ when value instanceof Bytes bytes && bytes.getLength() > 0 && random.nextBoolean() -> {
+        byte[] changed = bytes.getArray().clone();
+        changed[random.nextInt(changed.length)]++;
+        yield Bytes.wrapArray(changed);
+      }
       case Shape.Scalar scalar when random.nextBoolean() -> createScalar(scalar);
       default -> createValue(shape, depth);
     };

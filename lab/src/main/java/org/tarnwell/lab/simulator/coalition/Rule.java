@@ -53,13 +53,13 @@ public record Rule(
           .<Class<?>>map(Shape.RecordShape::getType)
           .toList();
 
-  /** The types that a ledger needs in every block, which rules select more often. */
+  /** The types that commits and view changes need, which rules select more often. */
   private static final List<Class<?>> FREQUENT_TYPES =
       List.of(
           PeerMessage.Status.class,
           PeerMessage.Propose.class,
           PeerMessage.Attest.class,
-          PeerMessage.Certified.class);
+          PeerMessage.Certified.class, PeerMessage.Beacon.class, PeerMessage.ViewChange.class, PeerMessage.NewView.class);
 
   static Rule drawRule(SplittableRandom random, long nowMicros, double spanBlocks) {
     Effect effect = Effect.values()[random.nextInt(Effect.values().length)];

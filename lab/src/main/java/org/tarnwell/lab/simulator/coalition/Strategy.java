@@ -12,15 +12,15 @@ import org.tarnwell.lab.simulator.runtime.EventLoop;
  *
  * @param avoidsEvidence whether it signs no invalid or conflicting update, and so stays unconvicted
  * @param replaysCertificates whether it shows the chain its oldest unused certificate every block
+ * @param suspicionPeriodMicros how often it asks for a view that it would lead; 0 for never
  */
 public record Strategy(
     boolean avoidsEvidence,
-    boolean replaysCertificates,
-    @Nullable VotingPolicy voting,
+    boolean replaysCertificates, long suspicionPeriodMicros, @Nullable VotingPolicy voting,
     @Nullable LeadingPolicy leading,
     List<Rule> rules) {
   /** Departs from the protocol only as far as a script does. */
-  public static final Strategy NONE = new Strategy(true, false, null, null, List.of());
+  public static final Strategy NONE = new Strategy(true, false, 0, null, null, List.of());
 
   /** spanBlocks is the time within which the policies start. */
   public static Strategy drawStrategy(SplittableRandom random, long nowMicros, double spanBlocks) {
@@ -30,8 +30,7 @@ public record Strategy(
             ? null
             : LeadingPolicy.drawPolicy(random, avoidsEvidence, spanBlocks);
     return new Strategy(
-        avoidsEvidence,
-        random.nextInt(4) == 0,
+        avoidsEvidence, random.nextInt(4) == 0, random.nextBoolean() ? 0 : drawMicros(random, 0.05, 3),
         random.nextBoolean() ? null : VotingPolicy.drawPolicy(random, avoidsEvidence),
         leading,
         Stream.generate(() -> Rule.drawRule(random, nowMicros, spanBlocks))

@@ -66,6 +66,31 @@ final class ValueGenerator {
     }
   }
 
+  /**
+   * Has every node suspect the leader and ask for a later view that the coalition would lead. That
+   * succeeds if one of them is the operator or the leader, or an honest member suspects too.
+   */
+  void seekLead(int ledger) {
+    EpochRecord epoch = coalition.getEpoch(ledger);
+    List<Integer> participants = epoch.listParticipants();
+    int current = coalition.getView(ledger);
+    List<Integer> views = IntStream.range(current + 1, current + participants.size())
+            .filter(view -> coalition.containsNode(ViewCertificate.getLeader(participants, view)) || random.nextInt(8) == 0)
+            .boxed().toList();
+    if (views.isEmpty()) {
+      return;
+    }
+    int view = world.drawElement(views);
+    Audience audience = Audience.drawAudience(random);
+    for (int node : participants.stream().filter(coalition::containsNode).toList()) {
+      PeerMessage suspect = new PeerMessage.Suspect(ledger, epoch.epoch(), coalition.getForger().signSuspicion(node, ledger, epoch.epoch(), view));
+      for (int recipient : participants.stream().filter(audience::containsNode).toList()) {
+        coalition.transmitValue(node, recipient, suspect);
+        coalition.transmitValue(node, recipient, new PeerMessage.RequestView(ledger, epoch.epoch(), view));
+      }
+    }
+  }
+
   /** A minority and one honest signer are a majority, so the coalition seconds every statement. */
   void echoStatements(int sender, PeerMessage message) {
     if (message instanceof PeerMessage.Attest
@@ -162,6 +187,9 @@ final class ValueGenerator {
   private Object adaptRecord(Object record, EpochRecord epoch) {
     Object adapted = setComponent(record, "ledger", epoch.ledger());
     adapted = setComponent(adapted, "epoch", epoch.epoch());
+    int view = coalition.getView(epoch.ledger()) + random.nextInt(epoch.members().size() + 2);
+    adapted = setComponent(setComponent(adapted, "view", view), "targetView", view);
+    adapted = setComponent(adapted, "accused", world.drawElement(epoch.listParticipants()));
     return setComponent(adapted, "expiry", world.getChain().getHeight() + 2);
   }
 
@@ -175,7 +203,7 @@ final class ValueGenerator {
   }
 
   private void sendToAudience(Rule rule, int sender, int ledger, PeerMessage message) {
-    coalition.listParticipants(ledger).stream()
+    world.getChain().listParticipants(ledger).stream()
         .filter(rule.audience()::containsNode)
         .forEach(recipient -> coalition.transmitValue(sender, recipient, message));
   }

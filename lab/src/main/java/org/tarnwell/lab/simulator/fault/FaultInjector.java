@@ -45,7 +45,7 @@ public final class FaultInjector implements SimulationObserver {
     this.model = model;
     downCounts = new int[world.getNodes().size()];
     for (SimulatedNode node : world.getNodes()) {
-      node.setExitListener(() -> restartAfterExit(node.getId()));
+      node.setExitListener(() -> restartAfterExit(node.getId(), world.getRandom().nextDouble(0.5, 4)));
     }
   }
 
@@ -67,6 +67,27 @@ public final class FaultInjector implements SimulationObserver {
 
   public void crashNode(int node, double blocks) {
     injectFault("crash node=" + node, blocks, sign -> addDowntime(node, sign));
+  }
+
+  /** As {@link #crashNode}, but the machine stays up, so the peers see their connections close. */
+  public void killNode(int node, double blocks) {
+    if (isOpen()) {
+      world.getNode(node).killNode();
+      crashNode(node, blocks);
+    }
+  }
+
+  /** Stops node as its administrator would, and starts it again after blocks. */
+  public void stopNode(int node, double blocks) {
+    if (isOpen()) {
+      world.logEvent("fault", "stop node=" + node);
+      model.markImpaired(node);
+      world.getNode(node).prepareStop(() -> {
+            // A process that has prepared to stop never leads again, so it must end.
+            world.getNode(node).killNode();
+            restartAfterExit(node, blocks);
+          });
+    }
   }
 
   /** Ends node for good. Returns false if the fault model forbids that. */
@@ -321,9 +342,9 @@ public final class FaultInjector implements SimulationObserver {
     }
   }
 
-  private void restartAfterExit(int node) {
+  private void restartAfterExit(int node, double blocks) {
     world.logEvent("exit", "node=" + node);
-    crashNode(node, world.getRandom().nextDouble(0.5, 4));
+    crashNode(node, blocks);
     if (downCounts[node] == 0) {
       world.getLoop().scheduleTask(0, () -> addDowntime(node, 0));
     }

@@ -32,6 +32,7 @@ public final class FaultModel implements SimulationObserver {
 
   private static final class EpochFaults {
     private final BitSet faulty = new BitSet();
+ private final BitSet corrupt = new BitSet();
 
     /** Whether any faulty member is worse than absent. */
     private boolean untrusted;
@@ -140,6 +141,11 @@ public final class FaultModel implements SimulationObserver {
             || Objects.requireNonNull(targetsByNode.get(node)).test(epoch.ledger()));
   }
 
+  /** Returns whether node was a corrupt member of epoch while that was open. */
+  public boolean wasCorruptSeat(int node, EpochRecord epoch) {
+    return getFaults(epoch).corrupt.get(node);
+  }
+
   /** Returns whether the open epochs of ledger keep an honest majority if node turns Byzantine. */
   public boolean canCorrupt(int node, int ledger) {
     return listSeats(node).stream()
@@ -216,7 +222,7 @@ public final class FaultModel implements SimulationObserver {
   }
 
   private boolean isPastFirstBlock(Takeover takeover) {
-    return takeover.outcome() == null && world.getChain().getHeight() > takeover.frozenAt();
+    return world.getChain().getHeight() > takeover.frozenAt();
   }
 
   private boolean hasRoom(int node, EpochRecord epoch) {
@@ -231,20 +237,23 @@ public final class FaultModel implements SimulationObserver {
   private void chargeFault(int node, EpochRecord epoch, boolean untrusted) {
     EpochFaults faults = getFaults(epoch);
     faults.faulty.set(node);
+ faults.corrupt.set(node, isCorruptSeat(node, epoch));
     faults.untrusted |= untrusted;
     // Lost disks alone capture nothing, because the intact members restore them.
     if (faults.faulty.cardinality() >= epoch.getThresholds().majority()
         && faults.faulty.stream()
             .anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))
-        && !isCaptured(epoch.ledger())) {
+        ) {
+      recordCapture(epoch);
+    }
+  }
+
+  /** Ends the promises for the ledger of an epoch whose majority is dishonest, now or after its end. */
+  public void recordCapture(EpochRecord epoch) {
+    if (!isCaptured(epoch.ledger())) {
       capturedLedgers.set(epoch.ledger());
-      world
-          .getChain()
-          .listOpenEpochs(epoch.ledger())
-          .forEach(open -> open.listParticipants().forEach(exposedNodes::set));
-      world.logEvent(
-          "ledger_captured",
-          "ledger=%d epoch=%d faulty=%s".formatted(epoch.ledger(), epoch.epoch(), faults.faulty));
+      world.getChain().listParticipants(epoch.ledger()).forEach(exposedNodes::set);
+      world.logEvent("ledger_captured", "ledger=%d epoch=%d faulty=%s".formatted(epoch.ledger(), epoch.epoch(), getFaults(epoch).faulty));
     }
   }
 

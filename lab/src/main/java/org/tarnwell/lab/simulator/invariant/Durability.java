@@ -100,6 +100,8 @@ public final class Durability implements SimulationObserver {
         }
       }
       case PeerMessage.Certified certified -> recordCertificate(certified.proof());
+      case PeerMessage.ViewChange change when change.suffix() != null -> recordCertificate(change.suffix().certificate());
+      case PeerMessage.NewView view -> recordCertificate(view.suffix().certificate());
       case PeerMessage.Deliver deliver ->
           recordCertificate(deliver.delivery().proof().header().certificate());
       case PeerMessage.Reports reports ->
@@ -183,7 +185,11 @@ public final class Durability implements SimulationObserver {
       if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
         if (checks != null && checks.stream().allMatch(world.getVerifier()::verifySignature)) {
-          saveCertified(id, epoch);
+          if (epoch.end() != null && certificate.signatures().stream().allMatch(signature -> model.isByzantine(signature.signer()))) {
+            model.recordCapture(epoch);
+          } else {
+            saveCertified(id, epoch);
+          }
         }
       }
     }
@@ -208,7 +214,7 @@ public final class Durability implements SimulationObserver {
       cosigners.remove(signed.attestation());
       saveCertified(id, epoch);
     } else if (epoch.listMembers().stream()
-            .filter(member -> signers.get(member) || model.isCorruptSeat(member, epoch))
+            .filter(member -> signers.get(member) || model.wasCorruptSeat(member, epoch))
             .count()
         >= requiredCount) {
       certifiableUpdates.add(id);
@@ -223,11 +229,7 @@ public final class Durability implements SimulationObserver {
   }
 
   private void saveCertified(UpdateId id, EpochRecord epoch) {
-    Takeover takeover = world.getChain().getLedger(id.ledger()).takeover();
-    boolean closed =
-        epoch.state() == EpochRecord.State.FROZEN && takeover != null && takeover.outcome() != null;
-    if (closed
-        || epoch.state() == EpochRecord.State.ENDED
+    if (epoch.state() == EpochRecord.State.ENDED
         || epoch.state() == EpochRecord.State.CANCELLED) {
       throw new InvariantViolation(
           NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());

@@ -63,11 +63,11 @@ public final class HonestNodeSafety implements SimulationObserver {
       return;
     }
     if (message instanceof PeerMessage.Attest attest && attest.attestation().signer() == sender) {
-      recordSignature(sender, attest.attestation().attestation().update(), false);
+      recordSignature(sender, attest.attestation().attestation().update(), attest.attestation().attestation().kind() == Attestation.Kind.PROPOSE);
     } else if (message instanceof PeerMessage.Propose propose) {
-      Header header = propose.update().header();
-      if (world.getChain().getEpoch(header.ledger(), header.epoch()).operator() == sender) {
-        recordSignature(sender, header.computeId(), true);
+      UpdateId id = propose.update().header().computeId();
+      if (world.getVerifier().verifySignature(world.getNode(sender).getSigner().getPublicKey(), new Attestation(Attestation.Kind.PROPOSE, id), propose.update().signature())) {
+        recordSignature(sender, id, true);
       }
     }
   }

@@ -27,7 +27,7 @@ public final class Invariants {
     honestNodeSafety = new HonestNodeSafety(world, model);
     world
         .getObservers()
-        .addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress));
+        .addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress, new SeatRetention(world, model)));
   }
 
   public Durability getDurability() {

@@ -67,7 +67,7 @@ public final class NoSilentLoss implements SavedUpdateListener {
   /** Checks the result that the sender of request has accepted. */
   public void checkOutcome(Request request, Result accepted) {
     Result saved = results.get(new RequestKey(request.wallet(), request.id()));
-    if (!accepted.equals(saved)) {
+    if (saved == null || !accepted.computeHash().equals(saved.computeHash())) {
       throw new InvariantViolation(
           NAME,
           "request=%s was answered with result=%s, expected %s",

@@ -29,14 +29,17 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   /** Members time an escalation, and a freeze or another leader follows within a few blocks. */
   private static final int CALL_BLOCKS = 8;
 
-  /** The wallet asks for another proof every few blocks. */
-  private static final int WITHDRAWAL_BLOCKS = 12;
+  /** Members submit a payout that the leader has left unpaid for a few blocks. */
+ private static final int WITHDRAWAL_BLOCKS = 12;
 
   /** Members anchor a debt that the operator has left unpaid for 12 blocks. */
   private static final int DEBT_BLOCKS = 18;
 
-  /** The longest report window, and a turn for every rank of the lottery. */
-  private static final int FREEZE_BLOCKS = 50;
+  /** The longest report window, and the removals that it may wait for. */
+  private static final int FREEZE_BLOCKS = 40;
+
+  /** The reveals, a turn for every rank, and the longest wait for a handover. */
+  private static final int VACANCY_BLOCKS = 30;
 
   private static final class Obligation {
     private final String invariant;
@@ -150,6 +153,11 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
       interruptedLedgers.set(ledger, isFrozen || isNewEpoch);
       frozenBlockCounts[ledger] =
           isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;
+      Vacancy vacancy = record.vacancy();
+      // Every member may decline a resignation.
+      if (vacancy != null && vacancy.vacatedAt() == block.height() && vacancy.cause() != Vacancy.Cause.RESIGNATION) {
+        expectSuccessor(ledger, vacancy);
+      }
       if (frozenBlockCounts[ledger] > FREEZE_BLOCKS && !model.isCaptured(ledger)) {
         throw new InvariantViolation(
             "FreezesEnd",
@@ -174,6 +182,15 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
             obligation.description.get());
       }
     }
+  }
+
+  private void expectSuccessor(int ledger, Vacancy opened) {
+    obligations.add(new Obligation("VacanciesEnd", List.of(ledger), VACANCY_BLOCKS,
+            () -> {
+              Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
+              return vacancy == null || vacancy.vacatedAt() != opened.vacatedAt();
+            },
+            () -> "ledger=" + ledger + " " + world.getChain().getLedger(ledger).vacancy()));
   }
 
   private boolean isDischarged(Obligation obligation) {

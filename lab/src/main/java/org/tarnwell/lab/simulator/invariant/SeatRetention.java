@@ -1,47 +1,104 @@
-package org.tarnwell.lab.simulator.invariant;
-
-import org.tarnwell.lab.simulator.fault.FaultModel;
-import org.tarnwell.lab.simulator.runtime.InvariantViolation;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
-import org.tarnwell.lab.simulator.runtime.World;
-import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.EpochRecord;
-
-/** An honest member that can reach the chain keeps its seat. */
+/**
+ * No honest member that can reach the chain loses its seat, except in a redraw of the whole quorum.
+ * Each other removal would be a free draw, and so a step towards a Byzantine majority.
+ */
 public final class SeatRetention implements SimulationObserver {
+  private static final String NAME = "HonestMembersKeepTheirSeats";
+
+  /** A removal waits 3 blocks for the member's presence. */
+  private static final int PRESENCE_BLOCKS = 4;
+
+  private static final int CONTESTED_PERIOD_BLOCKS = 100;
+
+  private static final class LedgerSeats {
+    private List<Integer> members = List.of();
+
+    /** The members that, while seated, were absent, unstaked, convicted or the ledger's operator. */
+    private final Set<Integer> removableMembers = new HashSet<>();
+
+    private final Set<Integer> deposedOperators = new HashSet<>();
+    private int newestEpoch;
+    private long stalledAt = -CONTESTED_PERIOD_BLOCKS - 1;
+    private boolean isRedrawDue;
+  }
+
   private final World world;
   private final FaultModel model;
+  private final Map<Integer, LedgerSeats> seatsByLedger = new TreeMap<>();
+  private final long[] cutOffHeights;
+  private final BitSet absentNodes = new BitSet();
 
   public SeatRetention(World world, FaultModel model) {
     this.world = world;
     this.model = model;
+    cutOffHeights = new long[world.getNodes().size()];
+    Arrays.fill(cutOffHeights, -PRESENCE_BLOCKS - 1);
   }
 
   @Override
   public void onBlock(Block block) {
-    for (EpochRecord epoch : block.epochs()) {
-      if (epoch.epoch() > 1
-          && epoch.registeredAt() == block.height()
-          && !model.isCaptured(epoch.ledger())) {
-        int previous = epoch.epoch() - 1;
-        while (world.getChain().getEpoch(epoch.ledger(), previous).state()
-            == EpochRecord.State.CANCELLED) {
-          previous--;
-        }
-        for (int member : world.getChain().getEpoch(epoch.ledger(), previous).listMembers()) {
-          if (previous > 0
-              && !epoch.listParticipants().contains(member)
-              && !model.wasImpaired(member)
-              && world.getChain().findOperator(member).isEligible()) {
-            throw new InvariantViolation(
-                "HonestMembersKeepTheirSeats",
-                "member=%d has no seat in epoch=%d of ledger=%d",
-                member,
-                epoch.epoch(),
-                epoch.ledger());
-          }
-        }
+    for (SimulatedNode node : world.getNodes()) {
+      if (block.height() > 1 && !node.canReachChain()) {
+        cutOffHeights[node.getId()] = block.height();
       }
     }
+    block.operators().forEach(operator -> checkAbsence(operator, block.height()));
+    block.outcomes().stream().filter(outcome -> outcome.verdict() == Verdict.BLAMELESS).forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
+    for (StakeEvent event : block.stakeEvents()) {
+      LedgerSeats seats = getSeats(event.ledger());
+      if (event.kind() == StakeEvent.Kind.SEIZED) {
+        seats.deposedOperators.add(event.operator());
+      } else if (event.kind() == StakeEvent.Kind.RETURNED) {
+        seats.isRedrawDue |= seats.deposedOperators.remove(event.operator());
+      }
+    }
+    seatsByLedger.forEach(this::markRemovableMembers);
+    block.epochs().stream().sorted(Comparator.comparingInt(EpochRecord::epoch)).forEach(this::checkEpoch);
+    seatsByLedger.forEach(this::markRemovableMembers);
+  }
+
+  private void checkAbsence(OperatorRecord operator, long height) {
+    int node = operator.id();
+    if (operator.absent() && !absentNodes.get(node) && !operator.convicted() && !model.isByzantine(node) && cutOffHeights[node] < height - PRESENCE_BLOCKS) {
+      throw new InvariantViolation(NAME, "member=%d was removed as absent, but could reach the chain", node);
+    }
+    absentNodes.set(node, operator.absent());
+  }
+
+  private static void recordStall(LedgerSeats seats, long height) {
+    seats.isRedrawDue |= height <= seats.stalledAt + CONTESTED_PERIOD_BLOCKS;
+    seats.stalledAt = height;
+  }
+
+  private void markRemovableMembers(int ledger, LedgerSeats seats) {
+    Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
+    for (int member : seats.members) {
+      if (!world.getChain().getOperator(member).isEligible()
+          || member == world.getChain().getCurrentEpoch(ledger).operator()
+          || (vacancy != null && member == vacancy.successor())) {
+        seats.removableMembers.add(member);
+      }
+    }
+  }
+
+  private void checkEpoch(EpochRecord epoch) {
+    LedgerSeats seats = getSeats(epoch.ledger());
+    boolean isNew = epoch.epoch() > seats.newestEpoch;
+    if (epoch.epoch() < seats.newestEpoch || (!isNew && epoch.listMembers().equals(seats.members))) {
+      return;
+    }
+    for (int member : seats.members) {
+      if (epoch.findSeat(member) == null && !seats.removableMembers.contains(member) && !seats.isRedrawDue && !model.isByzantine(member)) {
+        throw new InvariantViolation(NAME, "member=%d has no seat in epoch=%d of ledger=%d", member, epoch.epoch(), epoch.ledger());
+      }
+    }
+    seats.newestEpoch = epoch.epoch();
+    seats.members = epoch.listMembers();
+    seats.removableMembers.retainAll(seats.members);
+    seats.isRedrawDue = false;
+  }
+
+  private LedgerSeats getSeats(int ledger) {
+    return seatsByLedger.computeIfAbsent(ledger, _ -> new LedgerSeats());
   }
 }

@@ -42,17 +42,7 @@ public final class OfflineWalletScenario {
   public OfflineWalletScenario(long seed) {
     simulation =
         new Simulation(
-            new Topology(
-                OPERATOR_COUNT,
-                3,
-                3,
-                50,
-                Topology.AMPLE_LIQUIDITY,
-                20_000,
-                1000,
-                100,
-                false,
-                CommitTuning.DEFAULTS),
+            Topology.createTopology(OPERATOR_COUNT, 3).withLinkLatency(20_000).withEncoding(false).withFailoverTimeout(Topology.LONG_FAILOVER_TIMEOUT_MICROS).withSilenceBlocks(4),
             new SplittableRandom(seed));
     world = simulation.getWorld();
     world.getRowPool().setCapacity(1 << 12);
@@ -72,12 +62,12 @@ public final class OfflineWalletScenario {
         .getFaults()
         .corruptNode(
             0, List.of(Behavior.FORGE_TRANSFER, Behavior.STEAL_RESERVES), ledger -> ledger == 0);
-    simulation.runUntil("the first takeover", 4, () -> getEpoch().operator() != 0);
+    simulation.runUntil("the first takeover", 8, () -> getEpoch().operator() != 0);
     for (int node : List.of(getEpoch().operator(), 1, 2, 3)) {
       payWallet();
       simulation.getModel().markByzantine(node, _ -> false); // Its long absence forfeits its stake.
       world.getNode(node).crashNode();
-      simulation.runBlocks(14);
+      simulation.runBlocks(20);
     }
     if (getEpoch().listParticipants().stream().anyMatch(node -> node < ORIGINAL_NODE_COUNT)) {
       throw new InvariantViolation(NAME, "epoch=%s still has an original node", getEpoch());
@@ -124,7 +114,7 @@ public final class OfflineWalletScenario {
     awaitCompletion(wallets.sendPayment(wallet, wallets.getAddress(OPERATOR_COUNT - 1, 0), AMOUNT));
     awaitCompletion(wallets.withdrawFunds(wallet, AMOUNT));
     simulation.runUntil(
-        "the payout", 3, () -> simulation.getAccounts().findPendingTransaction() == null);
+        "the payout", 3, () -> simulation.getInvariants().getProgress().findUnpaidWithdrawal() == null);
     return new Recovery(history.size(), readDurationsMs[0], readDurationsMs[1]);
   }
 

@@ -89,12 +89,22 @@ public final class SimulatedChain implements ChainReader {
     return getEpoch(ledger, getLedger(ledger).currentEpoch());
   }
 
-  /** Returns the ledger's current epoch, then its pending one if any. */
+  /** Returns the ledger's current epoch, then its pending ones. */
   public List<EpochRecord> listOpenEpochs(int ledger) {
-    int pendingEpoch = getLedger(ledger).pendingEpoch();
-    return pendingEpoch == 0
-        ? List.of(getCurrentEpoch(ledger))
-        : List.of(getCurrentEpoch(ledger), getEpoch(ledger, pendingEpoch));
+    LedgerRecord record = getLedger(ledger);
+    return IntStream.rangeClosed(record.currentEpoch(), Math.max(record.currentEpoch(), record.pendingEpoch()))
+        .mapToObj(epoch -> getEpoch(ledger, epoch))
+        .filter(epoch -> epoch.state() != EpochRecord.State.CANCELLED)
+        .toList();
+  }
+
+  /** Returns the participants of the ledger's open epochs, the current operator first. */
+  public List<Integer> listParticipants(int ledger) {
+    return listOpenEpochs(ledger).stream().flatMap(epoch -> epoch.listParticipants().stream()).distinct().toList();
+  }
+
+  public OperatorRecord getOperator(int operator) {
+    return Objects.requireNonNull(findOperator(operator));
   }
 
   public void startChain() {

@@ -34,7 +34,9 @@ public final class SimulatedNetwork {
     /** Allocated on first use, because a large network has millions of links and no limit. */
     private @Nullable Map<Integer, Integer> countsByLedger;
 
-    public void addBlock(int count) {
+    boolean isHealthy() { return blockCount == 0 && lossPercent == 0 && extraDelayMicros == 0; }
+
+public void addBlock(int count) {
       blockCount += count;
     }
 
@@ -155,6 +157,13 @@ public final class SimulatedNetwork {
                 sender, recipient, () -> deliverMessage(sender, node, startCount, message));
     if (!sent) {
       scheduleReset(sender, recipient);
+    }
+  }
+
+  /** Shows peer, after the packets in flight, that the process of node has closed their connection. */
+  void closeConnection(int node, int peer) {
+    if (node != peer) {
+      transmitPacket(node, peer, () -> world.getNode(peer).postInput(events -> events.onPeerReset(node)));
     }
   }
 

@@ -29,6 +29,10 @@ import org.tarnwell.replication.message.PeerMessage;
 /** One operator's machine: a disk, and the process that currently runs on it. */
 public final class SimulatedNode {
   private static final int MAX_BLOCKS_PER_PAGE = 64;
+ private static final long MAX_SKEW_MILLIS = 2000;
+
+ /** The server waits this long for a node to transfer its leads. */
+ private static final long STOP_TIMEOUT_MICROS = 2_000_000;
 
   private final World world;
   private final int id;
@@ -130,6 +134,35 @@ public final class SimulatedNode {
         world.getNetwork().scheduleReset(peer, id);
       }
     }
+  }
+
+  /** Ends the process as SIGKILL does: the kernel keeps its writes and closes its connections. */
+  public void killNode() {
+    if (process != null) {
+      disk.syncThrough(disk.getCurrentEvent());
+      crashNode();
+      world.getNodes().forEach(peer -> world.getNetwork().closeConnection(id, peer.id));
+    }
+  }
+
+  /** Lets the process transfer its leads, as SIGTERM does, and then runs done once. */
+  public void prepareStop(Runnable done) {
+    boolean[] isDone = {false};
+    Runnable once =
+        () -> {
+          if (!isDone[0]) {
+            isDone[0] = true;
+            done.run();
+          }
+        };
+    world.getLoop().scheduleTask(STOP_TIMEOUT_MICROS, once);
+    postInput(node -> node.prepareStop(() -> world.getLoop().scheduleTask(0, once)));
+  }
+
+  /** Returns whether the process runs, and exchanges packets with the chain without loss or delay. */
+  public boolean canReachChain() {
+    SimulatedNetwork network = world.getNetwork();
+    return process != null && pauseCount == 0 && network.getLink(id, network.getChainEndpoint()).isHealthy() && network.getLink(network.getChainEndpoint(), id).isHealthy();
   }
 
   /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
@@ -252,10 +285,11 @@ public final class SimulatedNode {
 
   /** One run of the node's program. Its pending callbacks die with it. */
   private final class NodeProcess implements NodeHost {
-    private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
+    
 
     private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
-    private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
+    private final long skewMillis = world.getRandom().nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
+private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
     private final ByzantineNode node;
     private long lastSyncMicros;
     private long syncedBytes = disk.getWrittenBytes();
@@ -299,7 +333,7 @@ public final class SimulatedNode {
 
     @Override
     public long getEpochMillis() {
-      return START_EPOCH_MILLIS + world.getLoop().getTimeMicros() / 1000;
+      return world.getEpochMillis() + skewMillis + clockOffsetMicros / 1000;
     }
 
     @Override

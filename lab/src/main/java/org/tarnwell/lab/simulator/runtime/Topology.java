@@ -1,10 +1,3 @@
-package org.tarnwell.lab.simulator.runtime;
-
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import org.tarnwell.replication.host.CommitTuning;
-
 /**
  * The size and timing of a simulated network. Ledger i has the operators after i, cyclically, as
  * its members.
@@ -15,39 +8,29 @@ import org.tarnwell.replication.host.CommitTuning;
  * @param encodeMessages whether peer messages pass through their wire encoding, which is slower
  */
 public record Topology(
-    int operatorCount,
-    int quorumSize,
-    int otherQuorumSize,
-    int blockCapacity,
-    long liquidity,
-    long linkLatencyMicros,
-    long syncLatencyMicros,
-    long verifyLatencyMicros,
-    boolean encodeMessages,
-    CommitTuning tuning) {
+    int operatorCount, int quorumSize, int otherQuorumSize, int blockCapacity, long liquidity, long linkLatencyMicros,
+    long syncLatencyMicros, long verifyLatencyMicros, boolean encodeMessages, CommitTuning tuning, long failoverTimeoutMicros, int silenceBlocks) {
   public static final int WALLETS_PER_LEDGER = 3;
   public static final long OPENING_BALANCE = 10_000;
   public static final long AMPLE_LIQUIDITY = 1_000_000;
+  public static final int DEFAULT_SILENCE_BLOCKS = NetworkParameters.createDefaults(0).silenceBlocks();
+
+  /** Leaders send no beacons between an idle ledger's updates, which makes a run cheaper. */
+  public static final long LONG_FAILOVER_TIMEOUT_MICROS = 4_000_000;
 
   /** Returns a network with three spare operators, a fast network and ample liquidity. */
   public static Topology createTopology(int quorumSize) {
-    return new Topology(
-        quorumSize + 4,
-        quorumSize,
-        quorumSize,
-        50,
-        AMPLE_LIQUIDITY,
-        500,
-        1000,
-        100,
-        true,
-        CommitTuning.DEFAULTS);
+    return createTopology(quorumSize + 4, quorumSize);
+  }
+
+  public static Topology createTopology(int operatorCount, int quorumSize) {
+    return new Topology(operatorCount, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS, NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS, DEFAULT_SILENCE_BLOCKS);
   }
 
   public static Topology drawTopology(SplittableRandom random) {
     int quorumSize = new int[] {3, 3, 5, 5, 5, 7}[random.nextInt(6)];
     return new Topology(
-        quorumSize + random.nextInt(3, 5),
+        quorumSize + random.nextInt(3, 6),
         quorumSize,
         random.nextInt(4) == 0 ? Math.min(quorumSize, 5) : 3,
         random.nextInt(4) == 0 ? random.nextInt(4, 8) : 50,
@@ -56,37 +39,37 @@ public record Topology(
         200L << random.nextInt(8),
         50L << random.nextInt(11),
         random.nextInt(16) == 0,
-        random.nextInt(4) != 0
-            ? CommitTuning.DEFAULTS
-            : new CommitTuning(random.nextBoolean(), random.nextBoolean(), true, 0, 0, 0));
+        random.nextInt(4) != 0 ? CommitTuning.DEFAULTS : new CommitTuning(random.nextBoolean(), random.nextBoolean(), true, 0, 0, 0),
+        random.nextInt(3) == 0 ? NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS : random.nextLong(2_000_000, LONG_FAILOVER_TIMEOUT_MICROS),
+        random.nextInt(4) == 0 ? DEFAULT_SILENCE_BLOCKS : random.nextInt(3, 8));
   }
 
   public Topology withBlockCapacity(int capacity) {
-    return new Topology(
-        operatorCount,
-        quorumSize,
-        otherQuorumSize,
-        capacity,
-        liquidity,
-        linkLatencyMicros,
-        syncLatencyMicros,
-        verifyLatencyMicros,
-        encodeMessages,
-        tuning);
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, capacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
   }
 
   public Topology withLiquidity(long amount) {
-    return new Topology(
-        operatorCount,
-        quorumSize,
-        otherQuorumSize,
-        blockCapacity,
-        amount,
-        linkLatencyMicros,
-        syncLatencyMicros,
-        verifyLatencyMicros,
-        encodeMessages,
-        tuning);
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, amount, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+  }
+
+  public Topology withLinkLatency(long latencyMicros) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, latencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+  }
+
+  public Topology withVerifyLatency(long latencyMicros) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, latencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+  }
+
+  public Topology withEncoding(boolean isEnabled) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, isEnabled, tuning, failoverTimeoutMicros, silenceBlocks);
+  }
+
+  public Topology withFailoverTimeout(long timeoutMicros) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, timeoutMicros, silenceBlocks);
+  }
+
+  public Topology withSilenceBlocks(int blockCount) {
+    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, blockCount);
   }
 
   /** The longest period, for a share of the topologies that vary the commit settings. */

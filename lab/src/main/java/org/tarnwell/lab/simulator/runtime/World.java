@@ -20,7 +20,8 @@ import org.tarnwell.settlement.GenesisAccount;
 /** The simulated processes and their shared clock, randomness and network. */
 public final class World {
   public static final int ACCOUNT_COUNT = 12;
-  private static final long ACCOUNT_BALANCE = 1_000_000;
+  private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
+private static final long ACCOUNT_BALANCE = 10_000_000;
   private static final long SPARE_NODE_BALANCE = 100 * ClusterSpec.DEFAULT_STAKE_AMOUNT;
 
   private final EventLoop loop = new EventLoop();
@@ -134,6 +135,11 @@ public final class World {
     return createSigner(-1, index);
   }
 
+  /** Returns the true time, from which each node's clock differs a little. */
+  public long getEpochMillis() {
+    return START_EPOCH_MILLIS + loop.getTimeMicros() / 1000;
+  }
+
   public <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
@@ -190,7 +196,7 @@ public final class World {
   private ClusterSpec createSpec(List<LedgerSpec> ledgers) {
     return ClusterSpec.createSpec(ledgers)
         .withBlockIntervalMs(EventLoop.BLOCK_INTERVAL_MS)
-        .withBlockCapacity(topology.blockCapacity())
+        .withBlockCapacity(topology.blockCapacity()).withSilenceBlocks(topology.silenceBlocks())
         .withAccounts(
             IntStream.rangeClosed(0, ACCOUNT_COUNT)
                 .mapToObj(

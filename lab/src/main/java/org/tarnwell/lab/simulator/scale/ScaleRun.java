@@ -69,7 +69,7 @@ public final class ScaleRun {
             SYNC_MICROS,
             VERIFY_MICROS,
             false,
-            CommitTuning.DEFAULTS);
+            CommitTuning.DEFAULTS, NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS, Topology.DEFAULT_SILENCE_BLOCKS);
     world =
         new World(
             topology, new SplittableRandom(workload.seed()), listLedgerSpecs(workload), false);

@@ -106,7 +106,7 @@ public final class SimulatedAccounts implements SimulationObserver {
     return new UUID(0, orderCount++);
   }
 
-  void submitTransaction(Transaction transaction) {
+  private void submitTransaction(Transaction transaction) {
     world.getChain().submitTransaction(world.getNetwork().getWalletEndpoint(), transaction);
   }
 }

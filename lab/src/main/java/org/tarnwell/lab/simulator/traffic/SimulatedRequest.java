@@ -15,10 +15,20 @@ public final class SimulatedRequest {
   }
 
   private final SignedRequest signedRequest;
-  private State state = State.PENDING;
+  private final EventLoop loop;
+ private final long submittedAtMicros;
+ private long finalAtMicros;
+private State state = State.PENDING;
 
-  SimulatedRequest(SignedRequest signedRequest) {
+  SimulatedRequest(SignedRequest signedRequest, EventLoop loop) {
     this.signedRequest = signedRequest;
+    this.loop = loop;
+    submittedAtMicros = loop.getTimeMicros();
+  }
+
+  /** Returns the time from the submission to the final state, or to now while there is none. */
+  public long getWaitMicros() {
+    return (isFinal() ? finalAtMicros : loop.getTimeMicros()) - submittedAtMicros;
   }
 
   public SignedRequest getSignedRequest() {
@@ -39,5 +49,6 @@ public final class SimulatedRequest {
 
   void setState(State newState) {
     state = newState;
+ finalAtMicros = loop.getTimeMicros();
   }
 }

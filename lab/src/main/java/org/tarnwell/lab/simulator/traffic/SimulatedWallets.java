@@ -39,7 +39,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  */
 public final class SimulatedWallets {
   private static final long MAX_FEE = 10;
-  private static final int PROOF_RETRY_BLOCKS = 3;
+  
 
   private final World world;
   private final FaultModel model;
@@ -101,7 +101,7 @@ public final class SimulatedWallets {
 
   /** Sends signedRequest until its outcome is proven. It may have been sent before. */
   public SimulatedRequest submitRequest(SignedRequest signedRequest) {
-    SimulatedRequest pending = new SimulatedRequest(signedRequest);
+    SimulatedRequest pending = new SimulatedRequest(signedRequest, world.getLoop());
     sendRequest(pending);
     return pending;
   }
@@ -135,6 +135,20 @@ public final class SimulatedWallets {
         });
   }
 
+  /** Requires node to serve the wallet's first entry from its own disk, if there is one by now. */
+  public void checkOldestEntry(int node, Address wallet) {
+    Call.Read read = new Call.Read(wallet.key(), null, 0, 1);
+    world.getNode(node).receiveCall(
+            new LedgerCall(wallet.ledger(), true, read),
+            answer -> {
+              if (!(answer instanceof Answer.WalletPage page)) {
+                throw new InvariantViolation("NewcomersGetTheWholeHistory", "node=%d answered a read of wallet=%s on ledger=%d with %s", node, wallet, wallet.ledger(), answer);
+              }
+              acceptAnswer(node, page.header(), () -> PageChecks.verifyRead(proofs, wallet.ledger(), read, page));
+              invariants.getLinearHistory().checkPage(wallet, 0, page);
+            });
+  }
+
   public void readBalance(Address wallet) {
     readPage(wallet, Call.Read.LATEST, world.getRandom().nextInt(3), _ -> {});
   }
@@ -165,10 +179,10 @@ public final class SimulatedWallets {
   }
 
   private void handleOutcome(SimulatedRequest pending, Answer.Outcome outcome) {
-    if (!(outcome.proof().result() instanceof Result.WalletEntry entry)) {
+    if (!(outcome.proof().result() instanceof Result.Posting entry)) {
       pending.setState(SimulatedRequest.State.REJECTED);
     } else if (entry.type() == EntryType.WITHDRAWAL) {
-      collectWithdrawal(pending.getRequest(), outcome.proof());
+      // The ledger's nodes must bring the payout to the chain, so the wallet does nothing more.
       pending.setState(SimulatedRequest.State.COMPLETED);
     } else if (entry.channelSequence() != 0) {
       awaitCredit(pending, entry, outcome.proof());
@@ -177,46 +191,10 @@ public final class SimulatedWallets {
     }
   }
 
-  /** Offers proof to the chain, and asks for another proof while the withdrawal stays unpaid. */
-  private void collectWithdrawal(Request request, ResultProof proof) {
-    int ledger = request.wallet().ledger();
-    accounts.submitTransaction(new Transaction.Withdrawal(proof));
-    WalletCalls.AnswerHandler handler =
-        (node, answer) -> {
-          if (!(answer instanceof Answer.Outcome outcome)
-              || !acceptAnswer(
-                  node,
-                  outcome.proof().header(),
-                  () ->
-                      OutcomeChecks.verifyOutcome(proofs, request.wallet(), request.id(), outcome))
-              || world
-                      .getChain()
-                      .getState()
-                      .submitTransaction(new Transaction.Withdrawal(outcome.proof()))
-                  != null) {
-            return false;
-          }
-          collectWithdrawal(request, outcome.proof());
-          return true;
-        };
-    world
-        .getLoop()
-        .scheduleAfterBlocks(
-            PROOF_RETRY_BLOCKS,
-            () -> {
-              if (!world
-                  .getChain()
-                  .getState()
-                  .getPayout(ledger, proof.result().computeHash())
-                  .paid()) {
-                calls.startCall(
-                    ledger, new Call.GetOutcome(request.wallet().key(), request.id()), handler);
-              }
-            });
-  }
+  
 
   private void awaitCredit(
-      SimulatedRequest pending, Result.WalletEntry debit, ResultProof debitProof) {
+      SimulatedRequest pending, Result.Posting debit, ResultProof debitProof) {
     int source = pending.getRequest().wallet().ledger();
     calls.startCall(
         Objects.requireNonNull(debit.counterparty()).ledger(),
@@ -236,23 +214,36 @@ public final class SimulatedWallets {
         });
   }
 
-  /** An EXPIRED answer proves nothing; a history past the expiry without the request does. */
+  /** An EXPIRED answer proves nothing; a majority's statements from past the expiry do. */
   private void proveExpiry(SimulatedRequest pending) {
     Request request = pending.getRequest();
-    readHistory(
-        request.wallet(),
-        Limits.MAX_HISTORY_PAGE_ENTRIES,
-        (entries, header) -> {
-          boolean applied = entries.stream().anyMatch(entry -> entry.id().equals(request.id()));
-          if (applied || header.chainHeight() <= request.expiry()) {
-            world.getLoop().scheduleAfterBlocks(0.2, () -> sendRequest(pending));
-          } else {
+    int ledger = request.wallet().ledger();
+    Map<Integer, StatementTally> talliesByEpoch = new HashMap<>();
+    int[] answerCount = {0};
+    calls.startCall(
+        ledger,
+        new Call.GetAbsence(request.wallet().key(), List.of(request.id())),
+        (node, answer) -> {
+          EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+          if (!(answer instanceof Answer.SignedStatement statement) || epoch.findSeat(node) == null) {
+            return false;
+          }
+          StatementTally tally = talliesByEpoch.computeIfAbsent(epoch.epoch(), _ -> new StatementTally(epoch, world.getVerifier()));
+          tally.addAnswer(statement);
+          if (tally.isAbsent(request.wallet(), request.id(), request.expiry() + 1)) {
             invariants.getNoSilentLoss().checkExpired(request);
             pending.setState(SimulatedRequest.State.EXPIRED);
             world.logEvent("request_expired", "id=" + request.id());
+            return true;
           }
+          if (++answerCount[0] < 2 * epoch.members().size()) {
+            return false;
+          }
+          sendRequest(pending);
+          return true;
         });
   }
+
 
   private void readPages(
       Address wallet,

@@ -1,27 +1,12 @@
-package org.tarnwell.lab.simulator.traffic;
-
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.simulator.fault.FaultModel;
-import org.tarnwell.lab.simulator.invariant.Progress;
-import org.tarnwell.lab.simulator.runtime.EventLoop;
-import org.tarnwell.lab.simulator.runtime.InvariantViolation;
-import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
-import org.tarnwell.lab.simulator.runtime.SizeLimits;
-import org.tarnwell.lab.simulator.runtime.World;
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Call;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.wallet.Action;
-
-/** Delivers wallet API calls as the SDK does: to the operator, then also to the members. */
+/**
+ * Delivers wallet API calls as the SDKs do: to the leader that the wallets last saw, then to one
+ * other participant after another, and then escalated to all members.
+ */
 public final class WalletCalls {
-  private static final long FIRST_RETRY_MICROS = EventLoop.BLOCK_MICROS / 5;
-  private static final long RETRY_MICROS = EventLoop.BLOCK_MICROS / 2;
+  private static final long PROBE_MICROS = 150_000;
+  private static final long FIRST_ESCALATION_MICROS = EventLoop.BLOCK_MICROS / 5;
+  private static final long ESCALATION_MICROS = EventLoop.BLOCK_MICROS / 2;
+  private static final int MAX_REDIRECTS = 2;
 
   /** Returns true if the answer of node ends the call. */
   @FunctionalInterface
@@ -32,8 +17,8 @@ public final class WalletCalls {
   private final World world;
   private final FaultModel model;
   private final @Nullable Progress progress;
-
   private final Set<PendingCall> pendingCalls = new LinkedHashSet<>();
+  private final Map<Integer, Integer> leadersByLedger = new HashMap<>();
 
   /** For a run without Byzantine nodes, which checks no deadline. */
   public WalletCalls(World world) {
@@ -51,15 +36,25 @@ public final class WalletCalls {
     PendingCall pending = new PendingCall(ledger, call, handler);
     pendingCalls.add(pending);
     if (progress != null && (call instanceof Call.Submit || call instanceof Call.Read)) {
-      progress.expectAnswer(
-          pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
+      progress.expectAnswer(pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
     }
-    pending.startAttempt(false);
+    boolean needsMembers = call instanceof Call.GetAbsence;
+    if (!needsMembers) {
+      pending.sendCall(getLeader(ledger), false, MAX_REDIRECTS);
+      world.getLoop().scheduleTask(PROBE_MICROS + 8 * world.getTopology().linkLatencyMicros(), () -> pending.probeParticipant(1));
+    }
+    world.getLoop().scheduleTask(needsMembers ? 0 : FIRST_ESCALATION_MICROS, pending::escalateCall);
   }
 
   /** Describes a call that has no accepted answer yet, or returns null. */
   public @Nullable String findPendingCall() {
     return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next().toString();
+  }
+
+  private int getLeader(int ledger) {
+    List<Integer> participants = world.getChain().listParticipants(ledger);
+    Integer leader = leadersByLedger.get(ledger);
+    return leader != null && participants.contains(leader) ? leader : participants.getFirst();
   }
 
   private final class PendingCall {
@@ -77,9 +72,7 @@ public final class WalletCalls {
     /** Returns the ledgers on which an answer depends. */
     List<Integer> listLedgers() {
       return switch (call) {
-        case Call.Submit submit
-            when submit.request().request().action() instanceof Action.Transfer transfer ->
-            List.of(ledger, transfer.recipient().ledger());
+        case Call.Submit submit when submit.request().request().action() instanceof Action.Transfer transfer -> List.of(ledger, transfer.recipient().ledger());
         case Call.GetCredit credit -> List.of(ledger, credit.source());
         default -> List.of(ledger);
       };
@@ -87,8 +80,7 @@ public final class WalletCalls {
 
     @Override
     public String toString() {
-      return "%s on ledgers=%s lastAnswer=%s call=%s"
-          .formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
+      return "%s on ledgers=%s lastAnswer=%s call=%s".formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
     }
 
     /** A wallet gives up a call that no promise covers. */
@@ -99,48 +91,53 @@ public final class WalletCalls {
       return pendingCalls.contains(this);
     }
 
-    void startAttempt(boolean escalate) {
-      if (!isPending()) {
-        return;
+    void probeParticipant(int probeCount) {
+      if (isPending() && probeCount * PROBE_MICROS < FIRST_ESCALATION_MICROS) {
+        List<Integer> participants = world.getChain().listParticipants(ledger);
+        sendCall(participants.get((participants.indexOf(getLeader(ledger)) + probeCount) % participants.size()), false, MAX_REDIRECTS);
+        world.getLoop().scheduleTask(PROBE_MICROS, () -> probeParticipant(probeCount + 1));
       }
-      for (EpochRecord epoch : world.getChain().listOpenEpochs(ledger)) {
-        sendCall(epoch.operator(), false);
-        if (escalate) {
-          epoch.members().forEach(seat -> sendCall(seat.operator(), true));
-        }
-      }
-      world
-          .getLoop()
-          .scheduleTask(escalate ? RETRY_MICROS : FIRST_RETRY_MICROS, () -> startAttempt(true));
     }
 
-    private void sendCall(int node, boolean escalate) {
+    void escalateCall() {
+      if (isPending()) {
+        world.getChain().listParticipants(ledger).forEach(node -> sendCall(node, true, 0));
+        world.getLoop().scheduleTask(ESCALATION_MICROS, this::escalateCall);
+      }
+    }
+
+    void sendCall(int node, boolean escalate, int redirectCount) {
       SimulatedNetwork network = world.getNetwork();
       boolean[] answered = {false};
       Consumer<Answer> reply =
           answer -> {
             if (answered[0]) {
-              throw new InvariantViolation(
-                  "HostContract", "node=%d answered call=%s twice", node, call);
+              throw new InvariantViolation("HostContract", "node=%d answered call=%s twice", node, call);
             }
             answered[0] = true;
             if (!model.isByzantine(node) && !model.isCaptured(ledger)) {
               SizeLimits.checkAnswer(node, answer);
             }
-            network.transmitPacket(
-                node, network.getWalletEndpoint(), () -> receiveAnswer(node, answer));
+            network.transmitPacket(node, network.getWalletEndpoint(), () -> receiveAnswer(node, answer, escalate, redirectCount));
           };
-      network.transmitPacket(
-          network.getWalletEndpoint(),
-          node,
-          () -> world.getNode(node).receiveCall(new LedgerCall(ledger, escalate, call), reply));
+      network.transmitPacket(network.getWalletEndpoint(), node, () -> world.getNode(node).receiveCall(new LedgerCall(ledger, escalate, call), reply));
     }
 
-    private void receiveAnswer(int node, Answer answer) {
+    private void receiveAnswer(int node, Answer answer, boolean wasEscalated, int redirectCount) {
       lastAnswer = answer;
-      if (isPending() && handler.handleAnswer(node, answer)) {
+      if (!isPending()) {
+        return;
+      }
+      if (handler.handleAnswer(node, answer)) {
         pendingCalls.remove(this);
         world.getNetwork().countCompletedCall(ledger);
+        if (!wasEscalated) {
+          leadersByLedger.put(ledger, node);
+        }
+      } else if (redirectCount > 0 && answer instanceof Answer.Problem problem && problem.code() == ProblemCode.NOT_OPERATOR) {
+        world.getChain().listParticipants(ledger).stream()
+            .filter(leader -> leader != node && world.getChain().getOperator(leader).apiUrl().equals(problem.operatorUrl()))
+            .forEach(leader -> sendCall(leader, false, redirectCount - 1));
       }
     }
   }
