@@ -1,3 +1,13 @@
+package org.tarnwell.lab.byzantine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.chain.Succession;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 /** Ends the process of a lottery winner, in place of its succession or once that is in a block. */
 final class ClaimCrash implements Attack {
   private final AttackContext context;

@@ -1,8 +1,15 @@
 package org.tarnwell.lab.byzantine;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.tarnwell.protocol.update.NodeSignature;
+import java.util.Objects;
+import org.tarnwell.protocol.crypto.Signature;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

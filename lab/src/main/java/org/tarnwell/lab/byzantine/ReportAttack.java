@@ -1,5 +1,8 @@
 package org.tarnwell.lab.byzantine;
 
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.chain.SignedAccusation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +16,6 @@ import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Lottery;
 

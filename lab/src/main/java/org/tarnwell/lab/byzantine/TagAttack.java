@@ -4,7 +4,6 @@ import static org.tarnwell.protocol.crypto.MacKey.TAG_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,6 @@ import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ResultProof;
-import org.tarnwell.replication.message.ChannelTags;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Abuses the tags that stand in for the signature checks of a delivery's certificate. */

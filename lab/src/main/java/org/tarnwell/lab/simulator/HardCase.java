@@ -1,3 +1,5 @@
+package org.tarnwell.lab.simulator;
+
 /** A rare situation that random faults must reach often. */
 public enum HardCase {
   WINDOW_CLOSED_AT_ONCE,

@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.lab.simulator.runtime.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

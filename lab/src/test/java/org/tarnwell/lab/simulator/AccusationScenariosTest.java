@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.protocol.chain.Accusation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
@@ -20,7 +21,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.host.NodeStatus;
-import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Who is accused, deposed or unseated when a ledger stalls. */

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.protocol.chain.Accusation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -31,7 +32,6 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.replication.message.Accusation;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**

@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator.coalition;
 
+import org.tarnwell.protocol.chain.FraudVerdict;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.Suspicion;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.coalition;
 
+import org.tarnwell.protocol.Limits;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;

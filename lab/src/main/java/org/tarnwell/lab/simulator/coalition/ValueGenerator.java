@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator.coalition;
 
+import java.util.stream.IntStream;
+import org.tarnwell.replication.message.ViewCertificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import org.tarnwell.protocol.update.Attestation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +16,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 

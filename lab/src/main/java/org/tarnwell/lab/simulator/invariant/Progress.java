@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import org.tarnwell.protocol.chain.Vacancy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

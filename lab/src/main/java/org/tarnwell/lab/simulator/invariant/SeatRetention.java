@@ -1,3 +1,24 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.tarnwell.protocol.chain.Block;
+import java.util.Comparator;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import java.util.HashSet;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import java.util.List;
+import java.util.Map;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import java.util.Set;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.protocol.chain.StakeEvent;
+import java.util.TreeMap;
+import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.lab.simulator.runtime.World;
 /**
  * No honest member that can reach the chain loses its seat, except in a redraw of the whole quorum.
  * Each other removal would be a free draw, and so a step towards a Byzantine majority.

@@ -16,7 +16,6 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.replication.host.CommitTuning;
 
 /**
  * A wallet of ledger 0 receives payments while it is offline. Its operator steals, the successor

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.runtime;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

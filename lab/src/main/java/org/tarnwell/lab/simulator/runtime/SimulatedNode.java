@@ -306,7 +306,7 @@ private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
               restoreMarkerPresent,
               world.getTopology().tuning(),
               world.getTopology().getUpdatePeriodMicros(),
-              NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS);
+              world.getTopology().failoverTimeoutMicros());
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 

@@ -1,3 +1,11 @@
+package org.tarnwell.lab.simulator.runtime;
+
+import org.tarnwell.replication.host.CommitTuning;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.replication.host.NodeSettings;
+import java.util.SplittableRandom;
 /**
  * The size and timing of a simulated network. Ledger i has the operators after i, cyclically, as
  * its members.

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.scale;
 
+import org.tarnwell.replication.host.NodeSettings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

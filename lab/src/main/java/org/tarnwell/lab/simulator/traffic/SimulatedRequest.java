@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 

@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.verification.StatementTally;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +20,6 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;

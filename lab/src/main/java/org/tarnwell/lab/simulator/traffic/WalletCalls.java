@@ -1,3 +1,24 @@
+package org.tarnwell.lab.simulator.traffic;
+
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import java.util.function.Consumer;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import java.util.HashMap;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.protocol.api.LedgerCall;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.lab.simulator.invariant.Progress;
+import java.util.Set;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SizeLimits;
+import org.tarnwell.lab.simulator.runtime.World;
 /**
  * Delivers wallet API calls as the SDKs do: to the leader that the wallets last saw, then to one
  * other participant after another, and then escalated to all members.
