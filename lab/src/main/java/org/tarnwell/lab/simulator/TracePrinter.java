@@ -29,7 +29,7 @@ final class TracePrinter implements SimulationObserver {
 
   @Override
   public void onSend(int sender, int recipient, PeerMessage message) {
-    if (message.ledger() == messageLedger) {
+    if (messageLedger >= 0 && message.ledger() == messageLedger) {
       String text = abbreviateHashes(message.toString());
       printLine(
           "  "
