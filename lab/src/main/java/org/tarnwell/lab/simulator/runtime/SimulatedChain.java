@@ -170,7 +170,7 @@ public final class SimulatedChain implements ChainReader {
   }
 
   private void createBlock() {
-    SignedBlock block = chain.createBlock(world.getLoop().getTimeMicros() / 1000);
+    SignedBlock block = chain.createBlock(world.getEpochMillis());
     blocks.add(block);
     // The interval grows with the height, so that long runs spend linear time on snapshots.
     if (snapshotHeight == 0
