@@ -1,0 +1,116 @@
+#!/usr/bin/env python3
+"""Removes each signing rule in a copy of the checkout. Exits 0 only if a test fails every time."""
+
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+PACKAGE = "replication/src/main/java/org/tarnwell/replication"
+
+
+@dataclass(frozen=True)
+class Mutant:
+    name: str
+    original: str
+    replacement: str
+    source_file: str = "consensus/SigningRules.java"
+    module: str = "replication"
+    test: str = "SigningRulesTest"
+
+
+MUTANTS = (
+    Mutant("attest without a seat", "else if (isMember && canAttest()", "else if (canAttest()"),
+    Mutant("attest another epoch's update", "if (id != null && id.epoch() == record.epoch()) {", "if (id != null) {"),
+    Mutant("attest an update twice", "attestedHeights.put(kind, update.height());", ""),
+    Mutant("attest after a lost disk", "&& !state.hasLostState() && !isFrozen()", "&& !isFrozen()"),
+    Mutant("attest in an epoch frozen on the chain", "|| record.state() == EpochRecord.State.FROZEN", ""),
+    Mutant("attest in a closed epoch", "stage = new Stage.Closed();", ""),
+    Mutant("attest before enough peers answered", ">= thresholds.voteThreshold() ||", ">= thresholds.majority() ||"),
+    Mutant("forget a freeze", "state = state.withFreeze(freeze);", ""),
+    Mutant("store no state", "state.equals(storedState) ? null : state,", "null,"),
+    Mutant("vote with signatures unchecked", "Math.min(voteHeight, log.getCheckedHeight())", "voteHeight"),
+    Mutant("co-sign on another fork's lock", "if (holdsProof) {", "if (proof != null) {"),
+    Mutant("co-sign past the lock", "Kind.COSIGN, getProofHeight(),", "Kind.COSIGN, lastHeight,"),
+    Mutant("replace a proof with a lower one", "|| height > getProofHeight()", "|| true"),
+    Mutant("sign too far past the proof", "proofHeight + Limits.MAX_UNCERTIFIED_UPDATES,", "proofHeight + 33,"),
+    Mutant("sign too far past the certificate", "+ MAX_UPDATES_PAST_CERTIFICATE))", "+ 65))"),
+    Mutant("open the window on another fork's proof", "own != null && !holdsProof ?", "false ?"),
+    Mutant("abandon a fork without a covering proof", "|| getProofHeight() < conflictHeight", ""),
+    Mutant("abandon a fork without recording it", "recordTruncation(); return true;", "return true;"),
+    Mutant("attest at a dropped height", "Math.max(getAttestedHeight(kind), state.maxSignedHeight())", "getAttestedHeight(kind)"),
+    Mutant("propose at a dropped height", "return log.getId().height() >= state.maxSignedHeight();", "return true;"),
+    Mutant("propose without the lead", "&& getLeader() == self && canAttest()", "&& canAttest()"),
+    Mutant("propose before the view starts", "return stage instanceof Stage.InView", "return true"),
+    Mutant("propose twice at one height", ", getAttestedHeight(Attestation.Kind.PROPOSE))", ", 0)"),
+    Mutant("enter an earlier view", "|| view.view() <= getView().view()", ""),
+    Mutant("enter a view while frozen", "!(stage instanceof Stage.Open) || isFrozen() ||", ""),
+    Mutant("resume a view after a restart", ": new Stage.ChangingView(null);", ": new Stage.InView(null);"),
+    Mutant("append a former leader's proposal", ": proposer == getLeader();", ": true;"),
+    Mutant("append a rival of the inherited suffix", "? update.hash().equals(inherited.findHash(update.height()))", "? true"),
+    Mutant("append during a view change", "adopted != null && update.hash().equals(adopted.findHash(update.height()))", "true"),
+    Mutant("append without a seat or the lead", "if (!isMember && getLeader() != self) {", "if (false) {"),
+    Mutant("explain a signature by a fetched update", "update.height() <= explainedHeight &&", ""),
+    Mutant("explain a signature on another fork", "&& (own == null || own.equals(update))", ""),
+    Mutant("report with signatures unchecked", "&& !needsChecks &&", "&&"),
+    Mutant("report before fetching longer heads", "if (frozen.isReportDue() &&", "if ("),
+    Mutant("report without a seat", "return isMember && !isReportOnChain", "return !isReportOnChain"),
+    Mutant("report again what the chain holds", "&& !isReportOnChain", ""),
+    Mutant("report before a majority answered", "&& handshake.answerCount() >= thresholds.majority()", ""),
+    Mutant("report before recovering", "&& (!state.hasLostState() || handshake.hasRecovered())", ""),
+    Mutant("report a lost disk as intact", "state.hasLostState(), Lottery", "false, Lottery"),
+    Mutant("report twice", "restoreReport(signed); return signed;", "return signed;"),
+    Mutant("report again after a restart", "if (stored.report() != null) {", "if (false) {"),
+    Mutant("report fewer updates than signed", "while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES)", "while (hashes.size() < 31)"),
+    Mutant("report a fork as the proof's extension", "|| (parent != null && !header.parent().equals(parent.hash()))", ""),
+    Mutant("report the next epoch's updates", "|| header.epoch() != record.epoch()", ""),
+    Mutant("lower a verdict", "compareTo(observed.verdict()) >= 0", "compareTo(observed.verdict()) == 0"),
+    Mutant("send signatures before their sync", "context.host().syncStore(() -> sendSignatures(ready));", "sendSignatures(ready);", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
+    Mutant("send a report before its sync", "if (ready.hasSignatures()) {", "if (ready.report() != null) { sendSignatures(ready); } else if (ready.hasSignatures()) {", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
+)
+
+
+def run_test(checkout: Path, mutant: Mutant) -> bool:
+    """Returns whether the mutant's test passes. Exits if it does not run."""
+    command = ["bin/mvn", "-B", "test", "-pl", mutant.module, "-am", f"-Dtest={mutant.test}"]
+    command.append("-Dsurefire.failIfNoSpecifiedTests=false")
+    result = subprocess.run(command, cwd=checkout, capture_output=True, text=True, check=False)
+    if "Tests run:" not in result.stdout:
+        sys.exit(f"{mutant.test} did not run for mutant {mutant.name!r}:\n{result.stdout[-2000:]}")
+    return result.returncode == 0
+
+
+def is_caught(checkout: Path, mutant: Mutant) -> bool:
+    source_file = checkout / PACKAGE / mutant.source_file
+    source = source_file.read_text()
+    pattern = r"\s+".join(map(re.escape, mutant.original.split()))
+    mutated, match_count = re.subn(pattern, mutant.replacement, source)
+    if match_count != 1:
+        sys.exit(f"{mutant.source_file} has {match_count} matches of {mutant.original!r}; expected 1")
+    source_file.write_text(mutated)
+    has_passed = run_test(checkout, mutant)
+    source_file.write_text(source)
+    return not has_passed
+
+
+def main() -> int:
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        checkout = Path(directory) / "checkout"
+        shutil.copytree(ROOT, checkout, ignore=shutil.ignore_patterns(".git", "build", "node_modules", "target"))
+        for mutant in {mutant.test: mutant for mutant in MUTANTS}.values():
+            if not run_test(checkout, mutant):
+                sys.exit(f"{mutant.test} fails without a mutant")
+        for mutant in MUTANTS:
+            caught = is_caught(checkout, mutant)
+            missed_count += not caught
+            print(f"{mutant.name}: {'caught' if caught else 'NOT DETECTED'}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
