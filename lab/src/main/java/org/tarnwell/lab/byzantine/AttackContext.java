@@ -98,9 +98,23 @@ final class AttackContext {
 
   /** Hides a peer's copy of a dishonest signature, which the node would take for a rollback. */
   static PeerMessage.Status removeOwnAttestation(PeerMessage.Status status) {
-    return new PeerMessage.Status(status.ledger(), status.epoch(), status.incarnation(), status.echo(), status.chainHeight(), status.head(), status.certifiedHeight(), status.ready(), status.hasLostState(), status.canLead(), status.hasHistory(), status.loadPercent(), status.view(), null, status.yourReport());
+    return new PeerMessage.Status(
+        status.ledger(),
+        status.epoch(),
+        status.incarnation(),
+        status.echo(),
+        status.chainHeight(),
+        status.head(),
+        status.certifiedHeight(),
+        status.ready(),
+        status.hasLostState(),
+        status.canLead(),
+        status.hasHistory(),
+        status.loadPercent(),
+        status.view(),
+        null,
+        status.yourReport());
   }
-
 
   UUID createId() {
     return new UUID(random.nextLong(), random.nextLong());

@@ -24,7 +24,7 @@ public enum Behavior {
   FORGE_CERTIFICATE,
   /** As operator, sends one honest member no tags. */
   WITHHOLD_TAGS,
-  
+
   /** As member, votes for and co-signs every update that it is shown. */
   DOUBLE_VOTE,
   /** As member, accuses the operator without cause. */

@@ -2,12 +2,13 @@ package org.tarnwell.lab.byzantine;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tarnwell.protocol.crypto.Signature;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Succession;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.crypto.Signature;
+
 /** Ends the process of a lottery winner, in place of its succession or once that is in a block. */
 final class ClaimCrash implements Attack {
   private final AttackContext context;
@@ -21,9 +22,11 @@ final class ClaimCrash implements Attack {
 
   @Override
   public @Nullable Transaction filterTransaction(Transaction transaction) {
-    if (transaction instanceof Transaction.Succeed(Succession succession, Signature _) && succession.accepts()) {
+    if (transaction instanceof Transaction.Succeed(Succession succession, Signature _)
+        && succession.accepts()) {
       if (context.isEnabled(Behavior.CRASH_BEFORE_CLAIM)) {
-        context.host.logEvent("crash_before_claim", succession.ledger(), "epoch=" + succession.epoch());
+        context.host.logEvent(
+            "crash_before_claim", succession.ledger(), "epoch=" + succession.epoch());
         exit.run();
         return null;
       }
@@ -37,9 +40,13 @@ final class ClaimCrash implements Attack {
   @Override
   public void advanceAttack() {
     for (Succession succession : submittedSuccessions) {
-      Vacancy vacancy = Objects.requireNonNull(context.getChain().findLedger(succession.ledger())).vacancy();
-      if (context.isEnabled(Behavior.CRASH_AFTER_CLAIM) && vacancy != null && vacancy.successor() == context.getOperatorId()) {
-        context.host.logEvent("crash_after_claim", succession.ledger(), "epoch=" + succession.epoch());
+      Vacancy vacancy =
+          Objects.requireNonNull(context.getChain().findLedger(succession.ledger())).vacancy();
+      if (context.isEnabled(Behavior.CRASH_AFTER_CLAIM)
+          && vacancy != null
+          && vacancy.successor() == context.getOperatorId()) {
+        context.host.logEvent(
+            "crash_after_claim", succession.ledger(), "epoch=" + succession.epoch());
         exit.run();
         return;
       }

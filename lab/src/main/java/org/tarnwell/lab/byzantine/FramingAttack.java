@@ -1,21 +1,21 @@
 package org.tarnwell.lab.byzantine;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.tarnwell.protocol.update.NodeSignature;
-import java.util.Objects;
-import org.tarnwell.protocol.crypto.Signature;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -29,7 +29,8 @@ final class FramingAttack implements Attack {
 
   private final AttackContext context;
   private final Deque<SignedAttestation> attestations = new ArrayDeque<>();
-  private final Map<FraudVerdict, SortedMap<Integer, NodeSignature>> verdicts = new LinkedHashMap<>();
+  private final Map<FraudVerdict, SortedMap<Integer, NodeSignature>> verdicts =
+      new LinkedHashMap<>();
   private final Map<UpdateId, Signature> proposals = new HashMap<>();
   private final Set<SignedAttestation> evidence = new LinkedHashSet<>();
 
@@ -50,7 +51,9 @@ final class FramingAttack implements Attack {
     } else if (message instanceof PeerMessage.Invalid invalid) {
       UpdateId id = invalid.update().header().computeId();
       proposals.put(id, invalid.update().signature());
-      verdicts.computeIfAbsent(new FraudVerdict(id, invalid.isProposerOnly()), _ -> new TreeMap<>()).put(peer, new NodeSignature(peer, invalid.verdictSignature()));
+      verdicts
+          .computeIfAbsent(new FraudVerdict(id, invalid.isProposerOnly()), _ -> new TreeMap<>())
+          .put(peer, new NodeSignature(peer, invalid.verdictSignature()));
       attestations.stream()
           .filter(signed -> proposals.containsKey(signed.attestation().update()))
           .forEach(evidence::add);
@@ -60,7 +63,8 @@ final class FramingAttack implements Attack {
 
   @Override
   public void advanceAttack() {
-    verdicts.forEach((verdict, signatures) -> submitEvidence(verdict, List.copyOf(signatures.values())));
+    verdicts.forEach(
+        (verdict, signatures) -> submitEvidence(verdict, List.copyOf(signatures.values())));
     // Once the epoch has ended, the chain has had its verdict for at least one submission.
     evidence.removeIf(
         signed -> {
@@ -76,9 +80,14 @@ final class FramingAttack implements Attack {
     if (epoch == null) {
       return;
     }
-    SignedAttestation proposal = SignedAttestation.createProposal(id, epoch.operator(), Objects.requireNonNull(proposals.get(id)));
+    SignedAttestation proposal =
+        SignedAttestation.createProposal(
+            id, epoch.operator(), Objects.requireNonNull(proposals.get(id)));
     evidence.stream()
         .filter(signed -> signed.attestation().update().equals(id))
-        .forEach(signed -> context.host.submitTransaction(new Transaction.InvalidUpdate(verdict, signatures, List.of(proposal, signed))));
+        .forEach(
+            signed ->
+                context.host.submitTransaction(
+                    new Transaction.InvalidUpdate(verdict, signatures, List.of(proposal, signed))));
   }
 }

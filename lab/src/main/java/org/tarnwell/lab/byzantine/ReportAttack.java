@@ -1,8 +1,5 @@
 package org.tarnwell.lab.byzantine;
 
-import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.chain.SignedAccusation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +7,15 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Lottery;
 
@@ -42,7 +42,10 @@ final class ReportAttack implements Attack {
         accuseParticipant(epoch, epoch.operator(), Accusation.Kind.SILENCE);
         accuseParticipant(epoch, epoch.operator(), Accusation.Kind.STALL);
         epoch.listMembers().stream()
-            .filter(member -> member != context.getOperatorId() && !context.collusion.isAccomplice(epoch, member))
+            .filter(
+                member ->
+                    member != context.getOperatorId()
+                        && !context.collusion.isAccomplice(epoch, member))
             .forEach(member -> accuseParticipant(epoch, member, Accusation.Kind.ABSENCE));
       }
       SortedMap<Integer, SignedReport> reports =
@@ -87,7 +90,9 @@ final class ReportAttack implements Attack {
     boolean suppressed =
         switch (transaction) {
           case Transaction.Freeze freeze -> freeze.reports().stream().anyMatch(this::isSuppressed);
-          case Transaction.Reveal reveal -> context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, reveal.ledger(), reveal.epoch()) != null;
+          case Transaction.Reveal reveal ->
+              context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, reveal.ledger(), reveal.epoch())
+                  != null;
           case Transaction.AddCertificate added ->
               context.findCorruptSeat(
                       Behavior.FALSE_REPORT,
@@ -100,8 +105,19 @@ final class ReportAttack implements Attack {
   }
 
   private void accuseParticipant(EpochRecord epoch, int accused, Accusation.Kind kind) {
-    Accusation accusation = new Accusation(epoch.ledger(), epoch.epoch(), context.getOperatorId(), accused, kind, context.getChain().getHeight() + 2);
-    context.sendToMembers(epoch, new PeerMessage.Accuse(epoch.ledger(), List.of(new SignedAccusation(accusation, context.signRecord(accusation)))));
+    Accusation accusation =
+        new Accusation(
+            epoch.ledger(),
+            epoch.epoch(),
+            context.getOperatorId(),
+            accused,
+            kind,
+            context.getChain().getHeight() + 2);
+    context.sendToMembers(
+        epoch,
+        new PeerMessage.Accuse(
+            epoch.ledger(),
+            List.of(new SignedAccusation(accusation, context.signRecord(accusation)))));
   }
 
   /** A liar relays no honest report; a withholder hides only its own. */

@@ -124,5 +124,4 @@ final class TagAttack implements Attack {
         .limit(1)
         .anyMatch(seat -> seat.operator() == peer);
   }
-
 }

@@ -57,9 +57,9 @@ final class VoteAttack implements Attack {
     }
     PeerMessage vote = createAttest(Attestation.Kind.VOTE, id);
     if (message instanceof PeerMessage.Propose) {
-      context.sendMessage(peer,  vote);
-      context.sendMessage(peer,  createAttest(Attestation.Kind.PREVOTE, id));
-      context.sendMessage(peer,  createAttest(Attestation.Kind.COSIGN, id));
+      context.sendMessage(peer, vote);
+      context.sendMessage(peer, createAttest(Attestation.Kind.PREVOTE, id));
+      context.sendMessage(peer, createAttest(Attestation.Kind.COSIGN, id));
       // The operator sends both forks at once. With only one, every member may see the vote.
       context.host.scheduleTask(
           FORK_WAIT_MICROS,

@@ -1,9 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.lab.simulator.fault.FaultModel;
-import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Vacancy;
-import org.tarnwell.protocol.chain.Verdict;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -12,14 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.replication.message.PeerMessage;
@@ -27,14 +27,16 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Records which hard cases a run has reached, from what happened and not from what was drawn. */
 final class CoverageRecorder implements SimulationObserver {
   private final World world;
- private final FaultModel model;
+  private final FaultModel model;
   private final Set<HardCase> reachedCases = EnumSet.noneOf(HardCase.class);
   private final List<TakeoverOutcome> outcomes = new ArrayList<>();
   private final Map<Integer, LedgerRecord> previousLedgers = new HashMap<>();
-  
+
   private final Map<Integer, Set<Integer>> crashedCandidates = new HashMap<>();
 
-  CoverageRecorder(World world, FaultModel model) { this.world = world; this.model = model;
+  CoverageRecorder(World world, FaultModel model) {
+    this.world = world;
+    this.model = model;
   }
 
   Set<HardCase> getReachedCases() {
@@ -52,10 +54,13 @@ final class CoverageRecorder implements SimulationObserver {
       recordIf(
           epoch != null && epoch.state() == EpochRecord.State.FROZEN,
           HardCase.LOST_STATE_DURING_FREEZE);
-    } else if (message instanceof PeerMessage.NewView view && world.getChain().findLedger(view.ledger()) != null) {
+    } else if (message instanceof PeerMessage.NewView view
+        && world.getChain().findLedger(view.ledger()) != null) {
       reachedCases.add(HardCase.VIEW_CHANGE);
       EpochRecord epoch = world.getChain().getCurrentEpoch(view.ledger());
-      recordIf(epoch.operator() != sender && model.isCorruptSeat(sender, epoch), HardCase.BYZANTINE_MEMBER_LED);
+      recordIf(
+          epoch.operator() != sender && model.isCorruptSeat(sender, epoch),
+          HardCase.BYZANTINE_MEMBER_LED);
     } else if (message instanceof PeerMessage.FetchHistory fetch) {
       recordIf(fetch.throughHeight() > 1, HardCase.SNAPSHOT_AND_BACKFILL);
     } else if (message instanceof PeerMessage.Deliver deliver) {
@@ -81,7 +86,8 @@ final class CoverageRecorder implements SimulationObserver {
     if (event.equals("crash_before_claim")) {
       crashedCandidates.computeIfAbsent(ledger, _ -> new HashSet<>()).add(node);
       Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
- recordIf(vacancy != null && crashedCandidates.get(ledger).containsAll(vacancy.ranking()),
+      recordIf(
+          vacancy != null && crashedCandidates.get(ledger).containsAll(vacancy.ranking()),
           HardCase.EVERY_CANDIDATE_CRASHED);
     }
   }
@@ -91,8 +97,15 @@ final class CoverageRecorder implements SimulationObserver {
     recordIf(
         block.transactions().size() == world.getTopology().blockCapacity(), HardCase.FULL_BLOCK);
     for (Transaction transaction : block.transactions()) {
-      recordIf(transaction instanceof Transaction.Freeze freeze && freeze.reports().stream().anyMatch(report -> report.report().recovered()), HardCase.RECOVERED_REPORT);
-      recordIf(transaction instanceof Transaction.ProvePresence presence && previousLedgers.values().stream().anyMatch(ledger -> ledger.isRemovalPending(presence.presence().operator())), HardCase.REMOVAL_CANCELLED);
+      recordIf(
+          transaction instanceof Transaction.Freeze freeze
+              && freeze.reports().stream().anyMatch(report -> report.report().recovered()),
+          HardCase.RECOVERED_REPORT);
+      recordIf(
+          transaction instanceof Transaction.ProvePresence presence
+              && previousLedgers.values().stream()
+                  .anyMatch(ledger -> ledger.isRemovalPending(presence.presence().operator())),
+          HardCase.REMOVAL_CANCELLED);
       if (transaction instanceof Transaction.Equivocation evidence) {
         recordIf(
             evidence.first().attestation().kind() != Attestation.Kind.PROPOSE,
@@ -100,7 +113,7 @@ final class CoverageRecorder implements SimulationObserver {
       }
     }
     recordIf(block.operators().stream().anyMatch(OperatorRecord::absent), HardCase.MEMBER_REMOVED);
-block.outcomes().forEach(this::recordOutcome);
+    block.outcomes().forEach(this::recordOutcome);
     block.ledgers().forEach(this::recordLedger);
   }
 
@@ -108,17 +121,21 @@ block.outcomes().forEach(this::recordOutcome);
     int ledger = outcome.base().ledger();
     outcomes.add(outcome);
     LedgerRecord previous = Objects.requireNonNull(previousLedgers.get(ledger));
-    long windowBlocks = previous.takeover() == null ? 0 : outcome.closedAt() - previous.takeover().frozenAt();
+    long windowBlocks =
+        previous.takeover() == null ? 0 : outcome.closedAt() - previous.takeover().frozenAt();
     recordIf(windowBlocks == 0, HardCase.WINDOW_CLOSED_AT_ONCE);
     recordIf(windowBlocks == 3, HardCase.WINDOW_OF_3_BLOCKS);
     recordIf(windowBlocks >= 12, HardCase.DISPUTED_WINDOW);
-    reachedCases.add(outcome.verdict() == Verdict.BLAMELESS ? HardCase.VERDICT_BLAMELESS : HardCase.VERDICT_FRAUD);
+    reachedCases.add(
+        outcome.verdict() == Verdict.BLAMELESS
+            ? HardCase.VERDICT_BLAMELESS
+            : HardCase.VERDICT_FRAUD);
     if (previous.pendingEpoch() != 0) {
-      boolean isHandover = world.getChain().getLedger(ledger).currentEpoch() <= previous.pendingEpoch();
+      boolean isHandover =
+          world.getChain().getLedger(ledger).currentEpoch() <= previous.pendingEpoch();
       reachedCases.add(isHandover ? HardCase.HANDOVER_WON_RACE : HardCase.FREEZE_WON_RACE);
     }
   }
-
 
   private void recordLedger(LedgerRecord ledger) {
     Vacancy vacancy = ledger.vacancy();
@@ -126,14 +143,17 @@ block.outcomes().forEach(this::recordOutcome);
       crashedCandidates.remove(ledger.id());
     } else {
       reachedCases.add(HardCase.valueOf("VACANCY_FOR_" + vacancy.cause()));
-      recordIf(vacancy.ranking().indexOf(vacancy.successor()) > 0, HardCase.SUCCESSOR_OF_LATER_RANK);
+      recordIf(
+          vacancy.ranking().indexOf(vacancy.successor()) > 0, HardCase.SUCCESSOR_OF_LATER_RANK);
     }
     LedgerRecord previous = previousLedgers.put(ledger.id(), ledger);
     recordIf(
-        previous != null && previous.currentEpoch() != ledger.currentEpoch() && previous.takeover() == null && ledger.currentEpoch() <= previous.pendingEpoch(),
+        previous != null
+            && previous.currentEpoch() != ledger.currentEpoch()
+            && previous.takeover() == null
+            && ledger.currentEpoch() <= previous.pendingEpoch(),
         HardCase.ROTATION_COMPLETED);
   }
-
 
   private void recordIf(boolean reached, HardCase hardCase) {
     if (reached) {

@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.protocol.update.Thresholds;
-import org.tarnwell.lab.simulator.runtime.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,11 +14,13 @@ import org.tarnwell.lab.byzantine.FalseHead;
 import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Combinations of faults, each steered toward one hard case of the takeover rules. */
@@ -64,7 +64,8 @@ final class RandomAttacks {
   void startAttack(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     faults.setEvidenceHidden(random.nextBoolean());
-    switch (random.nextInt(21)) { case 18, 19, 20 -> changeLeaders(ledger);
+    switch (random.nextInt(21)) {
+      case 18, 19, 20 -> changeLeaders(ledger);
       case 0, 1 -> removeOperatorAndMembers(epoch);
       case 2, 3 -> injectEquivocation(epoch);
       case 4, 5 -> injectMisbehavior(epoch);
@@ -151,7 +152,9 @@ final class RandomAttacks {
     double delayBlocks = 0;
     for (int count = random.nextInt(1, 6); count > 0; count--) {
       world.getLoop().scheduleAfterBlocks(delayBlocks, () -> interruptLeader(ledger));
-      delayBlocks += random.nextDouble(3.0 * world.getTopology().failoverTimeoutMicros() / EventLoop.BLOCK_MICROS);
+      delayBlocks +=
+          random.nextDouble(
+              3.0 * world.getTopology().failoverTimeoutMicros() / EventLoop.BLOCK_MICROS);
     }
   }
 
@@ -167,14 +170,18 @@ final class RandomAttacks {
       faults.blockLinks(informed.subList(0, 1), members, random.nextDouble(blocks));
     }
     if (random.nextBoolean()) {
-      world.getLoop().scheduleAfterBlocks(random.nextDouble(0.05), () -> faults.killNode(leader, blocks));
+      world
+          .getLoop()
+          .scheduleAfterBlocks(random.nextDouble(0.05), () -> faults.killNode(leader, blocks));
     }
   }
 
   /** Stops as few members as it takes to stop commits, so that a majority can still freeze. */
   private void stallLedger(EpochRecord epoch, double blocks) {
     Thresholds thresholds = epoch.getThresholds();
-    shuffleMembers(epoch).subList(0, thresholds.memberCount() - thresholds.voteThreshold() + 1).forEach(member -> faults.crashNode(member, blocks));
+    shuffleMembers(epoch)
+        .subList(0, thresholds.memberCount() - thresholds.voteThreshold() + 1)
+        .forEach(member -> faults.crashNode(member, blocks));
   }
 
   /** Stops the operator for longer than its ledger waits, if the topology's silence is short. */
@@ -252,7 +259,7 @@ final class RandomAttacks {
               random.nextDouble(2),
               () -> {
                 faults.crashNode(epoch.operator(), random.nextDouble(3, 10));
- faults.crashNode(honestMembers.getFirst(), random.nextDouble(0.5));
+                faults.crashNode(honestMembers.getFirst(), random.nextDouble(0.5));
               });
     }
   }
@@ -353,8 +360,7 @@ final class RandomAttacks {
     if (random.nextInt(3) == 0) {
       simulation
           .getTriggers()
-          .runAfterBlock(
-              isRegistered, () -> stallLedger(epoch, random.nextDouble(3, 8)));
+          .runAfterBlock(isRegistered, () -> stallLedger(epoch, random.nextDouble(3, 8)));
       return;
     }
     simulation
@@ -406,13 +412,14 @@ final class RandomAttacks {
     if (random.nextBoolean()) {
       stallLedger(epoch, random.nextDouble(2, 8));
     }
-    corruptMinority(epoch, List.of(Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL, Behavior.WITHHOLD_VOTES));
+    corruptMinority(
+        epoch, List.of(Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL, Behavior.WITHHOLD_VOTES));
     faults.setFalseHead(random.nextBoolean() ? FalseHead.START : FalseHead.INVENTED);
   }
 
   private void crashCandidates(EpochRecord epoch) {
     vacateLedger(epoch);
- boolean everyCandidate = random.nextInt(3) != 0;
+    boolean everyCandidate = random.nextInt(3) != 0;
     if (everyCandidate) {
       requiredEndMicros =
           world.getLoop().getTimeMicros()
@@ -427,7 +434,7 @@ final class RandomAttacks {
 
   private void loseDiskInTakeover(EpochRecord epoch) {
     stallLedger(epoch, random.nextDouble(2, 6));
- for (int member :
+    for (int member :
         shuffleMembers(epoch).subList(0, random.nextInt(1, epoch.getThresholds().majority()))) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(4), () -> loseDisk(member));
     }

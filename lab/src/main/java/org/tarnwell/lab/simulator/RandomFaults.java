@@ -53,7 +53,7 @@ final class RandomFaults {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + RECOVERY_BLOCKS;
     }
-    if (isFirstRound  && random.nextBoolean()) {
+    if (isFirstRound && random.nextBoolean()) {
       return scheduleCoalition();
     }
     int attackCount = random.nextInt(5) == 0 ? random.nextInt(3) : 1;
@@ -101,12 +101,15 @@ final class RandomFaults {
   private void startFault(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
     int node =
-        random.nextInt(3) == 0 ? simulation.findLeader(ledger) : world.drawElement(epoch.members()).operator();
+        random.nextInt(3) == 0
+            ? simulation.findLeader(ledger)
+            : world.drawElement(epoch.members()).operator();
     List<Integer> everyone = faults.listEndpointsExcept(List.of());
     double blocks = random.nextBoolean() ? random.nextDouble(1) : random.nextDouble(1, 7);
-    switch (random.nextInt(19)) { case 0 -> faults.crashNode(node, blocks);
- case 1, 17 -> faults.killNode(node, blocks);
- case 18 -> faults.stopNode(node, blocks);
+    switch (random.nextInt(19)) {
+      case 0 -> faults.crashNode(node, blocks);
+      case 1, 17 -> faults.killNode(node, blocks);
+      case 18 -> faults.stopNode(node, blocks);
       case 2 -> faults.pauseNode(node, blocks);
       case 3 -> faults.isolateNodes(List.of(node), blocks);
       case 4 -> {
@@ -156,7 +159,9 @@ final class RandomFaults {
                 PeerMessage.Certified.class,
                 PeerMessage.Deliver.class,
                 PeerMessage.Reports.class,
-                PeerMessage.Suspect.class, PeerMessage.ViewChange.class, PeerMessage.NewView.class,
+                PeerMessage.Suspect.class,
+                PeerMessage.ViewChange.class,
+                PeerMessage.NewView.class,
                 PeerMessage.FetchSnapshot.class,
                 PeerMessage.FetchHistory.class,
                 PeerMessage.Accuse.class));

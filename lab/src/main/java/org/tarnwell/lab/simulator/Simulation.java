@@ -174,7 +174,8 @@ public final class Simulation {
   /** Returns a running participant that leads ledger by its own account, or else the operator. */
   public int findLeader(int ledger) {
     return world.getChain().listParticipants(ledger).stream()
-        .filter(node -> {
+        .filter(
+            node -> {
               NodeStatus.ReplicaStatus replica = findReplica(node, ledger);
               return replica != null && replica.leader() == node;
             })
@@ -184,7 +185,12 @@ public final class Simulation {
 
   public NodeStatus.@Nullable ReplicaStatus findReplica(int node, int ledger) {
     NodeStatus status = world.getNode(node).findStatus();
-    return status == null ? null : status.replicas().stream().filter(replica -> replica.ledger() == ledger).findFirst().orElse(null);
+    return status == null
+        ? null
+        : status.replicas().stream()
+            .filter(replica -> replica.ledger() == ledger)
+            .findFirst()
+            .orElse(null);
   }
 
   public void runBlocks(double blocks) {
@@ -218,7 +224,9 @@ public final class Simulation {
   private void checkHistories() {
     for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
       for (int node : world.getChain().getCurrentEpoch(ledger).listParticipants()) {
-        if (!model.isCaptured(ledger) && !model.isByzantine(node) && world.getNode(node).isRunning()) {
+        if (!model.isCaptured(ledger)
+            && !model.isByzantine(node)
+            && world.getNode(node).isRunning()) {
           wallets.checkOldestEntry(node, wallets.getAddress(ledger, 0));
         }
       }

@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.protocol.chain.Accusation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
@@ -17,6 +16,7 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.replication.host.CommitTuning;

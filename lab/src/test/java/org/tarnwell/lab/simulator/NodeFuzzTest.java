@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.protocol.chain.Accusation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.SignedAcceptance;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.crypto.Signature;

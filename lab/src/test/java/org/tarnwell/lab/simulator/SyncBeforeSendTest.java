@@ -1,11 +1,13 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.List;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.replication.message.PeerMessage;
+
 /** No signature leaves a node whose disk has not synced it, since a power loss would forget it. */
 final class SyncBeforeSendTest {
   private final Scenario scenario = new Scenario(5, 1);
@@ -32,12 +34,21 @@ final class SyncBeforeSendTest {
     long savedHeight = scenario.getSavedHead().height();
     List<PeerMessage.Attest> votes = scenario.recordMessages(PeerMessage.Attest.class);
     List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
-    scenario.dropMessages((sender, _, message) -> sender >= 4 && message instanceof PeerMessage.Attest);
+    scenario.dropMessages(
+        (sender, _, message) -> sender >= 4 && message instanceof PeerMessage.Attest);
     scenario.payLocally();
     scenario.awaitFreeze();
 
-    assertThat(votes).map(PeerMessage.Attest::attestation).filteredOn(signed -> signed.attestation().update().height() > savedHeight)
-        .map(SignedAttestation::signer).contains(2).doesNotContain(1);
-    assertThat(reports).flatMap(PeerMessage.Reports::reports).map(signed -> signed.report().member()).contains(2).doesNotContain(1);
+    assertThat(votes)
+        .map(PeerMessage.Attest::attestation)
+        .filteredOn(signed -> signed.attestation().update().height() > savedHeight)
+        .map(SignedAttestation::signer)
+        .contains(2)
+        .doesNotContain(1);
+    assertThat(reports)
+        .flatMap(PeerMessage.Reports::reports)
+        .map(signed -> signed.report().member())
+        .contains(2)
+        .doesNotContain(1);
   }
 }

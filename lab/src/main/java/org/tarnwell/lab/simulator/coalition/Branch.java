@@ -1,9 +1,5 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.Hashing;
-import java.util.UUID;
-import org.tarnwell.lab.simulator.runtime.World;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,14 +13,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -58,8 +58,8 @@ public final class Branch {
   private final Set<ReadNonce> nonces = new LinkedHashSet<>();
   private final Map<Integer, Entry.Delivery> deliveriesBySource = new TreeMap<>();
   private IntPredicate audience = _ -> true;
- private long clockOffsetMillis;
- private long replacedThroughHeight = Long.MAX_VALUE;
+  private long clockOffsetMillis;
+  private long replacedThroughHeight = Long.MAX_VALUE;
   private Runnable certificateListener = () -> {};
   private QuorumProof.@Nullable Certificate certificate;
   private QuorumProof.@Nullable Certificate publishedCertificate;
@@ -110,9 +110,14 @@ public final class Branch {
     clockOffsetMillis = offsetMillis;
   }
 
-  /** Ends the branch, because another participant leads. Later updates are the production code's. */
+  /**
+   * Ends the branch, because another participant leads. Later updates are the production code's.
+   */
   void markDeposed() {
-    replacedThroughHeight = Math.min(replacedThroughHeight, Math.max(getHeadHeight(), startHeight + Limits.MAX_UNCERTIFIED_UPDATES));
+    replacedThroughHeight =
+        Math.min(
+            replacedThroughHeight,
+            Math.max(getHeadHeight(), startHeight + Limits.MAX_UNCERTIFIED_UPDATES));
   }
 
   boolean isDeposed() {
@@ -134,7 +139,9 @@ public final class Branch {
   boolean replacesHeader(Header header) {
     Execution own = executions.get(header.height());
     return header.epoch() == epoch.epoch()
-        && header.height() > startHeight && header.height() <= replacedThroughHeight && (own == null || !own.header().equals(header));
+        && header.height() > startHeight
+        && header.height() <= replacedThroughHeight
+        && (own == null || !own.header().equals(header));
   }
 
   /** Returns a second branch from the same head. */
@@ -191,9 +198,10 @@ public final class Branch {
 
   /** Returns a valid, empty child of the head in childEpoch, and leaves the head unchanged. */
   public Update createChild(int childEpoch) {
-    
+
     return signUpdate(
-        beginUpdate(copyState(), childEpoch, coalition.getWorld().getChain().getHeight()).finishUpdate(List.of(), 0));
+        beginUpdate(copyState(), childEpoch, coalition.getWorld().getChain().getHeight())
+            .finishUpdate(List.of(), 0));
   }
 
   public void requestLock() {
@@ -344,7 +352,12 @@ public final class Branch {
   private UpdateBuilder beginUpdate(Ledger parent, int updateEpoch, long chainHeight) {
     World world = coalition.getWorld();
     Hash salt = Hashing.hashRecord(new ReadNonce(new UUID(0, world.getRandom().nextLong())));
-    return parent.beginUpdate(updateEpoch, chainHeight, world.getEpochMillis() + clockOffsetMillis, salt, world.getChain());
+    return parent.beginUpdate(
+        updateEpoch,
+        chainHeight,
+        world.getEpochMillis() + clockOffsetMillis,
+        salt,
+        world.getChain());
   }
 
   private Update signUpdate(Execution execution) {

@@ -1,8 +1,8 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,8 +41,8 @@ public final class Coalition implements Interceptor {
   /** Heartbeats and attestations are most of the traffic, so only this share becomes samples. */
   private static final int SAMPLE_RATIO = 16;
 
- /** Bounds the cost of a seed. After that the production code leads. */
- private static final int MAX_BRANCH_COUNT = 24;
+  /** Bounds the cost of a seed. After that the production code leads. */
+  private static final int MAX_BRANCH_COUNT = 24;
 
   private final World world;
   private final FaultModel model;
@@ -83,7 +83,12 @@ public final class Coalition implements Interceptor {
   public void startCoalition() {
     world.logEvent(
         "coalition",
-        "nodes=%s avoidsEvidence=%b replaysCertificates=%b suspicionPeriodMicros=%d".formatted(nodes, strategy.avoidsEvidence(), strategy.replaysCertificates(), strategy.suspicionPeriodMicros()));
+        "nodes=%s avoidsEvidence=%b replaysCertificates=%b suspicionPeriodMicros=%d"
+            .formatted(
+                nodes,
+                strategy.avoidsEvidence(),
+                strategy.replaysCertificates(),
+                strategy.suspicionPeriodMicros()));
     Stream.concat(Stream.of(strategy.voting(), strategy.leading()), strategy.rules().stream())
         .filter(Objects::nonNull)
         .forEach(policy -> world.logEvent("coalition", policy.toString()));
@@ -93,7 +98,9 @@ public final class Coalition implements Interceptor {
     }
     generator.startGenerating();
     if (strategy.suspicionPeriodMicros() > 0) {
-      repeatTask(strategy.suspicionPeriodMicros(), () -> {
+      repeatTask(
+          strategy.suspicionPeriodMicros(),
+          () -> {
             generator.seekLead(drawTarget());
             return true;
           });
@@ -183,7 +190,7 @@ public final class Coalition implements Interceptor {
       }
       generator.echoStatements(sender, message);
       if (message instanceof PeerMessage.Propose propose) {
-        
+
         onProposal(sender, propose.update().header().computeId());
       }
       branches.stream()
@@ -252,7 +259,6 @@ public final class Coalition implements Interceptor {
   List<Integer> listAccomplices(EpochRecord epoch) {
     return epoch.listMembers().stream().filter(this::containsNode).toList();
   }
-
 
   RecordMutator createMutator(int signer, long seed) {
     return createMutator(signer, seed, UnaryOperator.identity());
@@ -361,7 +367,8 @@ public final class Coalition implements Interceptor {
           && branch.getEpoch().ledger() == ledger
           && (found == null
               || found.getEpoch().epoch() < branch.getEpoch().epoch()
-              || found.isDeposed() || branch.hasRecipient(peer))) {
+              || found.isDeposed()
+              || branch.hasRecipient(peer))) {
         found = branch;
       }
     }
@@ -411,12 +418,15 @@ public final class Coalition implements Interceptor {
         .scheduleTask(
             0,
             () -> {
-              Branch branch = hasBranch(leader, header.computeId()) || branches.size() >= MAX_BRANCH_COUNT ? null : startBranch(leader, header.ledger());
+              Branch branch =
+                  hasBranch(leader, header.computeId()) || branches.size() >= MAX_BRANCH_COUNT
+                      ? null
+                      : startBranch(leader, header.ledger());
               if (branch != null) {
                 world.logEvent(
                     "coalition", "leader=" + leader + " head=" + branch.getState().getHeadId());
                 branch.setAudience(policy.audience()::containsNode);
- branch.setClockOffsetMillis(policy.clockOffsetMillis());
+                branch.setClockOffsetMillis(policy.clockOffsetMillis());
                 new CoalitionLeader(this, policy, branch).startLeading(policy.events());
               }
             });
@@ -428,11 +438,14 @@ public final class Coalition implements Interceptor {
           recordCertificate(certificate);
       case PeerMessage.Propose propose when propose.certificate() != null ->
           recordCertificate(propose.certificate());
- case PeerMessage.Status status when status.epoch() == getEpoch(status.ledger()).epoch() -> viewsByLedger.put(status.ledger(), status.view());
+      case PeerMessage.Status status when status.epoch() == getEpoch(status.ledger()).epoch() ->
+          viewsByLedger.put(status.ledger(), status.view());
       default -> {}
     }
     boolean isFrequent =
-        message instanceof PeerMessage.Status || message instanceof PeerMessage.Attest || message instanceof PeerMessage.Beacon;
+        message instanceof PeerMessage.Status
+            || message instanceof PeerMessage.Attest
+            || message instanceof PeerMessage.Beacon;
     if (!isFrequent || world.getRandom().nextInt(SAMPLE_RATIO) == 0) {
       samples.addSample(message);
     }

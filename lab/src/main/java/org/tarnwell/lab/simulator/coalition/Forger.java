@@ -1,8 +1,5 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.protocol.chain.FraudVerdict;
-import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.message.Suspicion;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -10,6 +7,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
@@ -26,6 +24,8 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.Suspicion;
 
 /**
  * Signs any record with the coalition's keys. A statement is a record that holds a signature next
@@ -33,7 +33,8 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  */
 public final class Forger {
   /** The components that name a statement's signer, in order of precedence. */
-  private static final List<String> SIGNER_FIELDS = List.of("signer", "member", "accuser", "operator");
+  private static final List<String> SIGNER_FIELDS =
+      List.of("signer", "member", "accuser", "operator");
 
   private final World world;
   private final Set<Integer> nodes;
@@ -44,7 +45,8 @@ public final class Forger {
   }
 
   static boolean isStatement(Object record) {
-    return record instanceof PeerMessage.Suspect || (findContentIndex(record) >= 0 && findSignatureIndex(record) >= 0);
+    return record instanceof PeerMessage.Suspect
+        || (findContentIndex(record) >= 0 && findSignatureIndex(record) >= 0);
   }
 
   public Signature signRecord(int node, Record content) {
@@ -67,7 +69,8 @@ public final class Forger {
   }
 
   public Suspicion.Signed signSuspicion(int node, int ledger, int epoch, int targetView) {
-    return new Suspicion.Signed(node, targetView, signRecord(node, new Suspicion(ledger, epoch, targetView)));
+    return new Suspicion.Signed(
+        node, targetView, signRecord(node, new Suspicion(ledger, epoch, targetView)));
   }
 
   /** Signs a request of the wallet that has the key of node on ledger. */
@@ -96,8 +99,20 @@ public final class Forger {
       case SignedRequest signed ->
           signRequest(node, signed.request().wallet().ledger(), signed.request().action());
       case QuorumProof proof -> renewSignatures(proof);
-      case PeerMessage.Suspect suspect -> new PeerMessage.Suspect(suspect.ledger(), suspect.epoch(), signSuspicion(node, suspect.ledger(), suspect.epoch(), suspect.suspicion().targetView()));
-      case PeerMessage.Invalid invalid -> Records.withField(invalid, "verdictSignature", signRecord(node, new FraudVerdict(invalid.update().header().computeId(), invalid.isProposerOnly())));
+      case PeerMessage.Suspect suspect ->
+          new PeerMessage.Suspect(
+              suspect.ledger(),
+              suspect.epoch(),
+              signSuspicion(
+                  node, suspect.ledger(), suspect.epoch(), suspect.suspicion().targetView()));
+      case PeerMessage.Invalid invalid ->
+          Records.withField(
+              invalid,
+              "verdictSignature",
+              signRecord(
+                  node,
+                  new FraudVerdict(
+                      invalid.update().header().computeId(), invalid.isProposerOnly())));
       default -> isStatement(record) ? signStatement(node, record) : record;
     };
   }

@@ -1,12 +1,12 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import org.tarnwell.protocol.Limits;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.protocol.Limits;
 
 /**
  * How the coalition proposes while one of its nodes leads a ledger.
@@ -23,7 +23,9 @@ public record LeadingPolicy(
     int depth,
     int paddingCount,
     int certificateInterval,
-    int chainLagBlocks, long clockOffsetMillis, Audience audience,
+    int chainLagBlocks,
+    long clockOffsetMillis,
+    Audience audience,
     Set<Omission> omissions,
     boolean requestsLock,
     List<Event> events,
@@ -79,14 +81,18 @@ public record LeadingPolicy(
                     })
             .toList();
     return new LeadingPolicy(
-        random.nextInt(8) == 0 ? EventLoop.convertBlocksToMicros(random.nextDouble(0.5, 2))
+        random.nextInt(8) == 0
+            ? EventLoop.convertBlocksToMicros(random.nextDouble(0.5, 2))
             : Strategy.drawMicros(random, 0.02, 0.5),
         random.nextInt(5) == 0 ? random.nextInt(2, 80) : 0,
         paddingCount,
         random.nextBoolean()
             ? Math.max(1, paddingCount)
             : random.nextInt(4) == 0 ? random.nextInt(2, 80) : 1,
-        random.nextInt(8) == 0 ? random.nextInt(1, 6) : 0, random.nextInt(8) == 0 ? random.nextLong(-2 * Limits.MAX_CLOCK_SKEW_MILLIS, 2 * Limits.MAX_CLOCK_SKEW_MILLIS) : 0,
+        random.nextInt(8) == 0 ? random.nextInt(1, 6) : 0,
+        random.nextInt(8) == 0
+            ? random.nextLong(-2 * Limits.MAX_CLOCK_SKEW_MILLIS, 2 * Limits.MAX_CLOCK_SKEW_MILLIS)
+            : 0,
         random.nextInt(5) == 0 ? Audience.drawAudience(random) : Audience.EVERYONE,
         omissions,
         random.nextBoolean(),

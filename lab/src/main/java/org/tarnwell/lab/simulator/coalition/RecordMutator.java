@@ -150,7 +150,8 @@ public final class RecordMutator {
       case Shape.Scalar _ when value instanceof Integer number && random.nextBoolean() ->
           number + random.nextInt(-2, 3);
       case Shape.Scalar _ when value instanceof Boolean flag -> !flag;
-      case Shape.Scalar _ when value instanceof Bytes bytes && bytes.getLength() > 0 && random.nextBoolean() -> {
+      case Shape.Scalar _
+          when value instanceof Bytes bytes && bytes.getLength() > 0 && random.nextBoolean() -> {
         byte[] changed = bytes.getArray().clone();
         changed[random.nextInt(changed.length)]++;
         yield Bytes.wrapArray(changed);

@@ -59,7 +59,10 @@ public record Rule(
           PeerMessage.Status.class,
           PeerMessage.Propose.class,
           PeerMessage.Attest.class,
-          PeerMessage.Certified.class, PeerMessage.Beacon.class, PeerMessage.ViewChange.class, PeerMessage.NewView.class);
+          PeerMessage.Certified.class,
+          PeerMessage.Beacon.class,
+          PeerMessage.ViewChange.class,
+          PeerMessage.NewView.class);
 
   static Rule drawRule(SplittableRandom random, long nowMicros, double spanBlocks) {
     Effect effect = Effect.values()[random.nextInt(Effect.values().length)];

@@ -16,7 +16,9 @@ import org.tarnwell.lab.simulator.runtime.EventLoop;
  */
 public record Strategy(
     boolean avoidsEvidence,
-    boolean replaysCertificates, long suspicionPeriodMicros, @Nullable VotingPolicy voting,
+    boolean replaysCertificates,
+    long suspicionPeriodMicros,
+    @Nullable VotingPolicy voting,
     @Nullable LeadingPolicy leading,
     List<Rule> rules) {
   /** Departs from the protocol only as far as a script does. */
@@ -30,7 +32,9 @@ public record Strategy(
             ? null
             : LeadingPolicy.drawPolicy(random, avoidsEvidence, spanBlocks);
     return new Strategy(
-        avoidsEvidence, random.nextInt(4) == 0, random.nextBoolean() ? 0 : drawMicros(random, 0.05, 3),
+        avoidsEvidence,
+        random.nextInt(4) == 0,
+        random.nextBoolean() ? 0 : drawMicros(random, 0.05, 3),
         random.nextBoolean() ? null : VotingPolicy.drawPolicy(random, avoidsEvidence),
         leading,
         Stream.generate(() -> Rule.drawRule(random, nowMicros, spanBlocks))

@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator.coalition;
 
-import java.util.stream.IntStream;
-import org.tarnwell.replication.message.ViewCertificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -20,6 +19,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.ViewCertificate;
 
 /** Creates the messages and transactions that no production code of the coalition would send. */
 final class ValueGenerator {
@@ -76,19 +76,29 @@ final class ValueGenerator {
     EpochRecord epoch = coalition.getEpoch(ledger);
     List<Integer> participants = epoch.listParticipants();
     int current = coalition.getView(ledger);
-    List<Integer> views = IntStream.range(current + 1, current + participants.size())
-            .filter(view -> coalition.containsNode(ViewCertificate.getLeader(participants, view)) || random.nextInt(8) == 0)
-            .boxed().toList();
+    List<Integer> views =
+        IntStream.range(current + 1, current + participants.size())
+            .filter(
+                view ->
+                    coalition.containsNode(ViewCertificate.getLeader(participants, view))
+                        || random.nextInt(8) == 0)
+            .boxed()
+            .toList();
     if (views.isEmpty()) {
       return;
     }
     int view = world.drawElement(views);
     Audience audience = Audience.drawAudience(random);
     for (int node : participants.stream().filter(coalition::containsNode).toList()) {
-      PeerMessage suspect = new PeerMessage.Suspect(ledger, epoch.epoch(), coalition.getForger().signSuspicion(node, ledger, epoch.epoch(), view));
+      PeerMessage suspect =
+          new PeerMessage.Suspect(
+              ledger,
+              epoch.epoch(),
+              coalition.getForger().signSuspicion(node, ledger, epoch.epoch(), view));
       for (int recipient : participants.stream().filter(audience::containsNode).toList()) {
         coalition.transmitValue(node, recipient, suspect);
-        coalition.transmitValue(node, recipient, new PeerMessage.RequestView(ledger, epoch.epoch(), view));
+        coalition.transmitValue(
+            node, recipient, new PeerMessage.RequestView(ledger, epoch.epoch(), view));
       }
     }
   }

@@ -45,7 +45,8 @@ public final class FaultInjector implements SimulationObserver {
     this.model = model;
     downCounts = new int[world.getNodes().size()];
     for (SimulatedNode node : world.getNodes()) {
-      node.setExitListener(() -> restartAfterExit(node.getId(), world.getRandom().nextDouble(0.5, 4)));
+      node.setExitListener(
+          () -> restartAfterExit(node.getId(), world.getRandom().nextDouble(0.5, 4)));
     }
   }
 
@@ -82,11 +83,14 @@ public final class FaultInjector implements SimulationObserver {
     if (isOpen()) {
       world.logEvent("fault", "stop node=" + node);
       model.markImpaired(node);
-      world.getNode(node).prepareStop(() -> {
-            // A process that has prepared to stop never leads again, so it must end.
-            world.getNode(node).killNode();
-            restartAfterExit(node, blocks);
-          });
+      world
+          .getNode(node)
+          .prepareStop(
+              () -> {
+                // A process that has prepared to stop never leads again, so it must end.
+                world.getNode(node).killNode();
+                restartAfterExit(node, blocks);
+              });
     }
   }
 

@@ -32,7 +32,7 @@ public final class FaultModel implements SimulationObserver {
 
   private static final class EpochFaults {
     private final BitSet faulty = new BitSet();
- private final BitSet corrupt = new BitSet();
+    private final BitSet corrupt = new BitSet();
 
     /** Whether any faulty member is worse than absent. */
     private boolean untrusted;
@@ -237,23 +237,27 @@ public final class FaultModel implements SimulationObserver {
   private void chargeFault(int node, EpochRecord epoch, boolean untrusted) {
     EpochFaults faults = getFaults(epoch);
     faults.faulty.set(node);
- faults.corrupt.set(node, isCorruptSeat(node, epoch));
+    faults.corrupt.set(node, isCorruptSeat(node, epoch));
     faults.untrusted |= untrusted;
     // Lost disks alone capture nothing, because the intact members restore them.
     if (faults.faulty.cardinality() >= epoch.getThresholds().majority()
         && faults.faulty.stream()
-            .anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))
-        ) {
+            .anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))) {
       recordCapture(epoch);
     }
   }
 
-  /** Ends the promises for the ledger of an epoch whose majority is dishonest, now or after its end. */
+  /**
+   * Ends the promises for the ledger of an epoch whose majority is dishonest, now or after its end.
+   */
   public void recordCapture(EpochRecord epoch) {
     if (!isCaptured(epoch.ledger())) {
       capturedLedgers.set(epoch.ledger());
       world.getChain().listParticipants(epoch.ledger()).forEach(exposedNodes::set);
-      world.logEvent("ledger_captured", "ledger=%d epoch=%d faulty=%s".formatted(epoch.ledger(), epoch.epoch(), getFaults(epoch).faulty));
+      world.logEvent(
+          "ledger_captured",
+          "ledger=%d epoch=%d faulty=%s"
+              .formatted(epoch.ledger(), epoch.epoch(), getFaults(epoch).faulty));
     }
   }
 

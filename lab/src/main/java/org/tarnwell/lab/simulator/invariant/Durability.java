@@ -99,7 +99,8 @@ public final class Durability implements SimulationObserver {
         }
       }
       case PeerMessage.Certified certified -> recordCertificate(certified.proof());
-      case PeerMessage.ViewChange change when change.suffix() != null -> recordCertificate(change.suffix().certificate());
+      case PeerMessage.ViewChange change when change.suffix() != null ->
+          recordCertificate(change.suffix().certificate());
       case PeerMessage.NewView view -> recordCertificate(view.suffix().certificate());
       case PeerMessage.Deliver deliver ->
           recordCertificate(deliver.delivery().proof().header().certificate());
@@ -184,7 +185,9 @@ public final class Durability implements SimulationObserver {
       if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
         if (checks != null && checks.stream().allMatch(world.getVerifier()::verifySignature)) {
-          if (epoch.end() != null && certificate.signatures().stream().allMatch(signature -> model.isByzantine(signature.signer()))) {
+          if (epoch.end() != null
+              && certificate.signatures().stream()
+                  .allMatch(signature -> model.isByzantine(signature.signer()))) {
             model.recordCapture(epoch);
           } else {
             saveCertified(id, epoch);
@@ -228,8 +231,7 @@ public final class Durability implements SimulationObserver {
   }
 
   private void saveCertified(UpdateId id, EpochRecord epoch) {
-    if (epoch.state() == EpochRecord.State.ENDED
-        || epoch.state() == EpochRecord.State.CANCELLED) {
+    if (epoch.state() == EpochRecord.State.ENDED || epoch.state() == EpochRecord.State.CANCELLED) {
       throw new InvariantViolation(
           NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
     }

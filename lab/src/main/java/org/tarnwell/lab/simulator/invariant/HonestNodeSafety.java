@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import org.tarnwell.protocol.update.Attestation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -63,10 +63,18 @@ public final class HonestNodeSafety implements SimulationObserver {
       return;
     }
     if (message instanceof PeerMessage.Attest attest && attest.attestation().signer() == sender) {
-      recordSignature(sender, attest.attestation().attestation().update(), attest.attestation().attestation().kind() == Attestation.Kind.PROPOSE);
+      recordSignature(
+          sender,
+          attest.attestation().attestation().update(),
+          attest.attestation().attestation().kind() == Attestation.Kind.PROPOSE);
     } else if (message instanceof PeerMessage.Propose propose) {
       UpdateId id = propose.update().header().computeId();
-      if (world.getVerifier().verifySignature(world.getNode(sender).getSigner().getPublicKey(), new Attestation(Attestation.Kind.PROPOSE, id), propose.update().signature())) {
+      if (world
+          .getVerifier()
+          .verifySignature(
+              world.getNode(sender).getSigner().getPublicKey(),
+              new Attestation(Attestation.Kind.PROPOSE, id),
+              propose.update().signature())) {
         recordSignature(sender, id, true);
       }
     }

@@ -27,7 +27,14 @@ public final class Invariants {
     honestNodeSafety = new HonestNodeSafety(world, model);
     world
         .getObservers()
-        .addAll(List.of(honestNodeSafety, solvency, durability, atomicity, progress, new SeatRetention(world, model)));
+        .addAll(
+            List.of(
+                honestNodeSafety,
+                solvency,
+                durability,
+                atomicity,
+                progress,
+                new SeatRetention(world, model)));
   }
 
   public Durability getDurability() {

@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import org.tarnwell.protocol.chain.Vacancy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
@@ -31,7 +31,7 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   private static final int CALL_BLOCKS = 8;
 
   /** Members submit a payout that the leader has left unpaid for a few blocks. */
- private static final int WITHDRAWAL_BLOCKS = 12;
+  private static final int WITHDRAWAL_BLOCKS = 12;
 
   /** Members anchor a debt that the operator has left unpaid for 12 blocks. */
   private static final int DEBT_BLOCKS = 18;
@@ -156,7 +156,9 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
           isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;
       Vacancy vacancy = record.vacancy();
       // Every member may decline a resignation.
-      if (vacancy != null && vacancy.vacatedAt() == block.height() && vacancy.cause() != Vacancy.Cause.RESIGNATION) {
+      if (vacancy != null
+          && vacancy.vacatedAt() == block.height()
+          && vacancy.cause() != Vacancy.Cause.RESIGNATION) {
         expectSuccessor(ledger, vacancy);
       }
       if (frozenBlockCounts[ledger] > FREEZE_BLOCKS && !model.isCaptured(ledger)) {
@@ -186,7 +188,11 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   }
 
   private void expectSuccessor(int ledger, Vacancy opened) {
-    obligations.add(new Obligation("VacanciesEnd", List.of(ledger), VACANCY_BLOCKS,
+    obligations.add(
+        new Obligation(
+            "VacanciesEnd",
+            List.of(ledger),
+            VACANCY_BLOCKS,
             () -> {
               Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
               return vacancy == null || vacancy.vacatedAt() != opened.vacatedAt();

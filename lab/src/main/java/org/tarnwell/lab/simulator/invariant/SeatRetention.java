@@ -2,23 +2,24 @@ package org.tarnwell.lab.simulator.invariant;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.tarnwell.protocol.chain.Block;
 import java.util.Comparator;
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.lab.simulator.fault.FaultModel;
 import java.util.HashSet;
-import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import java.util.List;
 import java.util.Map;
-import org.tarnwell.protocol.chain.OperatorRecord;
 import java.util.Set;
+import java.util.TreeMap;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
-import java.util.TreeMap;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
-import org.tarnwell.lab.simulator.runtime.World;
+
 /**
  * No honest member that can reach the chain loses its seat, except in a redraw of the whole quorum.
  * Each other removal would be a free draw, and so a step towards a Byzantine majority.
@@ -34,7 +35,9 @@ public final class SeatRetention implements SimulationObserver {
   private static final class LedgerSeats {
     private List<Integer> members = List.of();
 
-    /** The members that, while seated, were absent, unstaked, convicted or the ledger's operator. */
+    /**
+     * The members that, while seated, were absent, unstaked, convicted or the ledger's operator.
+     */
     private final Set<Integer> removableMembers = new HashSet<>();
 
     private final Set<Integer> deposedOperators = new HashSet<>();
@@ -64,7 +67,9 @@ public final class SeatRetention implements SimulationObserver {
       }
     }
     block.operators().forEach(operator -> checkAbsence(operator, block.height()));
-    block.outcomes().stream().filter(outcome -> outcome.verdict() == Verdict.BLAMELESS).forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
+    block.outcomes().stream()
+        .filter(outcome -> outcome.verdict() == Verdict.BLAMELESS)
+        .forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
     for (StakeEvent event : block.stakeEvents()) {
       LedgerSeats seats = getSeats(event.ledger());
       if (event.kind() == StakeEvent.Kind.SEIZED) {
@@ -74,14 +79,21 @@ public final class SeatRetention implements SimulationObserver {
       }
     }
     seatsByLedger.forEach(this::markRemovableMembers);
-    block.epochs().stream().sorted(Comparator.comparingInt(EpochRecord::epoch)).forEach(this::checkEpoch);
+    block.epochs().stream()
+        .sorted(Comparator.comparingInt(EpochRecord::epoch))
+        .forEach(this::checkEpoch);
     seatsByLedger.forEach(this::markRemovableMembers);
   }
 
   private void checkAbsence(OperatorRecord operator, long height) {
     int node = operator.id();
-    if (operator.absent() && !absentNodes.get(node) && !operator.convicted() && !model.isByzantine(node) && cutOffHeights[node] < height - PRESENCE_BLOCKS) {
-      throw new InvariantViolation(NAME, "member=%d was removed as absent, but could reach the chain", node);
+    if (operator.absent()
+        && !absentNodes.get(node)
+        && !operator.convicted()
+        && !model.isByzantine(node)
+        && cutOffHeights[node] < height - PRESENCE_BLOCKS) {
+      throw new InvariantViolation(
+          NAME, "member=%d was removed as absent, but could reach the chain", node);
     }
     absentNodes.set(node, operator.absent());
   }
@@ -105,12 +117,21 @@ public final class SeatRetention implements SimulationObserver {
   private void checkEpoch(EpochRecord epoch) {
     LedgerSeats seats = getSeats(epoch.ledger());
     boolean isNew = epoch.epoch() > seats.newestEpoch;
-    if (epoch.epoch() < seats.newestEpoch || (!isNew && epoch.listMembers().equals(seats.members))) {
+    if (epoch.epoch() < seats.newestEpoch
+        || (!isNew && epoch.listMembers().equals(seats.members))) {
       return;
     }
     for (int member : seats.members) {
-      if (epoch.findSeat(member) == null && !seats.removableMembers.contains(member) && !seats.isRedrawDue && !model.isByzantine(member)) {
-        throw new InvariantViolation(NAME, "member=%d has no seat in epoch=%d of ledger=%d", member, epoch.epoch(), epoch.ledger());
+      if (epoch.findSeat(member) == null
+          && !seats.removableMembers.contains(member)
+          && !seats.isRedrawDue
+          && !model.isByzantine(member)) {
+        throw new InvariantViolation(
+            NAME,
+            "member=%d has no seat in epoch=%d of ledger=%d",
+            member,
+            epoch.epoch(),
+            epoch.ledger());
       }
     }
     seats.newestEpoch = epoch.epoch();

@@ -41,7 +41,11 @@ public final class OfflineWalletScenario {
   public OfflineWalletScenario(long seed) {
     simulation =
         new Simulation(
-            Topology.createTopology(OPERATOR_COUNT, 3).withLinkLatency(20_000).withEncoding(false).withFailoverTimeout(Topology.LONG_FAILOVER_TIMEOUT_MICROS).withSilenceBlocks(4),
+            Topology.createTopology(OPERATOR_COUNT, 3)
+                .withLinkLatency(20_000)
+                .withEncoding(false)
+                .withFailoverTimeout(Topology.LONG_FAILOVER_TIMEOUT_MICROS)
+                .withSilenceBlocks(4),
             new SplittableRandom(seed));
     world = simulation.getWorld();
     world.getRowPool().setCapacity(1 << 12);
@@ -113,7 +117,9 @@ public final class OfflineWalletScenario {
     awaitCompletion(wallets.sendPayment(wallet, wallets.getAddress(OPERATOR_COUNT - 1, 0), AMOUNT));
     awaitCompletion(wallets.withdrawFunds(wallet, AMOUNT));
     simulation.runUntil(
-        "the payout", 3, () -> simulation.getInvariants().getProgress().findUnpaidWithdrawal() == null);
+        "the payout",
+        3,
+        () -> simulation.getInvariants().getProgress().findUnpaidWithdrawal() == null);
     return new Recovery(history.size(), readDurationsMs[0], readDurationsMs[1]);
   }
 

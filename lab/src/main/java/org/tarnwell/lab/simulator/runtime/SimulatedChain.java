@@ -1,9 +1,9 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
@@ -93,7 +93,8 @@ public final class SimulatedChain implements ChainReader {
   /** Returns the ledger's current epoch, then its pending ones. */
   public List<EpochRecord> listOpenEpochs(int ledger) {
     LedgerRecord record = getLedger(ledger);
-    return IntStream.rangeClosed(record.currentEpoch(), Math.max(record.currentEpoch(), record.pendingEpoch()))
+    return IntStream.rangeClosed(
+            record.currentEpoch(), Math.max(record.currentEpoch(), record.pendingEpoch()))
         .mapToObj(epoch -> getEpoch(ledger, epoch))
         .filter(epoch -> epoch.state() != EpochRecord.State.CANCELLED)
         .toList();
@@ -101,7 +102,10 @@ public final class SimulatedChain implements ChainReader {
 
   /** Returns the participants of the ledger's open epochs, the current operator first. */
   public List<Integer> listParticipants(int ledger) {
-    return listOpenEpochs(ledger).stream().flatMap(epoch -> epoch.listParticipants().stream()).distinct().toList();
+    return listOpenEpochs(ledger).stream()
+        .flatMap(epoch -> epoch.listParticipants().stream())
+        .distinct()
+        .toList();
   }
 
   public OperatorRecord getOperator(int operator) {

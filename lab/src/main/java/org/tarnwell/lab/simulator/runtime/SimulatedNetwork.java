@@ -34,9 +34,11 @@ public final class SimulatedNetwork {
     /** Allocated on first use, because a large network has millions of links and no limit. */
     private @Nullable Map<Integer, Integer> countsByLedger;
 
-    boolean isHealthy() { return blockCount == 0 && lossPercent == 0 && extraDelayMicros == 0; }
+    boolean isHealthy() {
+      return blockCount == 0 && lossPercent == 0 && extraDelayMicros == 0;
+    }
 
-public void addBlock(int count) {
+    public void addBlock(int count) {
       blockCount += count;
     }
 
@@ -160,10 +162,13 @@ public void addBlock(int count) {
     }
   }
 
-  /** Shows peer, after the packets in flight, that the process of node has closed their connection. */
+  /**
+   * Shows peer, after the packets in flight, that the process of node has closed their connection.
+   */
   void closeConnection(int node, int peer) {
     if (node != peer) {
-      transmitPacket(node, peer, () -> world.getNode(peer).postInput(events -> events.onPeerReset(node)));
+      transmitPacket(
+          node, peer, () -> world.getNode(peer).postInput(events -> events.onPeerReset(node)));
     }
   }
 

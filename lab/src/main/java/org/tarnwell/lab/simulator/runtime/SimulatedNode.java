@@ -29,10 +29,10 @@ import org.tarnwell.replication.message.PeerMessage;
 /** One operator's machine: a disk, and the process that currently runs on it. */
 public final class SimulatedNode {
   private static final int MAX_BLOCKS_PER_PAGE = 64;
- private static final long MAX_SKEW_MILLIS = 2000;
+  private static final long MAX_SKEW_MILLIS = 2000;
 
- /** The server waits this long for a node to transfer its leads. */
- private static final long STOP_TIMEOUT_MICROS = 2_000_000;
+  /** The server waits this long for a node to transfer its leads. */
+  private static final long STOP_TIMEOUT_MICROS = 2_000_000;
 
   private final World world;
   private final int id;
@@ -159,10 +159,15 @@ public final class SimulatedNode {
     postInput(node -> node.prepareStop(() -> world.getLoop().scheduleTask(0, once)));
   }
 
-  /** Returns whether the process runs, and exchanges packets with the chain without loss or delay. */
+  /**
+   * Returns whether the process runs, and exchanges packets with the chain without loss or delay.
+   */
   public boolean canReachChain() {
     SimulatedNetwork network = world.getNetwork();
-    return process != null && pauseCount == 0 && network.getLink(id, network.getChainEndpoint()).isHealthy() && network.getLink(network.getChainEndpoint(), id).isHealthy();
+    return process != null
+        && pauseCount == 0
+        && network.getLink(id, network.getChainEndpoint()).isHealthy()
+        && network.getLink(network.getChainEndpoint(), id).isHealthy();
   }
 
   /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
@@ -285,11 +290,10 @@ public final class SimulatedNode {
 
   /** One run of the node's program. Its pending callbacks die with it. */
   private final class NodeProcess implements NodeHost {
-    
 
     private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
     private final long skewMillis = world.getRandom().nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
-private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
+    private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
     private final ByzantineNode node;
     private long lastSyncMicros;
     private long syncedBytes = disk.getWrittenBytes();

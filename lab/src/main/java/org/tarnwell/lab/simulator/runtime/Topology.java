@@ -1,11 +1,12 @@
 package org.tarnwell.lab.simulator.runtime;
 
-import org.tarnwell.replication.host.CommitTuning;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.tarnwell.protocol.chain.NetworkParameters;
-import org.tarnwell.replication.host.NodeSettings;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.replication.host.CommitTuning;
+import org.tarnwell.replication.host.NodeSettings;
+
 /**
  * The size and timing of a simulated network. Ledger i has the operators after i, cyclically, as
  * its members.
@@ -16,12 +17,23 @@ import java.util.SplittableRandom;
  * @param encodeMessages whether peer messages pass through their wire encoding, which is slower
  */
 public record Topology(
-    int operatorCount, int quorumSize, int otherQuorumSize, int blockCapacity, long liquidity, long linkLatencyMicros,
-    long syncLatencyMicros, long verifyLatencyMicros, boolean encodeMessages, CommitTuning tuning, long failoverTimeoutMicros, int silenceBlocks) {
+    int operatorCount,
+    int quorumSize,
+    int otherQuorumSize,
+    int blockCapacity,
+    long liquidity,
+    long linkLatencyMicros,
+    long syncLatencyMicros,
+    long verifyLatencyMicros,
+    boolean encodeMessages,
+    CommitTuning tuning,
+    long failoverTimeoutMicros,
+    int silenceBlocks) {
   public static final int WALLETS_PER_LEDGER = 3;
   public static final long OPENING_BALANCE = 10_000;
   public static final long AMPLE_LIQUIDITY = 1_000_000;
-  public static final int DEFAULT_SILENCE_BLOCKS = NetworkParameters.createDefaults(0).silenceBlocks();
+  public static final int DEFAULT_SILENCE_BLOCKS =
+      NetworkParameters.createDefaults(0).silenceBlocks();
 
   /** Leaders send no beacons between an idle ledger's updates, which makes a run cheaper. */
   public static final long LONG_FAILOVER_TIMEOUT_MICROS = 4_000_000;
@@ -32,7 +44,19 @@ public record Topology(
   }
 
   public static Topology createTopology(int operatorCount, int quorumSize) {
-    return new Topology(operatorCount, quorumSize, quorumSize, 50, AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS, NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS, DEFAULT_SILENCE_BLOCKS);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        quorumSize,
+        50,
+        AMPLE_LIQUIDITY,
+        500,
+        1000,
+        100,
+        true,
+        CommitTuning.DEFAULTS,
+        NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS,
+        DEFAULT_SILENCE_BLOCKS);
   }
 
   public static Topology drawTopology(SplittableRandom random) {
@@ -47,37 +71,125 @@ public record Topology(
         200L << random.nextInt(8),
         50L << random.nextInt(11),
         random.nextInt(16) == 0,
-        random.nextInt(4) != 0 ? CommitTuning.DEFAULTS : new CommitTuning(random.nextBoolean(), random.nextBoolean(), true, 0, 0, 0),
-        random.nextInt(3) == 0 ? NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS : random.nextLong(2_000_000, LONG_FAILOVER_TIMEOUT_MICROS),
+        random.nextInt(4) != 0
+            ? CommitTuning.DEFAULTS
+            : new CommitTuning(random.nextBoolean(), random.nextBoolean(), true, 0, 0, 0),
+        random.nextInt(3) == 0
+            ? NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS
+            : random.nextLong(2_000_000, LONG_FAILOVER_TIMEOUT_MICROS),
         random.nextInt(4) == 0 ? DEFAULT_SILENCE_BLOCKS : random.nextInt(3, 8));
   }
 
   public Topology withBlockCapacity(int capacity) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, capacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        capacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning,
+        failoverTimeoutMicros,
+        silenceBlocks);
   }
 
   public Topology withLiquidity(long amount) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, amount, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        amount,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning,
+        failoverTimeoutMicros,
+        silenceBlocks);
   }
 
   public Topology withLinkLatency(long latencyMicros) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, latencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        liquidity,
+        latencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning,
+        failoverTimeoutMicros,
+        silenceBlocks);
   }
 
   public Topology withVerifyLatency(long latencyMicros) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, latencyMicros, encodeMessages, tuning, failoverTimeoutMicros, silenceBlocks);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        latencyMicros,
+        encodeMessages,
+        tuning,
+        failoverTimeoutMicros,
+        silenceBlocks);
   }
 
   public Topology withEncoding(boolean isEnabled) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, isEnabled, tuning, failoverTimeoutMicros, silenceBlocks);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        isEnabled,
+        tuning,
+        failoverTimeoutMicros,
+        silenceBlocks);
   }
 
   public Topology withFailoverTimeout(long timeoutMicros) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, timeoutMicros, silenceBlocks);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning,
+        timeoutMicros,
+        silenceBlocks);
   }
 
   public Topology withSilenceBlocks(int blockCount) {
-    return new Topology(operatorCount, quorumSize, otherQuorumSize, blockCapacity, liquidity, linkLatencyMicros, syncLatencyMicros, verifyLatencyMicros, encodeMessages, tuning, failoverTimeoutMicros, blockCount);
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        otherQuorumSize,
+        blockCapacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning,
+        failoverTimeoutMicros,
+        blockCount);
   }
 
   /** The longest period, for a share of the topologies that vary the commit settings. */

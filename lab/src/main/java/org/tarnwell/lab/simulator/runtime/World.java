@@ -21,7 +21,7 @@ import org.tarnwell.settlement.GenesisAccount;
 public final class World {
   public static final int ACCOUNT_COUNT = 12;
   private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
-private static final long ACCOUNT_BALANCE = 10_000_000;
+  private static final long ACCOUNT_BALANCE = 10_000_000;
   private static final long SPARE_NODE_BALANCE = 100 * ClusterSpec.DEFAULT_STAKE_AMOUNT;
 
   private final EventLoop loop = new EventLoop();
@@ -196,7 +196,8 @@ private static final long ACCOUNT_BALANCE = 10_000_000;
   private ClusterSpec createSpec(List<LedgerSpec> ledgers) {
     return ClusterSpec.createSpec(ledgers)
         .withBlockIntervalMs(EventLoop.BLOCK_INTERVAL_MS)
-        .withBlockCapacity(topology.blockCapacity()).withSilenceBlocks(topology.silenceBlocks())
+        .withBlockCapacity(topology.blockCapacity())
+        .withSilenceBlocks(topology.silenceBlocks())
         .withAccounts(
             IntStream.rangeClosed(0, ACCOUNT_COUNT)
                 .mapToObj(

@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.scale;
 
-import org.tarnwell.replication.host.NodeSettings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.replication.host.CommitTuning;
+import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.log.Archive;
 
 /** A workload's network and last phase in the simulator, without faults or reference ledgers. */
@@ -70,7 +70,9 @@ public final class ScaleRun {
             SYNC_MICROS,
             VERIFY_MICROS,
             false,
-            CommitTuning.DEFAULTS, NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS, Topology.DEFAULT_SILENCE_BLOCKS);
+            CommitTuning.DEFAULTS,
+            NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS,
+            Topology.DEFAULT_SILENCE_BLOCKS);
     world =
         new World(
             topology, new SplittableRandom(workload.seed()), listLedgerSpecs(workload), false);

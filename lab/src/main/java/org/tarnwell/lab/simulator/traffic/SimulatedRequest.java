@@ -17,9 +17,9 @@ public final class SimulatedRequest {
 
   private final SignedRequest signedRequest;
   private final EventLoop loop;
- private final long submittedAtMicros;
- private long finalAtMicros;
-private State state = State.PENDING;
+  private final long submittedAtMicros;
+  private long finalAtMicros;
+  private State state = State.PENDING;
 
   SimulatedRequest(SignedRequest signedRequest, EventLoop loop) {
     this.signedRequest = signedRequest;
@@ -50,6 +50,6 @@ private State state = State.PENDING;
 
   void setState(State newState) {
     state = newState;
- finalAtMicros = loop.getTimeMicros();
+    finalAtMicros = loop.getTimeMicros();
   }
 }

@@ -1,8 +1,5 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.verification.StatementTally;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +16,9 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -28,6 +27,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
+import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -41,7 +41,6 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  */
 public final class SimulatedWallets {
   private static final long MAX_FEE = 10;
-  
 
   private final World world;
   private final FaultModel model;
@@ -140,13 +139,24 @@ public final class SimulatedWallets {
   /** Requires node to serve the wallet's first entry from its own disk, if there is one by now. */
   public void checkOldestEntry(int node, Address wallet) {
     Call.Read read = new Call.Read(wallet.key(), null, 0, 1);
-    world.getNode(node).receiveCall(
+    world
+        .getNode(node)
+        .receiveCall(
             new LedgerCall(wallet.ledger(), true, read),
             answer -> {
               if (!(answer instanceof Answer.WalletPage page)) {
-                throw new InvariantViolation("NewcomersGetTheWholeHistory", "node=%d answered a read of wallet=%s on ledger=%d with %s", node, wallet, wallet.ledger(), answer);
+                throw new InvariantViolation(
+                    "NewcomersGetTheWholeHistory",
+                    "node=%d answered a read of wallet=%s on ledger=%d with %s",
+                    node,
+                    wallet,
+                    wallet.ledger(),
+                    answer);
               }
-              acceptAnswer(node, page.header(), () -> PageChecks.verifyRead(proofs, wallet.ledger(), read, page));
+              acceptAnswer(
+                  node,
+                  page.header(),
+                  () -> PageChecks.verifyRead(proofs, wallet.ledger(), read, page));
               invariants.getLinearHistory().checkPage(wallet, 0, page);
             });
   }
@@ -193,10 +203,7 @@ public final class SimulatedWallets {
     }
   }
 
-  
-
-  private void awaitCredit(
-      SimulatedRequest pending, Result.Posting debit, ResultProof debitProof) {
+  private void awaitCredit(SimulatedRequest pending, Result.Posting debit, ResultProof debitProof) {
     int source = pending.getRequest().wallet().ledger();
     calls.startCall(
         Objects.requireNonNull(debit.counterparty()).ledger(),
@@ -227,10 +234,13 @@ public final class SimulatedWallets {
         new Call.GetAbsence(request.wallet().key(), List.of(request.id())),
         (node, answer) -> {
           EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
-          if (!(answer instanceof Answer.SignedStatement statement) || epoch.findSeat(node) == null) {
+          if (!(answer instanceof Answer.SignedStatement statement)
+              || epoch.findSeat(node) == null) {
             return false;
           }
-          StatementTally tally = talliesByEpoch.computeIfAbsent(epoch.epoch(), _ -> new StatementTally(epoch, world.getVerifier()));
+          StatementTally tally =
+              talliesByEpoch.computeIfAbsent(
+                  epoch.epoch(), _ -> new StatementTally(epoch, world.getVerifier()));
           tally.addAnswer(statement);
           if (tally.isAbsent(request.wallet(), request.id(), request.expiry() + 1)) {
             invariants.getNoSilentLoss().checkExpired(request);
@@ -245,7 +255,6 @@ public final class SimulatedWallets {
           return true;
         });
   }
-
 
   private void readPages(
       Address wallet,

@@ -1,24 +1,25 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Call;
-import java.util.function.Consumer;
-import org.tarnwell.lab.simulator.runtime.EventLoop;
-import org.tarnwell.lab.simulator.fault.FaultModel;
 import java.util.HashMap;
-import org.tarnwell.lab.simulator.runtime.InvariantViolation;
-import org.tarnwell.protocol.api.LedgerCall;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.lab.simulator.invariant.Progress;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.invariant.Progress;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.SizeLimits;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.wallet.Action;
+
 /**
  * Delivers wallet API calls as the SDKs do: to the leader that the wallets last saw, then to one
  * other participant after another, and then escalated to all members.
@@ -57,12 +58,17 @@ public final class WalletCalls {
     PendingCall pending = new PendingCall(ledger, call, handler);
     pendingCalls.add(pending);
     if (progress != null && (call instanceof Call.Submit || call instanceof Call.Read)) {
-      progress.expectAnswer(pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
+      progress.expectAnswer(
+          pending.listLedgers(), () -> !pendingCalls.contains(pending), pending::toString);
     }
     boolean needsMembers = call instanceof Call.GetAbsence;
     if (!needsMembers) {
       pending.sendCall(getLeader(ledger), false, MAX_REDIRECTS);
-      world.getLoop().scheduleTask(PROBE_MICROS + 8 * world.getTopology().linkLatencyMicros(), () -> pending.probeParticipant(1));
+      world
+          .getLoop()
+          .scheduleTask(
+              PROBE_MICROS + 8 * world.getTopology().linkLatencyMicros(),
+              () -> pending.probeParticipant(1));
     }
     world.getLoop().scheduleTask(needsMembers ? 0 : FIRST_ESCALATION_MICROS, pending::escalateCall);
   }
@@ -93,7 +99,9 @@ public final class WalletCalls {
     /** Returns the ledgers on which an answer depends. */
     List<Integer> listLedgers() {
       return switch (call) {
-        case Call.Submit submit when submit.request().request().action() instanceof Action.Transfer transfer -> List.of(ledger, transfer.recipient().ledger());
+        case Call.Submit submit
+            when submit.request().request().action() instanceof Action.Transfer transfer ->
+            List.of(ledger, transfer.recipient().ledger());
         case Call.GetCredit credit -> List.of(ledger, credit.source());
         default -> List.of(ledger);
       };
@@ -101,7 +109,8 @@ public final class WalletCalls {
 
     @Override
     public String toString() {
-      return "%s on ledgers=%s lastAnswer=%s call=%s".formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
+      return "%s on ledgers=%s lastAnswer=%s call=%s"
+          .formatted(call.getClass().getSimpleName(), listLedgers(), lastAnswer, call);
     }
 
     /** A wallet gives up a call that no promise covers. */
@@ -115,7 +124,11 @@ public final class WalletCalls {
     void probeParticipant(int probeCount) {
       if (isPending() && probeCount * PROBE_MICROS < FIRST_ESCALATION_MICROS) {
         List<Integer> participants = world.getChain().listParticipants(ledger);
-        sendCall(participants.get((participants.indexOf(getLeader(ledger)) + probeCount) % participants.size()), false, MAX_REDIRECTS);
+        sendCall(
+            participants.get(
+                (participants.indexOf(getLeader(ledger)) + probeCount) % participants.size()),
+            false,
+            MAX_REDIRECTS);
         world.getLoop().scheduleTask(PROBE_MICROS, () -> probeParticipant(probeCount + 1));
       }
     }
@@ -133,15 +146,22 @@ public final class WalletCalls {
       Consumer<Answer> reply =
           answer -> {
             if (answered[0]) {
-              throw new InvariantViolation("HostContract", "node=%d answered call=%s twice", node, call);
+              throw new InvariantViolation(
+                  "HostContract", "node=%d answered call=%s twice", node, call);
             }
             answered[0] = true;
             if (!model.isByzantine(node) && !model.isCaptured(ledger)) {
               SizeLimits.checkAnswer(node, answer);
             }
-            network.transmitPacket(node, network.getWalletEndpoint(), () -> receiveAnswer(node, answer, escalate, redirectCount));
+            network.transmitPacket(
+                node,
+                network.getWalletEndpoint(),
+                () -> receiveAnswer(node, answer, escalate, redirectCount));
           };
-      network.transmitPacket(network.getWalletEndpoint(), node, () -> world.getNode(node).receiveCall(new LedgerCall(ledger, escalate, call), reply));
+      network.transmitPacket(
+          network.getWalletEndpoint(),
+          node,
+          () -> world.getNode(node).receiveCall(new LedgerCall(ledger, escalate, call), reply));
     }
 
     private void receiveAnswer(int node, Answer answer, boolean wasEscalated, int redirectCount) {
@@ -155,9 +175,18 @@ public final class WalletCalls {
         if (!wasEscalated) {
           leadersByLedger.put(ledger, node);
         }
-      } else if (redirectCount > 0 && answer instanceof Answer.Problem problem && problem.code() == ProblemCode.NOT_OPERATOR) {
+      } else if (redirectCount > 0
+          && answer instanceof Answer.Problem problem
+          && problem.code() == ProblemCode.NOT_OPERATOR) {
         world.getChain().listParticipants(ledger).stream()
-            .filter(leader -> leader != node && world.getChain().getOperator(leader).apiUrl().equals(problem.operatorUrl()))
+            .filter(
+                leader ->
+                    leader != node
+                        && world
+                            .getChain()
+                            .getOperator(leader)
+                            .apiUrl()
+                            .equals(problem.operatorUrl()))
             .forEach(leader -> sendCall(leader, false, redirectCount - 1));
       }
     }
