@@ -77,7 +77,6 @@ public final class Node implements NodeEvents {
   private long startedAtMicros;
   private long lastTickMicros;
   private long lastPollMicros;
-  private boolean hasReadTip;
 
   /** Peers whose heartbeats showed a higher chain height, and that height. */
   private final Map<Integer, Long> peersAhead = new TreeMap<>();
@@ -159,12 +158,10 @@ public final class Node implements NodeEvents {
     long heightBefore = chain.getHeight();
     List<EpochRecord> changed = applyBlocks(page.blocks());
     boolean isAtTip = chain.getHeight() >= page.tipHeight() && chain.getHeight() > 0;
-    if (isAtTip && hasReadTip && chain.getHeight() > heightBefore) {
-      clock.onNewBlock(page.blocks().getLast().block().timestampMs());
-    }
+
     if (isAtTip) {
       chain.confirmTip();
-      hasReadTip = true;
+      clock.onTipRead(chain.getHeight() > heightBefore ? page.blocks().getLast().block() : null);
     }
     if (isAtTip && lostStateHeight == UNKNOWN_HEIGHT) {
       setLostStateHeight(chain.getHeight());

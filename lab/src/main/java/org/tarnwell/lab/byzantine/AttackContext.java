@@ -112,6 +112,7 @@ final class AttackContext {
         status.hasHistory(),
         status.loadPercent(),
         status.view(),
+        status.timing(),
         null,
         status.yourReport());
   }

@@ -40,7 +40,7 @@ public final class Simulation {
   /**
    * A coalition can stall every quorum that seats it, so this allows for a long run of such draws.
    */
-  private static final int LIVENESS_TIMEOUT_BLOCKS = 200;
+  private static final int LIVENESS_TIMEOUT_BLOCKS = 400;
 
   private static final double POLL_INTERVAL_BLOCKS = 0.125;
 

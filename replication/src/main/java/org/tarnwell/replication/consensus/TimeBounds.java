@@ -2,8 +2,10 @@ package org.tarnwell.replication.consensus;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.tarnwell.ledger.UpdateTimes;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Update;
 
 /**
  * A member's bounds on the chain height and the time that a leader stamps on an update. Updates
@@ -36,10 +38,12 @@ public final class TimeBounds {
   }
 
   /** parentMillis is the time of the log's head, which an update cannot precede. */
-  public boolean isTimely(Header header, long parentMillis, long nowMillis) {
+  public boolean isTimely(Update update, long parentMillis, long nowMillis) {
+    Header header = update.header();
     return header.chainHeight() >= floor.chainHeight() - MAX_STALE_BLOCKS
         && header.timeMillis()
             >= Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS
-        && header.timeMillis() <= Math.max(parentMillis, nowMillis + Limits.MAX_CLOCK_SKEW_MILLIS);
+        && header.timeMillis()
+            <= UpdateTimes.getMaxSignedMillis(update.body(), parentMillis, nowMillis);
   }
 }

@@ -3,6 +3,8 @@ package org.tarnwell.replication.context;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.replication.host.NodeHost;
 
 /**
@@ -16,14 +18,26 @@ public final class NetworkClock {
   private final NodeHost host;
   private final Deque<Long> offsetsMillis = new ArrayDeque<>();
   private long offsetMillis;
+  private boolean hasReadTip;
 
   public NetworkClock(NodeHost host) {
     this.host = host;
   }
 
-  /** Records a block that the chain made after this node had last read its tip. */
-  public void onNewBlock(long timestampMillis) {
-    offsetsMillis.addLast(timestampMillis - host.getTimeMicros() / 1000);
+  public boolean hasReadTip() {
+    return hasReadTip;
+  }
+
+  /**
+   * Records a page from the chain that ends at its tip. The first one's blocks may be of any age.
+   */
+  public void onTipRead(@Nullable Block newBlock) {
+    boolean isFirst = !hasReadTip;
+    hasReadTip = true;
+    if (isFirst || newBlock == null) {
+      return;
+    }
+    offsetsMillis.addLast(newBlock.timestampMs() - host.getTimeMicros() / 1000);
     if (offsetsMillis.size() > SAMPLE_COUNT) {
       offsetsMillis.removeFirst();
     }

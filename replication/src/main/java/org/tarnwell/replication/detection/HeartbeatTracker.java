@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Attestation;
@@ -14,6 +15,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.HeartbeatTiming;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** What the participants of an epoch last said and signed, and which of them are alive. */
@@ -30,6 +32,8 @@ public final class HeartbeatTracker {
     boolean isUnreachable;
     @Nullable SignedAttestation newestAttestation;
     long votedHeight;
+    long roundTripMicros;
+    long previousRoundTripMicros;
   }
 
   private final NodeContext context;
@@ -67,9 +71,58 @@ public final class HeartbeatTracker {
     boolean isRestarted = peer.status == null || peer.status.incarnation() != status.incarnation();
     peer.status = status;
     peer.heardAtMicros = context.getTimeMicros();
-    peer.isUnreachable = false;
+    if (status.timing().echoMicros() != 0 && status.echo() == context.settings().incarnation()) {
+      long sampleMicros =
+          Math.clamp(context.getTimeMicros() - status.timing().echoMicros(), 0, Integer.MAX_VALUE);
+      peer.previousRoundTripMicros = peer.roundTripMicros;
+      peer.roundTripMicros = sampleMicros;
+    }
     peer.hasAnswered |= status.echo() == context.settings().incarnation();
     return isRestarted;
+  }
+
+  /** Returns the timestamps for a heartbeat to recipient, which may be no participant. */
+  public HeartbeatTiming createTiming(int recipient) {
+    long now = context.getTimeMicros();
+    Peer peer = peers.get(recipient);
+    long echoMicros =
+        peer == null || peer.status == null
+            ? 0
+            : peer.status.timing().sentAtMicros() + now - peer.heardAtMicros;
+    return new HeartbeatTiming(now, echoMicros, computeMedian(each -> each.roundTripMicros));
+  }
+
+  /**
+   * Returns the median round trip to the peers: the lesser of the last two if isLasting, else the
+   * greater.
+   */
+  public long getRoundTripMicros(boolean isLasting) {
+    return computeMedian(
+        peer ->
+            isLasting
+                ? Math.min(peer.roundTripMicros, peer.previousRoundTripMicros)
+                : Math.max(peer.roundTripMicros, peer.previousRoundTripMicros));
+  }
+
+  /** Returns the median of the round trips that the peers report as their own. */
+  public long getPeersRoundTripMicros() {
+    return computeMedian(
+        peer ->
+            Math.clamp(
+                Objects.requireNonNull(peer.status).timing().roundTripMicros(),
+                0,
+                Integer.MAX_VALUE));
+  }
+
+  private long computeMedian(ToLongFunction<Peer> getValue) {
+    long[] values =
+        peers.keySet().stream()
+            .filter(participant -> findRecentStatus(participant) != null)
+            .map(this::getPeer)
+            .mapToLong(getValue)
+            .sorted()
+            .toArray();
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
   }
 
   /** Keeps a participant's newest signature, which shows it a rollback of its disk. */
@@ -137,13 +190,9 @@ public final class HeartbeatTracker {
     getPeer(participant).isUnreachable = isUnreachable;
   }
 
-  public boolean isUnreachable(int participant) {
-    return getPeer(participant).isUnreachable;
-  }
-
   /** Returns the peer's last heartbeat if nothing suggests that it has failed since. */
   public PeerMessage.@Nullable Status findLiveStatus(int participant) {
-    return isUnreachable(participant) ? null : findRecentStatus(participant);
+    return getPeer(participant).isUnreachable ? null : findRecentStatus(participant);
   }
 
   /** Returns whether a majority of the members is alive as seen from here. */

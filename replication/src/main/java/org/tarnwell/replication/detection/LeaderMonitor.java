@@ -30,6 +30,7 @@ public final class LeaderMonitor {
   private long idleMicros;
   private long calmMicros;
   private int doublingCount;
+  private boolean isDisconnected;
 
   public LeaderMonitor(
       NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
@@ -43,7 +44,15 @@ public final class LeaderMonitor {
 
   public void onLeaderHeard() {
     unheardMicros = 0;
-    heartbeats.setUnreachable(rules.getLeader(), false);
+    isDisconnected = false;
+  }
+
+  /**
+   * Only a connection that closes during the view counts, or views could change as fast as messages
+   * travel.
+   */
+  public void onLeaderDisconnected() {
+    isDisconnected = true;
   }
 
   /** Handles a new update or certificate. */
@@ -56,7 +65,7 @@ public final class LeaderMonitor {
       doublingCount = Math.min(doublingCount + 1, MAX_DOUBLINGS);
       calmMicros = 0;
     }
-    unheardMicros = 0;
+    onLeaderHeard();
     idleMicros = 0;
   }
 
@@ -100,7 +109,7 @@ public final class LeaderMonitor {
     if (unheardMicros >= getTimeoutMicros()) {
       return "timeout";
     }
-    if (heartbeats.isUnreachable(rules.getLeader()) && !isInStartGrace()) {
+    if (isDisconnected && !isInStartGrace()) {
       return "disconnected";
     }
     long idleSlackMicros = IDLE_SLACK_TICKS * context.getTickMicros();

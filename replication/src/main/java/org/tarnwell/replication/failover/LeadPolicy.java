@@ -142,12 +142,14 @@ public final class LeadPolicy {
   }
 
   /**
-   * Returns a peer with spare capacity if this leader has been overloaded for a while. Called once
-   * per poll.
+   * Returns a peer with spare capacity if this leader has been overloaded or distant for a while.
+   * Called once per poll.
    */
   public @Nullable Integer pollOverload() {
     overloadedPollCount =
-        context.host().getLoadPercent() >= OVERLOADED_PERCENT ? overloadedPollCount + 1 : 0;
+        context.host().getLoadPercent() >= OVERLOADED_PERCENT || isDistant(true)
+            ? overloadedPollCount + 1
+            : 0;
     Integer successor =
         overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(SPARE_CAPACITY_PERCENT);
     if (successor != null) {
@@ -162,6 +164,12 @@ public final class LeadPolicy {
     return successor;
   }
 
+  /** Returns whether this node's messages take much longer than its peers' do. */
+  private boolean isDistant(boolean isLasting) {
+    return heartbeats.getRoundTripMicros(isLasting)
+        > 2 * heartbeats.getPeersRoundTripMicros() + context.settings().failoverTimeoutMicros() / 2;
+  }
+
   /**
    * Returns the load to report. A node that could not carry this ledger must not get it straight
    * back.
@@ -171,7 +179,7 @@ public final class LeadPolicy {
         yieldCount > 0
             && context.getTimeMicros() - yieldedAtMicros
                 < (YIELD_BLOCKS * context.getBlockMicros() << (yieldCount - 1));
-    return hasJustYielded ? 100 : context.host().getLoadPercent();
+    return hasJustYielded || isDistant(false) ? 100 : context.host().getLoadPercent();
   }
 
   /** Returns whether this node is an operator that cannot carry a load which its leader can. */

@@ -49,6 +49,7 @@ public sealed interface PeerMessage {
       boolean hasHistory,
       int loadPercent,
       int view,
+      HeartbeatTiming timing,
       @Nullable SignedAttestation yourAttestation,
       @Nullable SignedReport yourReport)
       implements PeerMessage {}

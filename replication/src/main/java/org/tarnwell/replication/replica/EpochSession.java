@@ -14,6 +14,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.consensus.Handshake;
@@ -201,7 +202,8 @@ final class EpochSession
     return isServing && !rules.isFrozen() ? rules.getLeader() : Leadership.NO_LEADER;
   }
 
-  UpdateJudge.Permission getPermission(Header header, SignedAttestation proposal) {
+  UpdateJudge.Permission getPermission(Update update, SignedAttestation proposal) {
+    Header header = update.header();
     if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
       return proposal.signer() == rules.getLeader()
           ? UpdateJudge.Permission.HOLD
@@ -212,12 +214,16 @@ final class EpochSession
         && !parts
             .timeBounds()
             .isTimely(
-                header, head == null ? 0 : head.timeMillis(), context.clock().getEpochMillis())) {
+                update, head == null ? 0 : head.timeMillis(), context.clock().getEpochMillis())) {
       return UpdateJudge.Permission.HOLD;
     }
-    // This bounds what a dishonest leader can make this node store.
-    return header.height()
-            <= Math.max(rules.getProofHeight(), log.getProvenHeight()) + LedgerHead.WINDOW
+    // This bounds what a dishonest leader can make this node store, also over epochs that commit
+    // nothing.
+    long maxHeight =
+        Math.max(
+            rules.getCertifiedHeight() + 1,
+            Math.max(log.getFinalHeight(), log.getProvenHeight()) + LedgerHead.WINDOW);
+    return header.height() <= maxHeight
         ? UpdateJudge.Permission.APPEND
         : UpdateJudge.Permission.HOLD;
   }
@@ -311,6 +317,7 @@ final class EpochSession
     if (isClosed || !rules.listParticipants().contains(peer)) {
       return;
     }
+    heartbeats.setUnreachable(peer, false);
     switch (message) {
       case PeerMessage.Status status when status.epoch() == epoch -> onStatus(peer, status);
       case PeerMessage.Attest attest -> onAttestation(peer, attest);
@@ -460,6 +467,7 @@ final class EpochSession
         log.hasHistory(),
         leadPolicy.getLoadPercent(),
         rules.getView().view(),
+        heartbeats.createTiming(recipient),
         isParticipant ? heartbeats.findNewestSignature(recipient, rules.getState().proof()) : null,
         takeover.findReport(recipient));
   }
@@ -552,6 +560,7 @@ final class EpochSession
       if (leader != null) {
         leader.onPeerReset(peer);
       } else if (peer == rules.getLeader()) {
+        leaderMonitor.onLeaderDisconnected();
         failover.checkLeader();
       }
       advanceRules();

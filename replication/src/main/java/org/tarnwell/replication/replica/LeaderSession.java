@@ -40,6 +40,11 @@ final class LeaderSession {
 
   private static final int MAX_ACKNOWLEDGEMENTS_PER_TICK = 64;
 
+  /**
+   * After its start a leader waits this many failover timeouts for the chain, which may be down.
+   */
+  private static final int CHAIN_WAIT_TIMEOUTS = 2;
+
   private final ReplicaParts parts;
   private final NodeContext context;
   private final LedgerHead log;
@@ -184,11 +189,13 @@ final class LeaderSession {
         || parts.handoverPolicy().findDueSuccessor(epoch, chainHeight) != 0;
   }
 
-  /**
-   * Returns whether a majority has blocks that this node lacks, so that it would stamp a stale
-   * height.
-   */
+  /** Returns whether this node may lack blocks, so that it would stamp a stale chain height. */
   private boolean isBehindChain() {
+    if (!context.clock().hasReadTip()
+        && context.getTimeMicros() - context.startedAtMicros()
+            < CHAIN_WAIT_TIMEOUTS * context.settings().failoverTimeoutMicros()) {
+      return true;
+    }
     int aheadCount = 0;
     for (int member : members) {
       PeerMessage.Status status = heartbeats.findStatus(member);

@@ -308,9 +308,9 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   }
 
   @Override
-  public Permission getPermission(Header header, SignedAttestation proposal) {
-    EpochSession session = sessions.get(header.epoch());
-    return session == null ? Permission.HOLD : session.getPermission(header, proposal);
+  public Permission getPermission(Update update, SignedAttestation proposal) {
+    EpochSession session = sessions.get(update.header().epoch());
+    return session == null ? Permission.HOLD : session.getPermission(update, proposal);
   }
 
   @Override

@@ -185,7 +185,7 @@ public final class UpdateIngest {
     // leader's.
     return stuckTickCount >= STUCK_TICKS && candidate.getId().height() <= log.getProvenHeight()
         ? UpdateJudge.Permission.APPEND
-        : judge.getPermission(candidate.update.header(), candidate.proposal);
+        : judge.getPermission(candidate.update, candidate.proposal);
   }
 
   private EpochRecord getEpoch(Candidate candidate) {

@@ -17,7 +17,7 @@ public interface UpdateJudge {
     DROP
   }
 
-  Permission getPermission(Header header, SignedAttestation proposal);
+  Permission getPermission(Update update, SignedAttestation proposal);
 
   /** Removes from checks, and returns, those that this node may leave to other members. */
   List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks);

@@ -15,6 +15,7 @@ import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Thresholds;
@@ -91,7 +92,8 @@ public final class TakeoverCoordinator {
         switch (kind) {
           case STALL -> rules.isFrozen();
           case ABSENCE -> ledger.isRemovalPending(accused);
-          case SILENCE, CENSORSHIP -> ledger.vacancy() != null;
+          case SILENCE, CENSORSHIP ->
+              ledger.vacancy() != null && ledger.vacancy().cause() != Vacancy.Cause.RESIGNATION;
         };
     if (rules.isMember()
         && !isRedundant

@@ -2,32 +2,39 @@ package org.tarnwell.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 
 class TimeBoundsTest {
   private final TimeBounds bounds = new TimeBounds();
 
   private boolean isTimely(long chainHeight, long timeMillis, long parentMillis, long nowMillis) {
     return bounds.isTimely(
-        new Header(
-            0,
-            1,
-            1,
-            Hash.ZERO,
-            chainHeight,
-            Hash.ZERO,
-            Hash.ZERO,
-            Hash.ZERO,
-            Hash.ZERO,
-            new Totals(0, 0, 0, 0, 0, 0, 0),
-            0,
-            timeMillis),
+        new Update(
+            new Header(
+                0,
+                1,
+                1,
+                Hash.ZERO,
+                chainHeight,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                Hash.ZERO,
+                new Totals(0, 0, 0, 0, 0, 0, 0),
+                0,
+                timeMillis),
+            Signature.wrapArray(new byte[Signature.LENGTH]),
+            new UpdateBody(List.of(), List.of())),
         parentMillis,
         nowMillis);
   }

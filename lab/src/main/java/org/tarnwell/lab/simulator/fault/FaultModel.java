@@ -16,6 +16,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
 
 /**
  * Tracks which ledgers the promises cover. A ledger is covered until, in one of its epochs, the
@@ -25,6 +26,9 @@ import org.tarnwell.protocol.chain.Takeover;
 public final class FaultModel implements SimulationObserver {
   /** How long after its restart a node with a lost disk may still be named by a new epoch. */
   private static final long CONFIGURATION_LIFETIME_MICROS = 3 * EventLoop.BLOCK_MICROS;
+
+  /** Below this, so few staked operators are honest that redraws end a stall only by luck. */
+  private static final double MIN_LIVE_DRAW_PROBABILITY = 0.2;
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -213,12 +217,52 @@ public final class FaultModel implements SimulationObserver {
         epoch.listParticipants().forEach(exposedNodes::set);
       }
     }
+    for (TakeoverOutcome outcome : block.outcomes()) {
+      EpochRecord next = world.getChain().getCurrentEpoch(outcome.base().ledger());
+      if (canBlockCommits(next) && computeLiveDrawProbability(next) < MIN_LIVE_DRAW_PROBABILITY) {
+        recordCapture(next);
+      }
+    }
     // The report windows count a convicted member as one of the Byzantine minority.
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()) {
         listSeats(operator.id()).forEach(epoch -> chargeFault(operator.id(), epoch, true));
       }
     }
+  }
+
+  private boolean canBlockCommits(EpochRecord epoch) {
+    return epoch.listMembers().stream()
+            .filter(member -> !isCorruptSeat(member, epoch) && !isTerminated(member))
+            .count()
+        < epoch.getThresholds().voteThreshold();
+  }
+
+  /** Returns the probability that a redraw for epoch seats a vote threshold of honest members. */
+  private double computeLiveDrawProbability(EpochRecord epoch) {
+    List<Integer> candidates =
+        IntStream.range(0, world.getLedgerCount())
+            .filter(
+                node -> node != epoch.operator() && world.getChain().getOperator(node).isEligible())
+            .boxed()
+            .toList();
+    int honestCount =
+        (int)
+            candidates.stream()
+                .filter(node -> !isCorruptSeat(node, epoch) && !isTerminated(node))
+                .count();
+    int size = Math.min(epoch.members().size(), candidates.size());
+    return IntStream.rangeClosed(epoch.getThresholds().voteThreshold(), size)
+            .mapToDouble(
+                count ->
+                    countSubsets(honestCount, count)
+                        * countSubsets(candidates.size() - honestCount, size - count))
+            .sum()
+        / countSubsets(candidates.size(), size);
+  }
+
+  private static double countSubsets(int itemCount, int size) {
+    return size == 0 ? 1 : Math.max(0, itemCount) * countSubsets(itemCount - 1, size - 1) / size;
   }
 
   private boolean isPastFirstBlock(Takeover takeover) {

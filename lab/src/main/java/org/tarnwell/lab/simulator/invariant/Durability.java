@@ -174,6 +174,12 @@ public final class Durability implements SimulationObserver {
       if (!proposals.containsKey(hash)
           && Hashing.hashRecord(update.body()).equals(update.header().bodyHash())) {
         proposals.put(hash, update);
+        // A node that leads both ledgers passes a delivery on without a message.
+        for (Entry entry : update.body().entries()) {
+          if (entry instanceof Entry.Delivery delivery) {
+            recordCertificate(delivery.proof().header().certificate());
+          }
+        }
       }
     }
   }

@@ -17,8 +17,10 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.EntryType;
 
@@ -68,7 +70,7 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final List<Obligation> obligations = new ArrayList<>();
-  private final Map<Integer, Long> bookedPayments = new HashMap<>();
+  private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
   private final int[] frozenBlockCounts;
   private final int[] epochs;
 
@@ -128,14 +130,14 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
       }
     }
     long paidToPool = update.header().totals().paidToPool();
-    if (paidToPool > bookedPayments.getOrDefault(ledger, 0L)) {
-      bookedPayments.put(ledger, paidToPool);
+    Totals previous = totalsByLedger.put(ledger, update.header().totals());
+    if (previous != null && paidToPool > previous.paidToPool()) {
       obligations.add(
           new Obligation(
               "DebtsArePaid",
               List.of(ledger),
               DEBT_BLOCKS,
-              () -> world.getChain().getLedger(ledger).vault().paidToPool() >= paidToPool,
+              () -> isSettled(ledger, paidToPool),
               () -> "paidToPool=" + paidToPool + " of ledger=" + ledger));
     }
   }
@@ -185,6 +187,15 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
             obligation.description.get());
       }
     }
+  }
+
+  /** A ledger that is owed more than it owes may wait for the pool. */
+  private boolean isSettled(int ledger, long paidToPool) {
+    Vault vault = world.getChain().getLedger(ledger).vault();
+    Totals totals = Objects.requireNonNull(totalsByLedger.get(ledger));
+    return vault.paidToPool() >= paidToPool
+        || totals.drawnFromPool() + totals.netPosition() - vault.drawnFromPool()
+            > totals.paidToPool() - vault.paidToPool();
   }
 
   private void expectSuccessor(int ledger, Vacancy opened) {
