@@ -17,9 +17,8 @@ import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Verdict;
-import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -40,21 +39,26 @@ class AccusationScenariosTest {
   }
 
   @Test
-  void mixedAccusationsAddUp() {
+  void silenceAndCensorshipAddUpToAVacancyWithoutAFreeze() {
     Scenario scenario = new Scenario(5, 1);
-    scenario.corruptNodes(ACCOMPLICES, Behavior.WITHHOLD_VOTES, Behavior.WITHHOLD_REVEAL);
-    scenario.dropMessages(
-        (sender, _, message) ->
-            ACCOMPLICES.contains(sender) && message instanceof PeerMessage.Accuse);
-    List<Accusation.Kind> kinds = List.of(Accusation.Kind.values());
-    for (int member = 1; member <= 3; member++) {
-      deliverAccusation(scenario, member, kinds.get(member - 1), List.of(1, 2, 3));
-    }
+    scenario.corruptNodes(List.of(0));
+    scenario.deliverAccusation(1, Accusation.Kind.SILENCE, List.of(1, 2, 3));
+    scenario.deliverAccusation(2, Accusation.Kind.CENSORSHIP, List.of(1, 2, 3));
+    scenario.deliverAccusation(3, Accusation.Kind.STALL, List.of(1, 2, 3));
     scenario.simulation.runBlocks(1);
+    assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
 
-    assertThat(scenario.getEpoch().state()).isEqualTo(EpochRecord.State.FROZEN);
-    assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
+    for (int member = 1; member <= 3; member++) {
+      scenario.deliverAccusation(
+          member,
+          member == 2 ? Accusation.Kind.CENSORSHIP : Accusation.Kind.SILENCE,
+          List.of(1, 2, 3));
+    }
+    scenario.awaitVacancy(1.2);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.25)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runUntil("a new operator", 5, () -> scenario.getEpoch().operator() != 0);
     scenario.finishScenario();
+    assertThat(scenario.listOutcomes()).isEmpty();
   }
 
   @ParameterizedTest
@@ -64,7 +68,7 @@ class AccusationScenariosTest {
     scenario.dropMessages(
         (sender, _, message) -> sender == 1 && message instanceof PeerMessage.Accuse);
     for (int member = 2; member <= 2 + quorumSize / 2; member++) {
-      deliverAccusation(scenario, member, Accusation.Kind.STALL, List.of(1));
+      scenario.deliverAccusation(member, Accusation.Kind.STALL, List.of(1));
     }
     scenario.simulation.runBlocks(0.1);
     assertThat(Objects.requireNonNull(scenario.world.getNode(1).findStatus()).replicas())
@@ -88,15 +92,20 @@ class AccusationScenariosTest {
   }
 
   @Test
-  void membersThatWithholdVotesLoseTheirSeats() {
-    Scenario scenario = new Scenario(5, 1);
+  void secondStallByLiveMembersRedrawsTheWholeQuorum() {
+    Scenario scenario = new Scenario(Topology.createTopology(20, 5), 1);
     scenario.corruptNodes(ACCOMPLICES, Behavior.WITHHOLD_VOTES);
-
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 8)).isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(30);
     scenario.finishScenario();
-    assertThat(scenario.listMembers()).contains(1, 2, 3).doesNotContainAnyElementsOf(ACCOMPLICES);
-    assertThat(scenario.listOutcomes()).hasSize(1);
+
+    assertThat(scenario.listOutcomes())
+        .hasSize(2)
+        .allMatch(outcome -> outcome.verdict() == Verdict.BLAMELESS);
+    assertThat(scenario.world.getChain().getEpoch(0, 2).listMembers())
+        .containsExactly(1, 2, 3, 4, 5);
+    assertThat(scenario.listMembers().containsAll(ACCOMPLICES)).isFalse();
+    assertThat(scenario.getEpoch().operator()).isZero();
   }
 
   @ParameterizedTest
@@ -104,14 +113,16 @@ class AccusationScenariosTest {
   void successorIsNotBlamedForCensorshipOfItsPredecessor(long seed) {
     Scenario scenario = new Scenario(3, seed);
     scenario.corruptNodes(List.of(0));
+    List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
     scenario.dropMessages(
         (_, recipient, message) -> recipient == 0 && message instanceof PeerMessage.Forward);
     scenario.faults.blockLinks(
         List.of(scenario.world.getNetwork().getWalletEndpoint()), List.of(0), UNTIL_HEALED);
 
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
-    scenario.simulation.runBlocks(3);
-    assertThat(scenario.listOutcomes()).hasSize(1);
+    scenario.simulation.runBlocks(8);
+    assertThat(seizures).extracting(StakeEvent::operator).containsExactly(0);
+    assertThat(scenario.getEpoch().operator()).isNotZero();
   }
 
   /** The operator keeps the ledger through three epochs whose newcomers cannot sync. */
@@ -122,7 +133,7 @@ class AccusationScenariosTest {
     List<PeerMessage.Accuse> messages = scenario.recordMessages(PeerMessage.Accuse.class);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SnapshotChunk);
     // The payments fill the operator's pipeline before it receives the escalated read.
-    for (int round = 0; round < 1000; round++) {
+    for (int round = 0; round < 1500; round++) {
       scenario.payLocally();
       scenario.simulation.runBlocks(0.01);
       if (round == 20) {
@@ -140,7 +151,8 @@ class AccusationScenariosTest {
     assertThat(messages)
         .flatExtracting(PeerMessage.Accuse::accusations)
         .extracting(signed -> signed.accusation().kind())
-        .containsOnly(Accusation.Kind.STALL);
+        .contains(Accusation.Kind.STALL)
+        .doesNotContain(Accusation.Kind.SILENCE, Accusation.Kind.CENSORSHIP);
   }
 
   /** A quorum of 3 needs its newcomer's vote, and each newcomer starts its download anew. */
@@ -160,24 +172,16 @@ class AccusationScenariosTest {
   }
 
   @Test
-  void unstakedOperatorIsSeatedBeforeTheMemberThatStalledTheLedger() {
-    Scenario scenario =
-        new Scenario(
-            new Topology(
-                5, 3, 3, 50, Topology.AMPLE_LIQUIDITY, 500, 1000, 100, true, CommitTuning.DEFAULTS),
-            1);
-    scenario.faults.crashNode(4, 6);
-    scenario.simulation.runBlocks(12);
-    assertThat(
-            Objects.requireNonNull(scenario.world.getChain().getReader().findOperator(4))
-                .isEligible())
-        .isFalse();
-    scenario.corruptNodes(List.of(3), Behavior.WITHHOLD_VOTES);
-
-    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6)).isEqualTo(State.COMPLETED);
-    scenario.simulation.runBlocks(15);
-    assertThat(scenario.listMembers()).containsExactly(1, 2, 4);
-    assertThat(scenario.listOutcomes()).hasSize(1);
+  void quorumKeepsItsSizeAndServesWhileNoCandidateExists() {
+    Scenario scenario = new Scenario(Topology.createTopology(6, 5), 1);
+    scenario.faults.crashNode(5, 12);
+    for (int round = 0; round < 16; round++) {
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.125)).isEqualTo(State.COMPLETED);
+      scenario.simulation.runBlocks(1);
+      assertThat(scenario.listMembers()).containsExactly(1, 2, 3, 4, 5);
+    }
+    scenario.finishScenario();
+    assertThat(scenario.simulation.getOutcomes()).isEmpty();
   }
 
   @Test
@@ -195,23 +199,5 @@ class AccusationScenariosTest {
 
     assertThat(scenario.listOutcomes()).isEmpty();
     assertThat(scenario.getEpoch().operator()).isZero();
-  }
-
-  /** Signs an accusation with the key of member, as if member had observed its kind. */
-  private static void deliverAccusation(
-      Scenario scenario, int member, Accusation.Kind kind, List<Integer> recipients) {
-    Accusation accusation =
-        new Accusation(0, 1, member, kind, scenario.world.getChain().getHeight() + 2);
-    PeerMessage message =
-        new PeerMessage.Accuse(
-            0,
-            List.of(
-                new Accusation.Signed(
-                    accusation,
-                    scenario.world.getNode(member).getSigner().signRecord(accusation))));
-    for (int recipient : recipients) {
-      int sender = recipient == member ? ACCOMPLICES.getFirst() : member;
-      scenario.world.getNode(recipient).postInput(node -> node.onPeerMessage(sender, message));
-    }
   }
 }

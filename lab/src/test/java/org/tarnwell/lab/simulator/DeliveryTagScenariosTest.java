@@ -6,8 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.coalition.Audience;
+import org.tarnwell.lab.simulator.coalition.Rule;
+import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.chain.ChainReader;
@@ -66,6 +70,8 @@ final class DeliveryTagScenariosTest {
 
     scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
     members.forEach(member -> scenario.faults.crashNode(member, 0.1));
+    scenario.simulation.runBlocks(0.2);
+    scenario.freezeLedger();
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(saved.height());
     scenario.finishScenario();
@@ -79,7 +85,7 @@ final class DeliveryTagScenariosTest {
     SimulatedNetwork.MessageFilter filter =
         scenario.dropMessages(
             (_, _, message) ->
-                message instanceof PeerMessage.InvalidDelivery
+                message instanceof PeerMessage.Invalid
                     || message instanceof PeerMessage.FetchUpdates);
     PeerMessage.Propose propose = payAndListDeliveries().getFirst();
     assertSaved(propose);
@@ -150,7 +156,8 @@ final class DeliveryTagScenariosTest {
             Hash.ZERO,
             valid.readsRoot(),
             valid.totals(),
-            0);
+            0,
+            valid.timeMillis());
     Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, header.computeId());
     return new Update(
         header, scenario.world.getNode(0).getSigner().signRecord(proposal), update.body());
@@ -158,7 +165,17 @@ final class DeliveryTagScenariosTest {
 
   @Test
   void fallsBackToSignaturesWhenTagsAreCorrupt() {
-    corruptOperator(Behavior.CORRUPT_TAGS);
+    corruptOperator();
+    List<Class<?>> types = List.of(PeerMessage.ProposalTags.class, PeerMessage.KeyGrant.class);
+    List<Rule> rules =
+        LongStream.range(0, 4)
+            .mapToObj(
+                seed ->
+                    new Rule(
+                        Rule.Effect.ALTER, types, Audience.EVERYONE, 0, 0, Long.MAX_VALUE, seed))
+            .toList();
+    scenario.simulation.startCoalition(
+        List.of(0), _ -> true, new Strategy(true, false, 0, null, null, rules));
     long balance = scenario.getBalance(0);
 
     scenario.awaitOutcome(scenario.sendPayment(source, 0, 100), 1);

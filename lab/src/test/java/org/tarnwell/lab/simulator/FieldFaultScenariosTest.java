@@ -17,7 +17,8 @@ import org.tarnwell.lab.simulator.offline.OfflineWalletScenario;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
-import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
@@ -39,12 +40,26 @@ class FieldFaultScenariosTest {
 
     assertThat(scenario.faults.restoreDisk(image, announced, 0.1)).isTrue();
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 10))
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 0.5))
         .isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(5);
     scenario.finishScenario();
 
-    assertThat(proposals).isNotEmpty().allMatch(propose -> propose.update().header().epoch() > 1);
-    assertThat(scenario.listOutcomes()).allMatch(outcome -> outcome.verdict() == Verdict.BLAMELESS);
+    PublicKey operatorKey = scenario.world.getNode(0).getSigner().getPublicKey();
+    assertThat(proposals)
+        .map(PeerMessage.Propose::update)
+        .filteredOn(
+            update ->
+                scenario
+                    .world
+                    .getVerifier()
+                    .verifySignature(
+                        operatorKey,
+                        new Attestation(Attestation.Kind.PROPOSE, update.header().computeId()),
+                        update.signature()))
+        .isNotEmpty()
+        .allMatch(update -> update.header().epoch() > 1);
+    assertThat(scenario.listOutcomes()).isEmpty();
   }
 
   /** To its quorum, a standby on a copied directory is an operator that signs two histories. */
@@ -76,7 +91,8 @@ class FieldFaultScenariosTest {
 
   @Test
   void congestedChainFinishesEveryReassignment() {
-    Scenario scenario = new Scenario(Topology.createTopology(5).withBlockCapacity(2), 4);
+    Scenario scenario =
+        new Scenario(Topology.createTopology(5).withBlockCapacity(2).withSilenceBlocks(3), 4);
     scenario.simulation.getAccounts().congestChain(40);
     scenario.faults.losePackets(
         scenario.faults.listEndpointsExcept(List.of()),
@@ -85,9 +101,8 @@ class FieldFaultScenariosTest {
         8);
     assertThat(scenario.faults.terminateNode(0)).isTrue();
     assertThat(scenario.faults.terminateNode(4)).isTrue();
-    scenario.simulation.runBlocks(8);
+    scenario.simulation.runBlocks(40);
     scenario.finishScenario();
-
     assertThat(scenario.simulation.getReachedCases()).contains(HardCase.FULL_BLOCK);
     assertThat(scenario.getEpoch().operator()).isNotIn(0, 4);
     assertThat(scenario.world.getChain().getCurrentEpoch(4).operator()).isNotIn(0, 4);
@@ -124,7 +139,8 @@ class FieldFaultScenariosTest {
           .runAfterMessage(
               (_, _, message) ->
                   message.ledger() <= 1
-                      && !(message instanceof PeerMessage.Status)
+                      && !(message instanceof PeerMessage.Status
+                          || message instanceof PeerMessage.Beacon)
                       && --remainingMessages[0] == 0,
               _ -> scenario.faults.crashNode(crashedOperator, 0.3));
 
@@ -220,7 +236,7 @@ class FieldFaultScenariosTest {
   /** The wallets compare every accepted page with the saved history. */
   @Test
   void readsAgreeWithTheSavedHistoryAcrossReassignment() {
-    Scenario scenario = new Scenario(5, 11);
+    Scenario scenario = new Scenario(Topology.createTopology(5).withSilenceBlocks(2), 11);
     scenario.corruptNodes(List.of(0), Behavior.SERVE_STALE);
     scenario.world.getLoop().scheduleAfterBlocks(2, () -> scenario.faults.terminateNode(0));
     List<Integer> entryCounts = new ArrayList<>();
@@ -235,6 +251,7 @@ class FieldFaultScenariosTest {
     scenario.wallets.readHistory(
         scenario.getWallet(0), 3, (entries, _) -> entryCounts.add(entries.size()));
     scenario.simulation.runUntil("all reads", 5, () -> entryCounts.size() == 21);
+    scenario.simulation.runBlocks(2);
 
     assertThat(entryCounts).contains(20);
     assertThat(scenario.getEpoch().operator()).isNotZero();

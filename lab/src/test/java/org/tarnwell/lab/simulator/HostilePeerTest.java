@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.coalition.LeadingPolicy;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -21,8 +24,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
-import org.tarnwell.protocol.chain.TakeoverOutcome;
-import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -46,32 +47,46 @@ final class HostilePeerTest {
   }
 
   @Test
+  void aMemberThatNoPeerHearsKeepsItsSeatByItsPresence() {
+    dropMessages((sender, _, _) -> sender == 5);
+    simulation.runBlocks(20);
+
+    assertThat(simulation.getReachedCases()).contains(HardCase.REMOVAL_CANCELLED);
+    assertThat(getEpoch().epoch()).isOne();
+    assertThat(simulation.findReplica(0, 0).votingMemberCount()).isEqualTo(4);
+  }
+
+  @Test
   void membersRotateASeatThatTheOperatorWouldKeep() {
-    dropMessages(
-        (sender, recipient, message) ->
-            sender == 5 || (recipient == 0 && message instanceof PeerMessage.Endorse));
-    simulation.runUntil("member 5 to lose its seat", 8, () -> getEpoch().findSeat(5) == null);
-    assertThat(getEpoch().operator()).isZero();
+    simulation.startCoalition(
+        List.of(0),
+        ledger -> ledger == 0,
+        ScriptedLeader.createStrategy(0.2, 0, Set.of(LeadingPolicy.Omission.HANDOVER), null));
+    simulation.getFaults().terminateNode(5);
+
+    simulation.runUntil("member 5 to lose its seat", 24, () -> getEpoch().findSeat(5) == null);
     assertThat(simulation.getOutcomes()).isEmpty();
   }
 
   @Test
-  void anOperatorWithoutHeartbeatsLosesItsEpochWithoutBlame() {
-    dropMessages(
-        (sender, _, message) ->
-            sender == 0 && message instanceof PeerMessage.Status status && status.epoch() == 1);
-    simulation.runUntil("a new epoch", 8, () -> getEpoch().epoch() > 1);
-    assertThat(simulation.getOutcomes())
-        .extracting(TakeoverOutcome::verdict)
-        .containsExactly(Verdict.BLAMELESS);
+  void anOperatorThatLeadsWithoutHeartbeatsCostsNothing() {
+    dropMessages((sender, _, message) -> sender == 0 && message instanceof PeerMessage.Status);
+    simulation.runBlocks(8);
+
+    awaitPayment(0.125);
+    assertThat(getEpoch().epoch()).isOne();
   }
 
   @Test
-  void membersThatSendUnsignedVotesLoseTheirSeats() {
-    dropMessages((sender, _, message) -> sender >= 4 && message instanceof PeerMessage.Certified);
+  void unsignedVotesCountAsAStallAndEndInARedraw() {
+    Stream.of(4, 5)
+        .forEach(node -> simulation.getModel().markByzantine(node, ledger -> ledger == 0));
+    dropMessages(
+        (sender, _, message) ->
+            (sender == 4 || sender == 5) && message instanceof PeerMessage.Certified);
     dropMessages(
         (sender, recipient, message) -> {
-          if (sender < 4 || !(message instanceof PeerMessage.Attest attest)) {
+          if (sender < 4 || sender > 5 || !(message instanceof PeerMessage.Attest attest)) {
             return false;
           }
           // Member 5 sends nothing, since unsigned votes from both would still be unanimous.
@@ -86,9 +101,10 @@ final class HostilePeerTest {
                   0, new SignedAttestation(attest.attestation().attestation(), sender, invalid)));
           return true;
         });
-    simulation.runUntil("a takeover", 6, () -> !simulation.getOutcomes().isEmpty());
-    assertThat(simulation.getOutcomes().getFirst().retainedMembers())
-        .containsExactlyInAnyOrder(1, 2, 3);
+    simulation.runUntil("a freeze", 3, () -> !simulation.getOutcomes().isEmpty());
+    simulation.runUntil(
+        "a quorum without both", 40, () -> !getEpoch().listMembers().containsAll(List.of(4, 5)));
+    awaitPayment(1);
   }
 
   @Test
@@ -98,12 +114,16 @@ final class HostilePeerTest {
             (sender == 4 || sender == 5)
                 && message instanceof PeerMessage.Status status
                 && status.epoch() == 2);
-    dropMessages((sender, _, _) -> sender == 3);
-    simulation.runUntil("a rotation", 8, () -> getEpoch().epoch() == 2);
+    simulation.getFaults().terminateNode(3);
+    simulation.runUntil("a rotation", 20, () -> getEpoch().epoch() == 2);
+    awaitPayment(1);
+  }
+
+  private void awaitPayment(double timeoutBlocks) {
     SimulatedWallets wallets = simulation.getWallets();
     SimulatedRequest payment =
         wallets.sendPayment(wallets.getAddress(0, 0), wallets.getAddress(0, 1), 1);
-    simulation.runUntil("a payment", 1, payment::isFinal);
+    simulation.runUntil("a payment", timeoutBlocks, payment::isFinal);
   }
 
   @Test
@@ -212,11 +232,11 @@ final class HostilePeerTest {
     dropMessages(
         (sender, recipient, message) ->
             sender == 1
-                && recipient == 8
+                && recipient == 5
                 && message instanceof PeerMessage.Updates
                 && ++responseCount[0] > 0);
     for (int index = 0; index < 5000; index++) {
-      sendMessage(8, 1, new PeerMessage.FetchUpdates(0, 1));
+      sendMessage(5, 1, new PeerMessage.FetchUpdates(0, 1));
     }
     simulation.runBlocks(0.2);
     assertThat(responseCount[0]).isBetween(1, 1024);

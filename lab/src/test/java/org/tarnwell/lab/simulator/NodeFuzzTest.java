@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tarnwell.lab.simulator.coalition.Forger;
 import org.tarnwell.lab.simulator.coalition.RecordMutator;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -19,24 +20,13 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.chain.SignedAcceptance;
-import org.tarnwell.protocol.chain.SignedReport;
-import org.tarnwell.protocol.crypto.Signature;
-import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
-import org.tarnwell.protocol.update.Attestation;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.Request;
-import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * One operator sends arbitrary and mutated peer messages, and a client arbitrary calls, while the
- * network goes through a takeover, a disk loss and a resignation. No node may throw, every call
+ * network goes through a failover, a disk loss and a resignation. No node may throw, every call
  * gets one answer, and all of the simulator's invariants hold. The system property
  * tarnwell.fuzzSeeds sets the number of seeds.
  */
@@ -61,7 +51,7 @@ final class NodeFuzzTest {
     Simulation simulation =
         new Simulation(Topology.createTopology(seed % 3 == 0 ? 3 : 5), random.split());
     World world = simulation.getWorld();
-    Signer signer = world.getNode(HOSTILE_NODE).getSigner();
+    Forger forger = new Forger(world, Set.of(HOSTILE_NODE));
     // Signed attestations soon convict the node, after which its messages are a stranger's.
     boolean signsAttestations = seed % 2 == 0;
     RecordMutator mutator =
@@ -69,8 +59,8 @@ final class NodeFuzzTest {
             random,
             record ->
                 signsAttestations
-                    ? signAttestation(signer, signRecord(signer, record))
-                    : signRecord(signer, record));
+                    ? forger.renewSignature(HOSTILE_NODE, record)
+                    : forger.renewWithoutEvidence(HOSTILE_NODE, record));
     simulation.getModel().markByzantine(HOSTILE_NODE, _ -> true);
     world
         .getObservers()
@@ -79,7 +69,8 @@ final class NodeFuzzTest {
               @Override
               public void onSend(int sender, int recipient, PeerMessage message) {
                 if (!(message instanceof PeerMessage.Status
-                        || message instanceof PeerMessage.Attest)
+                        || message instanceof PeerMessage.Attest
+                        || message instanceof PeerMessage.Beacon)
                     || random.nextInt(8) == 0) {
                   mutator.addSample(message);
                 }
@@ -131,46 +122,5 @@ final class NodeFuzzTest {
 
   private static <T> T copyThroughWire(Class<T> type, T value) {
     return Encoding.decodeValue(type, Encoding.encodeValue(type, value));
-  }
-
-  /** Makes a record the signer's own, so that it passes the signature check. */
-  private static Object signRecord(Signer signer, Object record) {
-    return switch (record) {
-      case Accusation.Signed signed ->
-          new Accusation.Signed(signed.accusation(), signer.signRecord(signed.accusation()));
-      case SignedReport signed ->
-          new SignedReport(signed.report(), signer.signRecord(signed.report()));
-      case SignedAcceptance signed ->
-          new SignedAcceptance(signed.acceptance(), signer.signRecord(signed.acceptance()));
-      case PeerMessage.Endorse endorse ->
-          new PeerMessage.Endorse(
-              endorse.ledger(),
-              endorse.configuration(),
-              signer.signRecord(endorse.configuration()));
-      case SignedRequest(Request request, Signature _, _, _) -> {
-        Request own =
-            new Request(
-                new Address(request.wallet().ledger(), signer.getPublicKey()),
-                request.id(),
-                request.expiry(),
-                request.action());
-        yield new SignedRequest(own, signer.signRecord(own));
-      }
-      default -> record;
-    };
-  }
-
-  private static Object signAttestation(Signer signer, Object record) {
-    return switch (record) {
-      case SignedAttestation signed ->
-          new SignedAttestation(
-              signed.attestation(), HOSTILE_NODE, signer.signRecord(signed.attestation()));
-      case Update update -> {
-        Attestation proposal =
-            new Attestation(Attestation.Kind.PROPOSE, update.header().computeId());
-        yield new Update(update.header(), signer.signRecord(proposal), update.body());
-      }
-      default -> record;
-    };
   }
 }

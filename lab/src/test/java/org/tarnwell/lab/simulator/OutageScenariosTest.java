@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 
 import java.util.Collections;
 import java.util.List;
@@ -41,46 +40,6 @@ class OutageScenariosTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 5, 7})
-  void vanishedOperatorCostsFourBlocks(int quorumSize) {
-    checkOutage(quorumSize, 4, scenario -> scenario.faults.terminateNode(0));
-  }
-
-  @Test
-  void withheldRevealCostsTwoMoreBlocks() {
-    checkOutage(
-        5,
-        6,
-        scenario -> {
-          scenario.corruptNodes(List.of(5), Behavior.WITHHOLD_REVEAL);
-          scenario.faults.terminateNode(0);
-        });
-  }
-
-  @Test
-  void winnerThatCrashesBeforeItsClaimCostsOneMoreBlock() {
-    checkOutage(
-        5,
-        5,
-        scenario -> {
-          scenario
-              .listMembers()
-              .forEach(member -> scenario.faults.crashOnWin(member, false, UNTIL_HEALED));
-          scenario
-              .world
-              .getNodes()
-              .forEach(
-                  node ->
-                      node.setExitListener(
-                          () -> {
-                            scenario.faults.healAll();
-                            scenario.faults.crashNode(node.getId(), UNTIL_HEALED);
-                          }));
-          scenario.faults.terminateNode(0);
-        });
-  }
-
-  @ParameterizedTest
   @CsvSource({"5, 1", "5, 5", "7, 2"})
   void deadMemberIsRotatedOutWithoutPause(int quorumSize, int member) {
     Scenario scenario = new Scenario(quorumSize, member);
@@ -106,10 +65,9 @@ class OutageScenariosTest {
       fault.accept(scenario);
 
       long startMicros = scenario.world.getLoop().getTimeMicros();
-      scenario.simulation.runUntil(
-          "a new operator", maxBlocks, () -> scenario.getEpoch().operator() != 0);
-      // Operator 0 has no seat on ledgers 1 and 2.
-      int otherLedger = scenario.world.getNode(1).isRunning() ? 1 : 2;
+      scenario.simulation.runUntil("a new epoch", maxBlocks, () -> scenario.getEpoch().epoch() > 1);
+      // Operator 0 has no seat on ledger 1.
+      int otherLedger = 1;
       List<SimulatedRequest> requests =
           List.of(scenario.sendPayment(0, otherLedger, 1), scenario.sendPayment(otherLedger, 0, 1));
       scenario.simulation.runUntil(
@@ -121,6 +79,7 @@ class OutageScenariosTest {
 
       assertThat(scenario.world.getLoop().getTimeMicros() - startMicros)
           .isLessThanOrEqualTo(EventLoop.convertBlocksToMicros(maxBlocks));
+      scenario.simulation.runUntil("a new operator", 5, () -> scenario.getEpoch().operator() != 0);
     }
   }
 

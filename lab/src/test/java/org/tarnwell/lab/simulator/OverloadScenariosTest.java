@@ -15,13 +15,12 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** An honest operator whose updates are full, and whose disk writes only a few per block. */
@@ -46,6 +45,8 @@ class OverloadScenariosTest {
     assertThat(proposals)
         .anyMatch(propose -> propose.update().body().entries().size() == Limits.MAX_UPDATE_ENTRIES);
     assertThat(scenario.listOutcomes()).isEmpty();
+    assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
+    assertThat(scenario.getEpoch().operator()).isZero();
   }
 
   @Test
@@ -54,16 +55,16 @@ class OverloadScenariosTest {
     scenario.corruptNodes(List.of(0), Behavior.CENSOR);
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
     scenario.sendPayment(1, 0, 1);
-    for (int round = 0; round < 8 && scenario.listOutcomes().isEmpty(); round++) {
+    for (int round = 0;
+        round < 8 && scenario.world.getChain().getLedger(0).vacancy() == null;
+        round++) {
       submitTransfers(scenario, 0, 0, Limits.MAX_UPDATE_ENTRIES);
       scenario.simulation.runBlocks(0.5);
     }
 
     assertThat(proposals)
         .anyMatch(propose -> propose.update().body().entries().size() == Limits.MAX_UPDATE_ENTRIES);
-    assertThat(scenario.listOutcomes())
-        .extracting(TakeoverOutcome::verdict)
-        .containsExactly(Verdict.UNRESPONSIVE);
+    assertThat(scenario.awaitVacancy(0).cause()).isEqualTo(Vacancy.Cause.CENSORSHIP);
   }
 
   /** The page lets a censored sender prove that its request expired. */
@@ -124,17 +125,7 @@ class OverloadScenariosTest {
   }
 
   private static Topology createTopology(int operatorCount) {
-    return new Topology(
-        operatorCount,
-        5,
-        5,
-        50,
-        Topology.AMPLE_LIQUIDITY,
-        500,
-        1000,
-        100,
-        false,
-        CommitTuning.DEFAULTS);
+    return Topology.createTopology(operatorCount, 5).withEncoding(false);
   }
 
   /** Submits transfers once, from wallets that neither retry nor escalate. */

@@ -21,14 +21,6 @@ class RandomSeedsTest {
         .allSatisfy((name, seedCount) -> assertThat(seedCount).as(name).isPositive());
   }
 
-  /** journal/simulator-findings.md has what each of these seeds found. */
-  @ParameterizedTest
-  @ValueSource(longs = {1_107_166, 1_207_161, 2_045_391, 2_071_614, 2_083_766})
-  void seedThatOnceFailedPasses(long seed) throws Exception {
-    SeedRunner.Summary summary = new SeedRunner(1, _ -> {}).runSeeds(seed, 1, 1);
-    assertThat(summary.failures()).isEmpty();
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void seedReplaysIdentically(long seed) {

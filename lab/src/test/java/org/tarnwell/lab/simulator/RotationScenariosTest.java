@@ -25,9 +25,8 @@ class RotationScenariosTest {
   private static final int CONVICTED_OPERATOR = 5;
   private static final long TICK_MICROS = EventLoop.BLOCK_MICROS / NodeContext.TICKS_PER_BLOCK;
 
-  @ParameterizedTest
-  @ValueSource(classes = {PeerMessage.Invite.class, PeerMessage.FetchSnapshot.class})
-  void ledgersStartEachStepInDifferentTicks(Class<? extends PeerMessage> type) {
+  @Test
+  void newcomersFetchSnapshotsInDifferentTicks() {
     Scenario scenario = new Scenario(QUORUM_SIZE, 1);
     Map<Integer, Long> firstTickByLedger = new HashMap<>();
     scenario
@@ -37,7 +36,8 @@ class RotationScenariosTest {
             new SimulationObserver() {
               @Override
               public void onSend(int sender, int recipient, PeerMessage message) {
-                if (type.isInstance(message) && message.ledger() < CONVICTED_OPERATOR) {
+                if (message instanceof PeerMessage.FetchSnapshot
+                    && message.ledger() < CONVICTED_OPERATOR) {
                   firstTickByLedger.putIfAbsent(
                       message.ledger(), scenario.world.getLoop().getTimeMicros() / TICK_MICROS);
                 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
@@ -15,12 +16,18 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.SignedAccusation;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -110,6 +117,78 @@ final class Scenario {
   TakeoverOutcome awaitOutcome() {
     simulation.runUntil("a closed report window on ledger 0", 25, () -> !listOutcomes().isEmpty());
     return listOutcomes().getFirst();
+  }
+
+  Vacancy awaitVacancy(double timeoutBlocks) {
+    simulation.runUntil(
+        "a vacancy of ledger 0",
+        timeoutBlocks,
+        () -> world.getChain().getLedger(0).vacancy() != null);
+    return Objects.requireNonNull(world.getChain().getLedger(0).vacancy());
+  }
+
+  /** Signs an accusation of the operator with the key of member, as if member had observed kind. */
+  void deliverAccusation(int member, Accusation.Kind kind, List<Integer> recipients) {
+    EpochRecord epoch = getEpoch();
+    Accusation accusation =
+        new Accusation(
+            0, epoch.epoch(), member, epoch.operator(), kind, world.getChain().getHeight() + 2);
+    PeerMessage message =
+        new PeerMessage.Accuse(
+            0,
+            List.of(
+                new SignedAccusation(
+                    accusation, world.getNode(member).getSigner().signRecord(accusation))));
+    recipients.forEach(recipient -> injectMessage(epoch.operator(), recipient, message));
+  }
+
+  /** Freezes ledger 0 as if every member had observed a stall. */
+  void freezeLedger() {
+    listMembers()
+        .forEach(member -> deliverAccusation(member, Accusation.Kind.STALL, listMembers()));
+  }
+
+  /** Returns the stake events of kind from now on, on any ledger. */
+  List<StakeEvent> recordStakeEvents(StakeEvent.Kind kind) {
+    List<StakeEvent> events = new ArrayList<>();
+    world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onBlock(Block block) {
+                block.stakeEvents().stream()
+                    .filter(event -> event.kind() == kind)
+                    .forEach(events::add);
+              }
+            });
+    return events;
+  }
+
+  /**
+   * Returns the names of the events that honest nodes log from now on about the ledgers that match.
+   */
+  List<String> recordEvents(IntPredicate matchesLedger) {
+    List<String> events = new ArrayList<>();
+    world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onLog(int node, String event, int ledger, String detail) {
+                if (node >= 0
+                    && ledger >= 0
+                    && matchesLedger.test(ledger)
+                    && !simulation.getModel().isByzantine(node)) {
+                  events.add(event);
+                }
+              }
+            });
+    return events;
+  }
+
+  NodeStatus.ReplicaStatus getReplica(int node) {
+    return Objects.requireNonNull(simulation.findReplica(node, 0));
   }
 
   /** Makes nodes Byzantine, as members only on ledger 0. */

@@ -7,14 +7,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.FalseHead;
+import org.tarnwell.lab.simulator.coalition.Audience;
+import org.tarnwell.lab.simulator.coalition.Branch;
+import org.tarnwell.lab.simulator.coalition.Forger;
+import org.tarnwell.lab.simulator.coalition.Records;
+import org.tarnwell.lab.simulator.coalition.VotingPolicy;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
@@ -24,8 +33,8 @@ import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -44,7 +53,8 @@ class TakeoverScenariosTest {
     scenario.corruptNodes(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
     scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
 
-    assertThat(scenario.awaitOutcome().ranking()).doesNotContain(0);
+    assertThat(scenario.awaitVacancy(3).cause()).isEqualTo(Vacancy.Cause.FRAUD);
+    scenario.simulation.runUntil("a new operator", 8, () -> scenario.getEpoch().operator() != 0);
     scenario.finishScenario();
     assertThat(scenario.isConvicted(0)).isTrue();
     assertThat(scenario.getEpoch().operator()).isNotZero();
@@ -68,7 +78,7 @@ class TakeoverScenariosTest {
     scenario.faults.setFalseHead(FalseHead.START);
     scenario.corruptNodes(List.of(3), Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
     scenario.awaitFreeze();
-    scenario.simulation.runBlocks(9);
+    scenario.simulation.runBlocks(25);
     assertThat(scenario.listOutcomes()).isEmpty();
 
     scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
@@ -278,32 +288,26 @@ class TakeoverScenariosTest {
     scenario.finishScenario();
   }
 
-  /** The certificate reaches the chain, but its update reaches none of the reporters. */
+  /** The base reaches the chain, but its update does not reach a member whose vote is needed. */
   @Test
-  void nobodyClaimsWithoutTheBaseData() {
+  void nobodyVotesWithoutTheBaseData() {
     Scenario scenario = new Scenario(5, 1);
-    scenario.dropMessages(
-        (_, recipient, message) ->
-            recipient == 3
-                && (message instanceof PeerMessage.Propose
-                    || message instanceof PeerMessage.Updates
-                    || message instanceof PeerMessage.SnapshotChunk));
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages(
+            (_, recipient, message) ->
+                recipient == 3
+                    && (message instanceof PeerMessage.Propose
+                        || message instanceof PeerMessage.Updates
+                        || message instanceof PeerMessage.SnapshotChunk));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
-    // Only members 1, 2 and 3 can endorse, so a claim needs the member that lacks the data.
-    scenario.corruptNodes(ACCOMPLICES);
-    scenario.dropMessages(
-        (sender, _, message) ->
-            ACCOMPLICES.contains(sender)
-                && (message instanceof PeerMessage.Endorse
-                    || message instanceof PeerMessage.Accept));
-    scenario.blockChainAccess(ACCOMPLICES);
-    scenario.faults.crashNode(0, UNTIL_HEALED);
-    scenario.awaitOutcome();
-    scenario.simulation.runBlocks(8);
-    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+    scenario.corruptNodes(List.of(5), Behavior.WITHHOLD_VOTES);
+    UpdateId base = scenario.awaitOutcome().base();
+    scenario.simulation.runBlocks(2);
+    assertThat(scenario.getSavedHead()).isEqualTo(base);
 
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 4)).isEqualTo(State.COMPLETED);
     scenario.finishScenario();
-    assertThat(scenario.getEpoch().epoch()).isGreaterThan(1);
   }
 
   @ParameterizedTest
@@ -337,56 +341,34 @@ class TakeoverScenariosTest {
   void newEpochCannotRewindTheChainHeight() {
     Scenario scenario = new Scenario(5, 1);
     scenario.simulation.runBlocks(2);
-    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    scenario.dropMessages(
-        (_, _, message) ->
-            message instanceof PeerMessage.Updates
-                || (message instanceof PeerMessage.Propose propose
-                    && propose.update().header().epoch() == 2));
-    scenario.faults.crashNode(0, UNTIL_HEALED);
-    scenario.simulation.runUntil("a proposal of epoch 2", 8, () -> !proposals.isEmpty());
-    Update first = proposals.getFirst().update();
-    Header header = first.header();
-    Header rewound =
-        new Header(
-            0,
-            2,
-            header.height(),
-            header.parent(),
-            2,
-            header.bodyHash(),
-            header.resultsRoot(),
-            header.stateRoot(),
-            header.readsRoot(),
-            header.totals(),
-            0);
-    int operator = scenario.getEpoch().operator();
-    scenario.corruptNodes(List.of(operator));
-    scenario.faults.crashNode(operator, UNTIL_HEALED);
-    Signature signature =
-        scenario
-            .world
-            .getNode(operator)
-            .getSigner()
-            .signRecord(new Attestation(Attestation.Kind.PROPOSE, rewound.computeId()));
+    scenario.corruptNodes(List.of(0));
     List<PeerMessage.Attest> votes = scenario.recordMessages(PeerMessage.Attest.class);
-    scenario
-        .listMembers()
-        .forEach(
-            member ->
-                scenario
-                    .world
-                    .getNode(member)
-                    .postInput(
-                        node ->
-                            node.onPeerMessage(
-                                operator,
-                                new PeerMessage.Propose(
-                                    0, new Update(rewound, signature, first.body()), null))));
-    scenario.simulation.runUntil("the conviction", 4, () -> scenario.isConvicted(operator));
+    List<UpdateId> rewound = new ArrayList<>();
+    Forger forger = new Forger(scenario.world, Set.of(0));
+    scenario.dropMessages(
+        (sender, recipient, message) -> {
+          if (sender == 0
+              && message instanceof PeerMessage.Propose(int _, Update update, var _)
+              && update.header().epoch() == 2) {
+            long chainHeight =
+                Objects.requireNonNull(scenario.world.getNode(1).copyLedger(0)).getChainHeight()
+                    - 1;
+            Header header = Records.withField(update.header(), "chainHeight", chainHeight);
+            if (rewound.isEmpty() || rewound.contains(header.computeId())) {
+              rewound.add(header.computeId());
+              scenario.injectMessage(
+                  0,
+                  recipient,
+                  new PeerMessage.Propose(0, forger.signUpdate(0, header, update.body()), null));
+            }
+          }
+          return sender == 0 && !rewound.isEmpty();
+        });
+    scenario.freezeLedger();
 
+    scenario.simulation.runUntil("the conviction", 4, () -> scenario.isConvicted(0));
     assertThat(votes)
-        .noneMatch(vote -> vote.attestation().attestation().update().equals(rewound.computeId()));
+        .noneMatch(vote -> rewound.contains(vote.attestation().attestation().update()));
   }
 
   /** The chain is down, so the epoch is still open when the misled members restart. */
@@ -407,22 +389,23 @@ class TakeoverScenariosTest {
   }
 
   @Test
-  void absentMemberClaimsOnceEveryCandidateIsConvicted() {
-    Scenario scenario = new Scenario(3, 1);
+  void absentMemberSucceedsOnceEveryCandidateIsConvicted() {
+    Scenario scenario = new Scenario(Topology.createTopology(3).withSilenceBlocks(3), 1);
+    Forger forger = new Forger(scenario.world, Set.of(1, 2));
+    Stream.of(1, 2).forEach(member -> scenario.faults.crashOnWin(member, false, UNTIL_HEALED));
+    scenario.corruptNodes(List.of(3), Behavior.WITHHOLD_REVEAL);
+    scenario.faults.crashNode(0, UNTIL_HEALED);
+    scenario.simulation.runUntil("a ranking", 10, () -> scenario.awaitVacancy(8).rankedAt() > 0);
+    assertThat(scenario.awaitVacancy(0).ranking()).containsExactlyInAnyOrder(1, 2);
+
     scenario.corruptNodes(List.of(1, 2));
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Endorse);
-    Stream.of(0, 3).forEach(node -> scenario.faults.crashNode(node, UNTIL_HEALED));
-    assertThat(scenario.awaitOutcome().ranking()).containsExactlyInAnyOrder(1, 2);
     for (int member : List.of(1, 2)) {
       List<SignedAttestation> votes =
           Stream.of(Hash.ZERO, scenario.getSavedHead().hash())
-              .map(hash -> new Attestation(Attestation.Kind.VOTE, new UpdateId(0, 1, 1000, hash)))
               .map(
-                  vote ->
-                      new SignedAttestation(
-                          vote,
-                          member,
-                          scenario.world.getNode(member).getSigner().signRecord(vote)))
+                  hash ->
+                      forger.signAttestation(
+                          member, Attestation.Kind.VOTE, new UpdateId(0, 1, 1000, hash)))
               .toList();
       scenario
           .world
@@ -430,11 +413,8 @@ class TakeoverScenariosTest {
           .submitTransaction(
               member, new Transaction.Equivocation(votes.getFirst(), votes.getLast()));
     }
-    scenario.simulation.runUntil(
-        "both convictions", 3, () -> scenario.isConvicted(1) && scenario.isConvicted(2));
-    scenario.finishScenario();
-    scenario.simulation.runUntil(
-        "the claim of member 3", 60, () -> scenario.getEpoch().operator() == 3);
+    scenario.simulation.runUntil("a successor", 20, () -> scenario.getEpoch().operator() != 0);
+    assertThat(scenario.getEpoch().operator()).isNotIn(1, 2);
   }
 
   /** Member 3 and two liars freeze ledger 0 on a stale head, unheard by those who know better. */
@@ -449,5 +429,40 @@ class TakeoverScenariosTest {
     scenario.blockChainAccess(List.of(0, 1, 2));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
     return scenario;
+  }
+
+  /** The accomplices sign both forks, are convicted, and never report. */
+  @ParameterizedTest
+  @CsvSource({"3,1", "3,2", "5,1", "5,2", "5,3", "7,1", "7,2"})
+  void forkWithConvictedSilentAccomplicesEndsWithinFourBlocksOnACongestedChain(
+      int quorumSize, long seed) {
+    List<Integer> nodes = IntStream.rangeClosed(0, quorumSize / 2).boxed().toList();
+    VotingPolicy voting =
+        new VotingPolicy(
+            List.of(
+                new VotingPolicy.Schedule(
+                    Attestation.Kind.VOTE, VotingPolicy.Recipients.EVERYONE, Audience.EVERYONE, 0)),
+            true);
+    ScriptedLeader leader =
+        new ScriptedLeader(
+            Topology.createTopology(16, quorumSize).withBlockCapacity(8), seed, nodes, voting);
+    Scenario scenario = leader.scenario;
+    scenario.simulation.getAccounts().congestChain(20);
+    scenario.simulation.runBlocks(0.1 * seed);
+    long startMicros = scenario.world.getLoop().getTimeMicros();
+
+    Branch fork = leader.branch.createFork();
+    fork.setAudience(member -> member == quorumSize);
+    leader.branch.setAudience(member -> member != quorumSize);
+    leader.branch.proposeUpdate(List.of(leader.signTransfer(scenario.getWallet(0), 1, "")));
+    fork.proposeUpdate(List.of(leader.signTransfer(scenario.getWallet(0), 2, "")));
+    scenario.simulation.runBlocks(0.001);
+    nodes.forEach(node -> scenario.world.getNode(node).crashNode());
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 4)).isEqualTo(State.COMPLETED);
+    assertThat(scenario.world.getLoop().getTimeMicros() - startMicros)
+        .isLessThanOrEqualTo(4 * EventLoop.BLOCK_MICROS);
+    assertThat(nodes).allMatch(scenario::isConvicted);
+    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.FULL_BLOCK);
   }
 }

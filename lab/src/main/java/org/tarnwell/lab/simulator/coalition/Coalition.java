@@ -283,7 +283,7 @@ public final class Coalition implements Interceptor {
   }
 
   /** Returns whether the epoch of branch is open, and no other node has proposed in it since. */
-  boolean isLeading(Branch branch) {
+  public boolean isLeading(Branch branch) {
     return !branch.isDeposed()
         && getEpoch(branch.getEpoch().ledger()).epoch() <= branch.getEpoch().epoch();
   }

@@ -12,6 +12,7 @@ public final class Invariants {
   private final Atomicity atomicity;
   private final Solvency solvency;
   private final Progress progress;
+  private final SeatRetention seatRetention;
   private final NoSilentLoss noSilentLoss;
   private final Durability durability;
   private final HonestNodeSafety honestNodeSafety;
@@ -24,17 +25,12 @@ public final class Invariants {
     durability =
         new Durability(
             world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss, progress));
+    seatRetention = new SeatRetention(world, model);
     honestNodeSafety = new HonestNodeSafety(world, model);
     world
         .getObservers()
         .addAll(
-            List.of(
-                honestNodeSafety,
-                solvency,
-                durability,
-                atomicity,
-                progress,
-                new SeatRetention(world, model)));
+            List.of(honestNodeSafety, solvency, durability, atomicity, progress, seatRetention));
   }
 
   public Durability getDurability() {
@@ -43,6 +39,10 @@ public final class Invariants {
 
   public LinearHistory getLinearHistory() {
     return linearHistory;
+  }
+
+  public SeatRetention getSeatRetention() {
+    return seatRetention;
   }
 
   public Progress getProgress() {

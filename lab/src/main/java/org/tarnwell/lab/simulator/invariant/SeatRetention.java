@@ -51,12 +51,18 @@ public final class SeatRetention implements SimulationObserver {
   private final Map<Integer, LedgerSeats> seatsByLedger = new TreeMap<>();
   private final long[] cutOffHeights;
   private final BitSet absentNodes = new BitSet();
+  private int redrawCount;
 
   public SeatRetention(World world, FaultModel model) {
     this.world = world;
     this.model = model;
     cutOffHeights = new long[world.getNodes().size()];
     Arrays.fill(cutOffHeights, -PRESENCE_BLOCKS - 1);
+  }
+
+  /** Returns how many whole quorums the chain has redrawn. */
+  public int getRedrawCount() {
+    return redrawCount;
   }
 
   @Override
@@ -134,6 +140,7 @@ public final class SeatRetention implements SimulationObserver {
             epoch.ledger());
       }
     }
+    redrawCount += seats.isRedrawDue && !epoch.listMembers().equals(seats.members) ? 1 : 0;
     seats.newestEpoch = epoch.epoch();
     seats.members = epoch.listMembers();
     seats.removableMembers.retainAll(seats.members);
