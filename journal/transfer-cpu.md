@@ -54,3 +54,36 @@ Later, at `a147ef7`, three sets of flags ran in turn, twice: 60,000/s offered wi
 - **Pacing.** A long queue shortens the update interval to a third at most, and large updates carry the previous
   certificate so that members can release them. Both were in all runs above; neither was measured by itself.
 - **Storage.** See [history-index.md](history-index.md).
+
+## Shared checks, timed by themselves
+
+At `0acc51e`, with 60,000/s offered and at most 20,000 in flight, over the last 10 of 30 s. Three alternating runs each.
+
+| members check | completed/s | µs |
+| --- | --- | --- |
+| their share | 31,798; 36,089; 39,026 | 398; 358; 333 |
+| everything | 30,967; 35,977; 34,734 | 427; 372; 386 |
+
+Sharing saves 4 to 14% of the CPU, 7% at the median, where the count of checks predicts 13%. It stays.
+
+## One signature for a wallet's concurrent payments
+
+The SDK signs a wallet's requests at most once in 10 ms, under one Merkle root, and a node checks each root once. With
+Zipf 0.99 at 40,000/s that should remove a third of the signatures; 50 ms would remove 47%, and 100 ms 54%. Format 2 arrived
+at the same time, with a salt and two more hashes per entry, and the two cancel. Three alternating runs, over the last 10 of 32 s:
+
+| commit | completed/s | µs |
+| --- | --- | --- |
+| `0acc51e` | 30,055; 39,100; 36,976 | 415; 330; 348 |
+| `98785e6` | 33,375; 38,074; 36,450 | 363; 319; 337 |
+
+A profile of that network on a busy machine, from 30 to 43 s after its start, has signature checks at 28%, core threads at
+34%, the optimizing compiler at 23%, RocksDB at 9% and garbage collection at 4%. So free signatures would give 1.4 times
+the rate, and 2.2 times is out of this design's reach.
+
+## Batch verification
+
+We found no maintained JVM library that has it. The maintained ones are in Rust and Go (`ed25519-zebra`, `ed25519-consensus`),
+and would need a native build of our own. They also use the cofactored equation of ZIP 215, because only that gives a batch
+and a single check the same answer. That is another validity rule than the one that stored signatures and the TypeScript
+SDK follow. Halving 28% would gain 16%, which does not pay for both.
