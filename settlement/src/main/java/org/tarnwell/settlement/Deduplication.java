@@ -5,7 +5,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.Transaction;
@@ -21,7 +20,6 @@ final class Deduplication {
   static Key computeKey(Transaction transaction) {
     List<Object> subject =
         switch (transaction) {
-          case Transaction.Order order -> List.of(order.order().account(), order.order().nonce());
           case Transaction.SubmitOrder order ->
               List.of(order.order().account(), order.order().id());
           case Transaction.Anchor anchor -> List.of(anchor.certificate().header().ledger());
@@ -61,7 +59,11 @@ final class Deduplication {
           case Transaction.Reveal reveal -> List.of(reveal.ledger(), reveal.epoch());
           case Transaction.ProvePresence presence -> List.of(presence.presence().operator());
           case Transaction.Redeem redeem -> List.of(redeem.presence());
-          case Transaction.Claim _, Transaction.Rotation _, Transaction.AcceptSeat _ -> List.of();
+          case Transaction.Order _,
+              Transaction.Claim _,
+              Transaction.Rotation _,
+              Transaction.AcceptSeat _ ->
+              List.of();
         };
     return new Key(transaction.getClass(), subject);
   }
@@ -119,12 +121,7 @@ final class Deduplication {
 
   /** Returns whether a valid merged transaction replaces the queued one with the same key. */
   static boolean isReplacement(Transaction queued, Transaction merged) {
-    if (queued instanceof Transaction.Order first
-        && merged instanceof Transaction.Order second
-        && !first.order().equals(second.order())) {
-      throw new RefusedException(
-          ProblemCode.CONFLICT, "another order with nonce=" + first.order().nonce() + " is queued");
-    }
+
     if (queued instanceof Transaction.SubmitOrder first
         && merged instanceof Transaction.SubmitOrder second) {
       Orders.requireSameInstruction(first.order().instruction(), second.order());

@@ -34,7 +34,7 @@ final class Mempool {
   /** One in this many of the slots left by urgent transactions is reserved for aged entries. */
   private static final int AGED_SLOT_RATIO = 5;
 
-  /** The age at which an entry that still waits for another transaction is dropped. */
+  /** The age at which an entry that still waits for funds or approvals is dropped. */
   private static final int MAX_UNREADY_BLOCKS = 30;
 
   private static final List<Priority> AGING_PRIORITIES =

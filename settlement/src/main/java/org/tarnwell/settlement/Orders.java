@@ -11,14 +11,10 @@ import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 
 /** Applies the orders of chain accounts. */
 final class Orders {
-  /** How far past its next nonce an account may queue orders. */
-  static final int MAX_QUEUED_ORDERS = 16;
 
   /** The time without an order beyond which an account's urgency stops growing. */
   private static final int MAX_IDLE_BLOCKS = 1000;
@@ -38,40 +34,6 @@ final class Orders {
     this.signatures = signatures;
     this.formation = formation;
     this.registry = new Registry(state, signatures);
-  }
-
-  @Nullable Effect prepareOrder(Transaction.Order transaction) {
-    AccountOrder order = transaction.order();
-    PublicKey key = order.account();
-    AccountState account = state.getAccount(key);
-    Hash orderHash = Hashing.hashRecord(order);
-    if (orderHash.equals(account.lastOrder())) {
-      return null;
-    }
-    if (order.nonce() < account.nonce() || order.nonce() - account.nonce() >= MAX_QUEUED_ORDERS) {
-      throw new RefusedException(
-          ProblemCode.CONFLICT,
-          "nonce=" + order.nonce() + " is used or too far ahead; expected " + account.nonce());
-    }
-    requireKnownAccount(key);
-    signatures.requireValid(key, order, transaction.signature());
-    // A later order may depend on its predecessors, so it is validated when its nonce is next.
-    Runnable action =
-        order.nonce() == account.nonce()
-            ? prepareInstruction(key, null, order.instruction())
-            : () -> {
-              throw new IllegalStateException(
-                  "order has nonce=" + order.nonce() + "; expected " + account.nonce());
-            };
-    return createEffect(
-            key,
-            () -> {
-              action.run();
-              state.putAccount(
-                  new AccountState(
-                      key, state.getAccount(key).balance(), order.nonce() + 1, orderHash));
-            })
-        .withReadiness(() -> state.getAccount(key).nonce() >= order.nonce());
   }
 
   @Nullable Effect prepareOrder(Transaction.SubmitOrder transaction) {
@@ -185,7 +147,7 @@ final class Orders {
   }
 
   private Runnable prepareInstruction(
-      PublicKey account, @Nullable UUID id, AccountOrder.Instruction instruction) {
+      PublicKey account, UUID id, AccountOrder.Instruction instruction) {
     return switch (instruction) {
       case AccountOrder.Pay pay -> {
         requireSpendable(account, pay.amount());

@@ -62,7 +62,6 @@ final class TransactionExecutor {
           "the chain accepts transactions from height=" + state.getNextHeight());
     }
     return switch (transaction) {
-      case Transaction.Order order -> orders.prepareOrder(order);
       case Transaction.SubmitOrder order -> orders.prepareOrder(order);
       case Transaction.TopUp topUp -> orders.prepareTopUp(topUp);
       case Transaction.Anchor anchor -> clearing.prepareAnchor(anchor);
@@ -80,7 +79,10 @@ final class TransactionExecutor {
       case Transaction.Succeed succeed -> vacancies.prepareSucceed(succeed);
       case Transaction.AcceptSeats acceptances -> formation.prepareAcceptSeats(acceptances);
       case Transaction.Redeem redeem -> stakes.prepareRedeem(redeem);
-      case Transaction.Claim _, Transaction.Rotation _, Transaction.AcceptSeat _ ->
+      case Transaction.Order _,
+          Transaction.Claim _,
+          Transaction.Rotation _,
+          Transaction.AcceptSeat _ ->
           throw new RefusedException(
               "transaction="
                   + transaction.getClass().getSimpleName()

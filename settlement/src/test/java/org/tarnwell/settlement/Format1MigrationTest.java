@@ -133,7 +133,8 @@ class Format1MigrationTest {
           .flatMap(signed -> signed.block().transactions().stream())
           .filter(
               transaction ->
-                  transaction instanceof Transaction.Claim
+                  transaction instanceof Transaction.Order
+                      || transaction instanceof Transaction.Claim
                       || transaction instanceof Transaction.Rotation)
           .forEach(network::submitInvalid);
       network.createBlocks(31);

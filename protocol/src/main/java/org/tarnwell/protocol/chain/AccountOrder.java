@@ -7,7 +7,7 @@ import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
- * An instruction from a chain account.
+ * An order of format 1, which {@link OrderRequest} replaces, and the instructions of both.
  *
  * @param nonce the number of orders that the account has had applied
  */

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 
 /** A chain transaction. Each authenticates itself, so anyone may submit it. */
 public sealed interface Transaction {
+  /** Occurs only in blocks of format 1. */
   @Tag(1)
   record Order(AccountOrder order, Signature signature) implements Transaction {}
 
