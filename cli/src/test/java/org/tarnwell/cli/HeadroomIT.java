@@ -2,10 +2,12 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +21,9 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Reason;
 
 /** A hot recipient on ledger 0, which has little liquidity. */
@@ -33,42 +37,107 @@ class HeadroomIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
+  /** The operator's account is nearly empty, so its node cannot top up. */
   @Test
-  void creditsAreRefundedUntilAnchorsMoveReserves() throws Exception {
-    ClusterSpec spec = ClusterSpec.createSpec(OPERATOR_COUNT, 3).withBlockIntervalMs(3000);
-    spec = spec.withLedger(0, spec.ledgers().getFirst().withLiquidity(LIQUIDITY));
-    try (TestCluster cluster = TestCluster.startCluster(directory, spec);
+  void creditsBeyondTheLiquidityAreRefundedAndOthersWaitForAnchors() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(directory, createSpec().withStakeAmount(1));
         NetworkClient client = cluster.openClient()) {
       Wallet recipient = cluster.openWallet(client, 0, 0);
-      List<Wallet> payers = new ArrayList<>();
-      for (int ledger = 1; ledger < OPERATOR_COUNT; ledger++) {
-        payers.add(cluster.openWallet(client, ledger, OPENING_BALANCE));
-      }
+      List<Wallet> payers = openPayers(cluster, client);
+      RequestResult oversized =
+          payers.getFirst().sendPayment(recipient.getAddress(), 2 * LIQUIDITY, "").join();
+      assertThat(oversized.status()).isEqualTo(Status.REFUNDED);
+      assertThat(oversized.getReason()).isEqualTo(Reason.NO_HEADROOM);
 
       List<RequestResult> results = payUntilCredited(payers, recipient, 3 * LIQUIDITY);
 
       assertThat(results)
-          .extracting(RequestResult::status)
-          .containsOnly(Status.COMPLETED, Status.REFUNDED)
-          .containsSubsequence(Status.COMPLETED, Status.REFUNDED, Status.COMPLETED);
-      assertThat(results)
-          .filteredOn(result -> result.status() == Status.REFUNDED)
-          .extracting(RequestResult::getReason)
-          .containsOnly(Reason.NO_HEADROOM);
+          .allMatch(
+              result ->
+                  result.status() == Status.COMPLETED || result.getReason() == Reason.NO_HEADROOM);
       long creditCount = countCredits(results);
       assertThat(recipient.getBalance().join().getBalance()).isEqualTo(creditCount * AMOUNT);
       waitForTotalBalance(
           payers,
           payers.size() * OPENING_BALANCE - creditCount * (AMOUNT + LedgerSpec.DEFAULT_FEE));
-
       List<Block> blocks = TestCluster.listBlocks(client);
       assertThat(getVault(blocks, 0, blocks.size()).drawnFromPool())
-          .isGreaterThanOrEqualTo(creditCount * AMOUNT - LIQUIDITY);
+          .isGreaterThanOrEqualTo(
+              creditCount * AMOUNT
+                  - LIQUIDITY
+                  - createSpec().withStakeAmount(1).getOperatorAccountBalance());
       results.stream()
           .flatMap(result -> Stream.of(result.outcome(), result.decision()))
           .forEach(proof -> requireSolvency(proof.header().getHeader(), blocks));
       cluster.requireCleanAudit();
     }
+  }
+
+  @Test
+  void topUpsFollowDemandAndASuccessorReplacesTheLiquidity() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(directory, createSpec());
+        NetworkClient client = cluster.openClient()) {
+      Wallet recipient = cluster.openWallet(client, 0, 0);
+      List<Wallet> payers = openPayers(cluster, client);
+      assertThat(payUntilCredited(payers, recipient, 6 * LIQUIDITY))
+          .allMatch(result -> result.status() == Status.COMPLETED);
+      Path operatorDirectory = cluster.processes.getNode(0).getFiles().getKeyFile().getParent();
+      Wallet operator = client.loadWallet(cluster.processes.getNode(0).getFiles().getKeyFile());
+      long posted = sumLiquidity(client, operator);
+      assertThat(posted).isGreaterThanOrEqualTo(2 * LIQUIDITY);
+      assertThat(releaseLiquidity(operator, posted).getReason()).isEqualTo(Reason.NO_HEADROOM);
+
+      cluster.runJoined(List.of("operator", "resign", "--dir", operatorDirectory)).requireSuccess();
+      Instant deadline = Instant.now().plus(TestCluster.TIMEOUT);
+      while (releaseLiquidity(operator, sumLiquidity(client, operator)).status()
+          != Status.COMPLETED) {
+        assertThat(Instant.now()).as("all liquidity is released").isBefore(deadline);
+        Thread.sleep(20 * PAUSE_MS);
+      }
+      assertThat(payUntilCredited(payers, recipient, 2 * LIQUIDITY))
+          .allMatch(result -> result.status() == Status.COMPLETED);
+      cluster.requireCleanAudit();
+    }
+  }
+
+  /** Ledger 0 has no balances, so only its traffic requires liquidity. */
+  private static ClusterSpec createSpec() {
+    ClusterSpec spec = ClusterSpec.createSpec(OPERATOR_COUNT, 3).withBlockIntervalMs(3000);
+    return spec.withLedger(
+        0,
+        new LedgerSpec(
+            spec.ledgers().getFirst().members(),
+            List.of(),
+            0,
+            LIQUIDITY,
+            LedgerSpec.DEFAULT_FEE,
+            0));
+  }
+
+  private static List<Wallet> openPayers(TestCluster cluster, NetworkClient client)
+      throws IOException {
+    List<Wallet> payers = new ArrayList<>();
+    for (int ledger = 1; ledger < OPERATOR_COUNT; ledger++) {
+      payers.add(cluster.openWallet(client, ledger, OPENING_BALANCE));
+    }
+    return payers;
+  }
+
+  private static RequestResult releaseLiquidity(Wallet provider, long amount) {
+    return provider.submitAction(UUID.randomUUID(), new Action.ReleaseLiquidity(amount)).join();
+  }
+
+  private static long sumLiquidity(NetworkClient client, Wallet provider) {
+    return TestCluster.listBlocks(client).stream()
+        .flatMap(block -> block.vaultEvents().stream())
+        .filter(
+            event ->
+                event.ledger() == 0
+                    && event.kind() == VaultEvent.Kind.ADD_LIQUIDITY
+                    && provider.getAddress().key().equals(event.account()))
+        .mapToLong(VaultEvent::amount)
+        .sum();
   }
 
   private static List<RequestResult> payUntilCredited(
@@ -77,7 +146,8 @@ class HeadroomIT {
     List<RequestResult> results = new ArrayList<>();
     while (countCredits(results) * AMOUNT < totalAmount) {
       assertThat(Instant.now()).as("credits resume").isBefore(deadline);
-      // One round exceeds the headroom, so refunds do not depend on the speed of the machine.
+      // One round exceeds the headroom, so the wait for it does not depend on the speed of the
+      // machine.
       List<CompletableFuture<RequestResult>> round = new ArrayList<>();
       for (int index = 0; index < 2 * LIQUIDITY / AMOUNT; index++) {
         round.add(
