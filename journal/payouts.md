@@ -18,3 +18,8 @@ Two equal concurrent orders got one nonce and equal bytes, so both succeeded and
 
 ## Block space
 A fee per transaction would stop an account from depositing its whole balance, and a withdrawal's amount is fixed before the chain sees it. So senders take turns instead. Turns alone fail against 2,048 accounts of one unit each, so accounts are ranked by balance times idle time, which a flood uses up. With the mempool full, a deposit and another ledger's withdrawal each land in the next block (`MempoolTest`).
+
+## Liquidity
+A flash sale at 1.5 times peak refunded 0.4% of all payments, and a resigning operator could release everything. Now a credit waits for headroom, and the operator's node keeps its own liquidity at the ledger's requirement. Counting only its own liquidity makes one rule cover both demand and succession.
+
+Simulated with 400 operators, 20% liquidity, the value of 30,000 transfers/s (200 merged into one) and `receiver_zipf` 1.3 for 17 blocks: none of 25,384 transfers was refunded. The busiest ledger used all of its initial liquidity within 3 blocks. The wait and the top-ups were not measured apart.
