@@ -1,6 +1,7 @@
 package org.tarnwell.lab;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -73,6 +74,42 @@ class ArchitectureTest {
                       .and(JavaClass.Predicates.resideOutsideOfPackages(packages)))
               .check(CLASSES);
         });
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("org.tarnwell.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void replicationPackagesDependOnlyOnEarlierOnes() {
+    List<String> packages =
+        Stream.of(
+                "message",
+                "host",
+                "storage",
+                "chain",
+                "context",
+                "log",
+                "consensus",
+                "channel",
+                "call",
+                "sync",
+                "detection",
+                "failover",
+                "takeover",
+                "replica")
+            .map(name -> getPackagePattern("replication." + name))
+            .toList();
+    for (int index = 1; index < packages.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages.get(index - 1))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages.subList(index, packages.size()).toArray(String[]::new))
+          .check(CLASSES);
+    }
   }
 
   @Test
