@@ -35,3 +35,14 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 - **Staleness is measured from the last commit seen, 5 ticks ago.** A bound against the present would refuse the updates that were in
   flight when an outage began, which some members already hold, and turn every recovery into a freeze.
 - **Time comes from the chain's blocks.** Bounding an update's time by each machine's clock would let two wrong clocks stop a ledger.
+
+## What the first runs showed
+
+| run | failure | cause and change |
+| --- | --- | --- |
+| Simulator, 3 of 300 seeds | 1,100 views in 0.2 s after a healed partition | Every node had every peer marked as disconnected, and suspected each new leader at once. Only a connection that closes during the view now counts. |
+| `failover.json`, a delay of 1.5 s on one operator | It regained the lead after 5 s, and transfers waited 3.3 s | Beacons arrive regularly however late they are. Heartbeats now measure round trips, and a node that is much more distant than its peers yields and does not ask for the lead. |
+| `reassignment.json` on a machine with three runnable threads per core | 150 leader changes, and two honest operators deposed for censorship | With 2 s blocks, slow commits alone made escalations overdue, and each new leader got 0.6 s. The allowance now doubles, congested time counts half, and an operator that shows overload only loses the lead. A censor can fake that and keep its stake; it still cannot delay anything for longer. |
+
+Sending a proposal before the leader's sync was priced at 8 ms of 201 at the median, and not built. A restarted leader would need a lease
+on heights, and a member that had led could not vote until an idle ledger had passed it.

@@ -92,11 +92,15 @@ public final class HeartbeatTracker {
     return new HeartbeatTiming(now, echoMicros, computeMedian(each -> each.roundTripMicros));
   }
 
+  public long getRoundTripMicros(int participant) {
+    return getPeer(participant).roundTripMicros;
+  }
+
   /**
    * Returns the median round trip to the peers: the lesser of the last two if isLasting, else the
    * greater.
    */
-  public long getRoundTripMicros(boolean isLasting) {
+  public long getMedianRoundTripMicros(boolean isLasting) {
     return computeMedian(
         peer ->
             isLasting

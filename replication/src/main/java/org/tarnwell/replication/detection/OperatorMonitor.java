@@ -6,7 +6,9 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * A member's timers for the operator's silence and for a leader's censorship. They outlast views
@@ -24,6 +26,11 @@ public final class OperatorMonitor {
   /** The time that a new leader gets for work that was overdue under its predecessor. */
   private static final int NEW_LEADER_TICKS = 3;
 
+  /**
+   * That time doubles from the third leader on, because overload does not end with a view change.
+   */
+  private static final int MAX_NEGLECT_COUNT = 7;
+
   /** The next leader ends the censorship, so the accusation must outlast the observation. */
   private static final int CENSORSHIP_MEMORY_BLOCKS = 2;
 
@@ -35,6 +42,13 @@ public final class OperatorMonitor {
   private long unheardMicros;
   private long notLeadingMicros;
   private long leaderMicros;
+
+  /** For how long the operator has led without any sign of overload. */
+  private long unexcusedMicros;
+
+  /** How many leaders in a row have lost the lead with work overdue. */
+  private int neglectCount;
+
   private long censoredThroughHeight = -1;
   private boolean isWorkOverdue;
 
@@ -63,6 +77,8 @@ public final class OperatorMonitor {
     if (leader != rules.getLeader()) {
       leader = rules.getLeader();
       leaderMicros = 0;
+      unexcusedMicros = 0;
+      neglectCount = isWorkOverdue ? Math.min(neglectCount + 1, MAX_NEGLECT_COUNT) : 0;
     }
     boolean isConnected = heartbeats.isConnected() && !rules.isFrozen();
     long watchedMicros =
@@ -72,14 +88,22 @@ public final class OperatorMonitor {
     unheardMicros += isConnected && !heartbeats.isAlive(operator) ? elapsedMicros : 0;
     notLeadingMicros += watchedMicros;
     leaderMicros += watchedMicros;
-    long waitMicros = escalations.advanceTimers(watchedMicros);
+    boolean isCongested =
+        quorum.isSlow() || context.host().getLoadPercent() >= NodeHost.OVERLOADED_PERCENT;
+    long waitMicros = escalations.advanceTimers(isCongested ? watchedMicros / 2 : watchedMicros);
     isWorkOverdue =
         waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue(rules.getRecord());
-    // An unheard operator may not have been sent the escalation, so it only loses the lead.
+    // An operator that is unheard, distant or overloaded may be honest, so it only loses the lead.
+    PeerMessage.Status status = heartbeats.findRecentStatus(operator);
+    boolean isExcused =
+        isCongested
+            || leader != operator
+            || status == null
+            || status.loadPercent() >= NodeHost.OVERLOADED_PERCENT
+            || heartbeats.getRoundTripMicros(operator) > escalations.getTimeoutMicros() / 4;
+    unexcusedMicros = isExcused ? 0 : unexcusedMicros + watchedMicros;
     if (watchedMicros > 0
-        && leader == operator
-        && heartbeats.isAlive(operator)
-        && Math.min(waitMicros, leaderMicros) > escalations.getTimeoutMicros()) {
+        && Math.min(waitMicros, unexcusedMicros) > escalations.getTimeoutMicros()) {
       censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
     }
   }
@@ -103,7 +127,11 @@ public final class OperatorMonitor {
   public boolean isNeglectedBy(int participant) {
     return isWorkOverdue
         && participant == leader
-        && leaderMicros > NEW_LEADER_TICKS * context.getTickMicros();
+        && leaderMicros
+            > Math.max(
+                    NEW_LEADER_TICKS * context.getTickMicros(),
+                    context.settings().failoverTimeoutMicros())
+                << Math.max(0, neglectCount - 2);
   }
 
   /** Returns what this member holds against the operator now. */

@@ -39,6 +39,7 @@ public final class QuorumMonitor {
   private static final int MIN_STALL_TIMEOUTS = 4;
 
   private static final int ABSENT_BLOCKS = 3;
+  private static final int SLOW_TICKS = 3;
 
   /**
    * An idle ledger commits every 3 ticks, and its leader passes the certificate on a tick later.
@@ -124,6 +125,16 @@ public final class QuorumMonitor {
             ? committedAtMicros
             : Math.min(committedAtMicros, uncommitted.getFirst().clockMicros());
     return clockMicros - Math.max(sinceMicros, watchedSinceMicros);
+  }
+
+  /**
+   * Returns whether an update has waited for its certificate for longer than a working quorum
+   * takes.
+   */
+  public boolean isSlow() {
+    return !uncommitted.isEmpty()
+        && clockMicros - uncommitted.getFirst().clockMicros()
+            >= SLOW_TICKS * context.getTickMicros();
   }
 
   /** Returns whether an update of this epoch has committed lately. */

@@ -9,6 +9,7 @@ import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
@@ -18,7 +19,7 @@ import org.tarnwell.replication.message.ViewCertificate;
  * returns.
  */
 public final class LeadPolicy {
-  private static final int OVERLOADED_PERCENT = 90;
+
   private static final int SPARE_CAPACITY_PERCENT = 65;
 
   /** A leader yields after this many consecutive polls of overload. */
@@ -147,7 +148,7 @@ public final class LeadPolicy {
    */
   public @Nullable Integer pollOverload() {
     overloadedPollCount =
-        context.host().getLoadPercent() >= OVERLOADED_PERCENT || isDistant(true)
+        context.host().getLoadPercent() >= NodeHost.OVERLOADED_PERCENT || isDistant(true)
             ? overloadedPollCount + 1
             : 0;
     Integer successor =
@@ -166,7 +167,7 @@ public final class LeadPolicy {
 
   /** Returns whether this node's messages take much longer than its peers' do. */
   private boolean isDistant(boolean isLasting) {
-    return heartbeats.getRoundTripMicros(isLasting)
+    return heartbeats.getMedianRoundTripMicros(isLasting)
         > 2 * heartbeats.getPeersRoundTripMicros() + context.settings().failoverTimeoutMicros() / 2;
   }
 
@@ -191,7 +192,7 @@ public final class LeadPolicy {
         && sinceYieldMicros > context.getBlockMicros()
         && getLoadPercent() == 100
         && leader != null
-        && leader.loadPercent() < OVERLOADED_PERCENT;
+        && leader.loadPercent() < NodeHost.OVERLOADED_PERCENT;
   }
 
   /** Returns whether this node is the operator and should ask for the lead. */

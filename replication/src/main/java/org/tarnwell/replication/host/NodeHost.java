@@ -13,6 +13,9 @@ import org.tarnwell.replication.message.PeerMessage;
  * thread as an event of its own, never within the call.
  */
 public interface NodeHost {
+  /** The {@link #getLoadPercent} from which a node counts as overloaded. */
+  int OVERLOADED_PERCENT = 90;
+
   /** Returns monotonic time with an arbitrary origin. */
   long getTimeMicros();
 
