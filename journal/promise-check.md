@@ -117,7 +117,7 @@ started, or that has one core.
 | A full collection once the old generation holds 64 MiB more than twice what last survived | Chosen, for the chain only, since no payment waits for it. On a copy of that run's data, 500 page reads peaked at 750 MiB before and 204 MiB after, in one run each. |
 
 Wrong guesses: pages of a shorter chain's first blocks did not reproduce it, in JSON or binary, and the chain's own
-snapshots are too rare to matter. Nodes have the same collector and no such bound. The rounds restart them too often to show it.
+snapshots are too rare to matter. Nodes have the same collector: see [storage.md](storage.md#where-a-nodes-memory-goes).
 
 ## Separate machines
 

@@ -41,7 +41,7 @@ within that window is left to the start-up handshake with the peers. The error n
 and both sequence numbers, but no byte offset.
 
 A node moves a corrupt store aside and starts empty, which is the amnesia path that exists anyway.
-The chain has no peers to recover from, so it refuses to start.
+The chain refuses to start, and [recovers](chain-recovery.md) from a backup and the nodes.
 
 ## Memory
 
@@ -50,3 +50,25 @@ history. Compression is off, because the values are mostly keys, hashes and sign
 compaction was chosen for its lower write amplification; it was not compared with leveled
 compaction, and it can need twice the data size on disk.
 Bodies and results are exempt from compaction: [history-index.md](history-index.md).
+
+## Where a node's memory goes
+
+A node's RSS rose by 40 MiB in half an hour while its live heap was flat. One of 4 nodes at 150 transfers a second, with native
+memory tracking, in MiB:
+
+| Uptime (s) | RSS | Committed heap | Anonymous memory outside the JVM | Of that, RocksDB's buffers and cache |
+| --- | --- | --- | --- | --- |
+| 0 | 128 | 32 | -1 | 6 |
+| 181 | 155 | 32 | 25 | 21 |
+| 361 | 168 | 32 | 37 | 23 |
+| 588 | 172 | 38 | 35 | 13 |
+| 769 | 176 | 43 | 33 | 12 |
+
+There is no native leak. For six minutes the write buffers and the cache fill, and malloc keeps their freed blocks (a trim returned 10
+MiB). The later growth is in the heap: the old generation held 34 MiB, of which 10 were live, because the serial collector expands it
+instead of collecting. A node now checks every 5 to 10 minutes, and collects once the garbage outgrows its initial heap.
+
+## Checkpoints
+
+A checkpoint ran on the writer thread, so syncs waited up to 1.6 s for 6,000 hard links. It now has its own thread. Blob files are
+still not merged. Blob garbage collection would rewrite history only in the rare compactions that touch old keys, so it bounds no count.

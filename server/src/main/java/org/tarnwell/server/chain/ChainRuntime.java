@@ -45,7 +45,7 @@ public final class ChainRuntime {
   private final NodeMonitor monitor;
   private final ChainApi api;
   private final Router router = new Router();
-  private final TenuredHeapLimiter heapLimiter = new TenuredHeapLimiter();
+  private final TenuredHeapLimiter heapLimiter = new TenuredHeapLimiter(64 << 20);
   private final HttpListener listener;
   private final long intervalNanos;
   private final Router adminRouter;

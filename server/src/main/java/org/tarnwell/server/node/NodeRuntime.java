@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.RocksStore;
 
 /**
@@ -47,6 +49,7 @@ import org.tarnwell.server.storage.RocksStore;
 public final class NodeRuntime implements NodeHost, PeerTransport.Listener, AutoCloseable {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int STOP_TIMEOUT_MS = 2000;
+  private static final int MIN_HEAP_CHECK_PERIOD_S = 300;
 
   /** Lets the last messages and answers reach their sockets. */
   private static final int STOP_FLUSH_MS = 20;
@@ -67,6 +70,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   private final NodeCondition condition;
   private final LoadMeter loadMeter;
+
+  /** Garbage within the initial heap costs no further memory. */
+  private final TenuredHeapLimiter heapLimiter =
+      new TenuredHeapLimiter(Runtime.getRuntime().totalMemory() * 3 / 4);
+
   private final Map<Integer, Long> leaderChanges = new HashMap<>();
   private boolean stopping;
 
@@ -150,6 +158,18 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     node.startNode(genesis);
     store.syncBlocking();
     follower.pollBlocks();
+    scheduleHeapCheck();
+  }
+
+  /** Rare, and at random times, so that pauses touch few payments and no two members at once. */
+  private void scheduleHeapCheck() {
+    loop.runAfter(
+        ThreadLocalRandom.current().nextInt(MIN_HEAP_CHECK_PERIOD_S, 2 * MIN_HEAP_CHECK_PERIOD_S),
+        TimeUnit.SECONDS,
+        () -> {
+          heapLimiter.collectIfNeeded();
+          scheduleHeapCheck();
+        });
   }
 
   /** Runs event on the state machine's thread. Thread-safe. */
