@@ -1,5 +1,5 @@
-// Times a batch to distinct recipients, and its repetition, on a new local cluster.
-// Usage: tsx sdk-typescript/scripts/time-batch.ts [ROW_COUNT]
+// Times a batch and its repetition on a new local cluster.
+// Usage: tsx sdk-typescript/scripts/time-batch.ts [ROW_COUNT] [RECIPIENT_COUNT]
 import assert from "node:assert/strict";
 import { createKey, createRequestId, Wallet } from "../src/index.js";
 import { Cluster } from "../test/cluster.js";
@@ -7,6 +7,7 @@ import { Cluster } from "../test/cluster.js";
 const LEDGER_COUNT = 7;
 const OPEN_GROUP_SIZE = 1000;
 const rowCount = Number(process.argv[2] ?? 20_000);
+const recipientCount = Number(process.argv[3] ?? rowCount);
 
 const cluster = new Cluster();
 try {
@@ -15,15 +16,15 @@ try {
   const funds = BigInt(rowCount) * 1000n;
   const { key, wallet } = await cluster.createWallet(setupClient, 0, funds);
   const payees = Array.from(
-    { length: rowCount },
+    { length: recipientCount },
     (_, index) => new Wallet(setupClient, createKey(index % LEDGER_COUNT)),
   );
-  for (let index = 0; index < rowCount; index += OPEN_GROUP_SIZE)
+  for (let index = 0; index < recipientCount; index += OPEN_GROUP_SIZE)
     await Promise.all(
       payees.slice(index, index + OPEN_GROUP_SIZE).map((payee) => payee.openWallet()),
     );
-  const rows = payees.map(({ address }, index) => ({
-    to: address,
+  const rows = Array.from({ length: rowCount }, (_, index) => ({
+    to: payees[index % recipientCount]?.address ?? "",
     amount: 100n,
     memo: `salary ${index}`,
   }));

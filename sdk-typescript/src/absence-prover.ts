@@ -1,4 +1,4 @@
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import type { CallDispatcher } from "./call-dispatcher.js";
 import { requireProof } from "./errors.js";
 import { MemberTally } from "./member-poll.js";
@@ -49,7 +49,7 @@ export class AbsenceProver {
 
   #runPoll(tallies: Map<AbsenceQuery, MemberTally>, signal: AbortSignal): void {
     const { address, getCredential } = this;
-    const { ledger, key: wallet } = decodeAddress(address);
+    const { ledger, key: wallet } = parseAddress(address);
     this.dispatcher
       .pollMembers(
         {

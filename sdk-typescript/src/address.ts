@@ -1,4 +1,5 @@
 import { bech32m, hex } from "@scure/base";
+import { BoundedCache } from "./bounded-cache.js";
 import { FormatError } from "./errors.js";
 import { findKeyPoint } from "./signatures.js";
 
@@ -6,7 +7,6 @@ const WALLET_PREFIX = "tw";
 const ACCOUNT_PREFIX = "twa";
 const WALLET_PAYLOAD_BYTES = 37;
 const ACCOUNT_PAYLOAD_BYTES = 33;
-const MAX_CACHED_ADDRESSES = 4096;
 
 export interface AddressParts {
   readonly ledger: number;
@@ -15,7 +15,7 @@ export interface AddressParts {
 }
 
 /** The verification of one payment decodes its two addresses about ten times. */
-const decodedAddresses = new Map<string, AddressParts>();
+const parsedAddresses = new BoundedCache<AddressParts>(4096);
 
 function decodeKey(key: string): Uint8Array {
   if (!/^[0-9a-f]{64}$/i.test(key)) throw new FormatError("key is not 64 hex digits");
@@ -48,24 +48,14 @@ export function formatAddress({ ledger, key }: AddressParts): string {
   return bech32m.encode(WALLET_PREFIX, bech32m.toWords(payload));
 }
 
-/** For addresses in saved records, whose key may be any 32 bytes. */
-export function decodeAddress(address: string): AddressParts {
-  let parts = decodedAddresses.get(address);
-  if (parts) return parts;
-  const payload = decodePayload(address, WALLET_PREFIX, WALLET_PAYLOAD_BYTES);
-  const ledger = new DataView(payload.buffer, payload.byteOffset).getInt32(1);
-  if (ledger < 0) throw new FormatError(`address has a negative ledger=${ledger}`);
-  parts = Object.freeze({ ledger, key: hex.encode(payload.subarray(5)) });
-  if (decodedAddresses.size >= MAX_CACHED_ADDRESSES) decodedAddresses.clear();
-  decodedAddresses.set(address, parts);
-  return parts;
-}
-
-/** Checks a wallet address's checksum and key. */
+/** The key needs no check beyond the checksum: a payment to a wallet that is not open is refunded. */
 export function parseAddress(address: string): AddressParts {
-  const parts = decodeAddress(address);
-  parsePublicKey(parts.key);
-  return parts;
+  return parsedAddresses.getOrCompute(address, () => {
+    const payload = decodePayload(address, WALLET_PREFIX, WALLET_PAYLOAD_BYTES);
+    const ledger = new DataView(payload.buffer, payload.byteOffset).getInt32(1);
+    if (ledger < 0) throw new FormatError(`address has a negative ledger=${ledger}`);
+    return Object.freeze({ ledger, key: hex.encode(payload.subarray(5)) });
+  });
 }
 
 export function formatAccountAddress(key: string): string {

@@ -1,5 +1,5 @@
 // Pays many rows, each once however often the batch is repeated (docs/client.md, "Derived ids").
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { ConflictError, FormatError, InsufficientFundsError, InvalidRowError } from "./errors.js";
 import { deriveId, parseId } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
@@ -113,7 +113,7 @@ export class BatchPayer {
   }
 
   async #checkLedgers(rows: Row[], options: CallOptions): Promise<void> {
-    const getLedger = (row: Row) => decodeAddress(row.action.recipient).ledger;
+    const getLedger = (row: Row) => parseAddress(row.action.recipient).ledger;
     // Ledgers are numbered without gaps, so the highest one decides.
     const highestRow = rows.reduce<Row | undefined>(
       (highest, row) => (highest && getLedger(highest) >= getLedger(row) ? highest : row),

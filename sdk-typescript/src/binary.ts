@@ -1,6 +1,6 @@
 // The binary form of docs/encoding.md. The SDK only hashes it, so there is no decoder.
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { getDefaultValue, isDefaultValue } from "./defaults.js";
 import { FormatError } from "./errors.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
@@ -15,7 +15,10 @@ class BinaryWriter {
   #view = new DataView(this.#bytes.buffer);
   #length = 0;
 
-  getBytes(): Uint8Array {
+  /** The result is valid until the next call. */
+  encodeValue(type: string, value: unknown): Uint8Array {
+    this.#length = 0;
+    this.writeValue(type, value);
     return this.#bytes.subarray(0, this.#length);
   }
 
@@ -48,7 +51,7 @@ class BinaryWriter {
 
   #writeText(type: string, text: string): void {
     if (type === "Address") {
-      const { ledger, key } = decodeAddress(text);
+      const { ledger, key } = parseAddress(text);
       this.writeValue("int", ledger);
       this.#writeText("public_key", key);
     } else if (type === "string" || type === "bytes") {
@@ -135,11 +138,13 @@ function requireType(condition: boolean, type: string): asserts condition {
   if (!condition) throw new FormatError(`value is outside the range of type=${type}`);
 }
 
+/** Allocating a buffer costs more than encoding a record. */
+const sharedWriter = new BinaryWriter();
+
+/** The result is valid until the next call. */
 export function encodeBinary<Name extends keyof Schema>(
   name: Name,
   value: Schema[Name],
 ): Uint8Array {
-  const writer = new BinaryWriter();
-  writer.writeValue(name, value);
-  return writer.getBytes();
+  return sharedWriter.encodeValue(name, value);
 }

@@ -1,6 +1,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encodeBinary } from "./binary.js";
+import { BoundedCache } from "./bounded-cache.js";
 import {
   DEFINITIONS,
   type HashedName,
@@ -11,6 +12,8 @@ import {
 
 export const ZERO_HASH = "00".repeat(32);
 const MAX_PATH_LENGTH = 31;
+/** The paths of one update's results share most of their nodes. */
+const parentHashes = new BoundedCache<string>(4096);
 
 export function hashRecord<Name extends HashedName>(name: Name, value: Schema[Name]): string {
   const { domain } = DEFINITIONS[name] as { domain: number };
@@ -42,7 +45,8 @@ export function hashResult(result: Result): string {
 }
 
 function combineHashes(left: string, right: string): string {
-  return bytesToHex(sha256(hexToBytes(`00${left}${right}`)));
+  const children = left + right;
+  return parentHashes.getOrCompute(children, () => bytesToHex(sha256(hexToBytes(`00${children}`))));
 }
 
 /** Returns undefined for a malformed path. */

@@ -1,5 +1,5 @@
 // Reads one wallet's verified entries (docs/client.md, "Wallet page" and "Following a wallet").
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { hasProblemCode, ProblemError, TimeoutError } from "./errors.js";
 import { createReadNonce } from "./ids.js";
 import { normalizeRecord } from "./json.js";
@@ -31,7 +31,7 @@ export class HistoryReader {
     address: string,
     private readonly getCredential: (node: number) => Credential,
   ) {
-    ({ ledger: this.#ledger, key: this.#wallet } = decodeAddress(address));
+    ({ ledger: this.#ledger, key: this.#wallet } = parseAddress(address));
   }
 
   /** Reads linearizably. */

@@ -2,7 +2,6 @@
 import { FormatError } from "./errors.js";
 
 const MAX_DEPTH = 64;
-const STRING_LITERAL = /"[^"\\]*(?:\\.[^"\\]*)*"/g;
 
 function countProperties(json: unknown, depth: number): number {
   if (typeof json !== "object" || json === null) return 0;
@@ -13,20 +12,43 @@ function countProperties(json: unknown, depth: number): number {
   return propertyCount;
 }
 
+/** Returns the index of the quote that ends the string literal at startIndex of valid JSON. */
+function findClosingQuote(text: string, startIndex: number): number {
+  for (let index = text.indexOf('"', startIndex + 1); ; index = text.indexOf('"', index + 1)) {
+    let backslashCount = 0;
+    while (text[index - 1 - backslashCount] === "\\") backslashCount++;
+    if (backslashCount % 2 === 0) return index;
+  }
+}
+
+/** Counts the properties in valid JSON, duplicates included, and refuses a non-integer number. */
+function countWrittenProperties(text: string): number {
+  let colonCount = 0;
+  for (let index = 0; index < text.length; index++) {
+    const character = text[index];
+    if (character === '"') index = findClosingQuote(text, index);
+    else if (character === ":") colonCount++;
+    else if (
+      (character === "." || character === "e" || character === "E") &&
+      /\d/.test(text[index - 1] ?? "")
+    )
+      throw new FormatError(
+        "JSON has a number with a fraction or an exponent, expected an integer",
+      );
+  }
+  return colonCount;
+}
+
 export function parseJsonText(text: string): unknown {
   let json: unknown;
-  let structure: string;
   try {
     json = JSON.parse(text);
-    structure = text.replace(STRING_LITERAL, "");
   } catch {
     // The parser's message quotes its input, which may be a private key.
     throw new FormatError("text is not valid JSON");
   }
-  // Outside string literals, each colon belongs to one property. JSON.parse keeps only the last duplicate.
-  if (structure.split(":").length - 1 !== countProperties(json, 1))
+  // JSON.parse keeps only the last of duplicate properties.
+  if (countWrittenProperties(text) !== countProperties(json, 1))
     throw new FormatError("JSON has a duplicate property");
-  if (/\d[.eE]/.test(structure))
-    throw new FormatError("JSON has a number with a fraction or an exponent, expected an integer");
   return json;
 }

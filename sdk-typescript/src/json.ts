@@ -1,10 +1,10 @@
 // The JSON form of docs/encoding.md. Decoded values are canonical (lowercase hex, UUIDs and
 // addresses), so === compares them.
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { isDefaultValue } from "./defaults.js";
 import { escapeText, FormatError } from "./errors.js";
 import { parseJsonText } from "./json-text.js";
-import { DEFINITIONS, type Schema } from "./schema.generated.js";
+import { DEFINITIONS, type Definition, type Schema } from "./schema.generated.js";
 
 type JsonObject = Record<string, unknown>;
 
@@ -16,77 +16,134 @@ const TEXT_PATTERNS: Record<string, RegExp> = {
   signature: /^[0-9a-f]{128}$/i,
 };
 
-function refuseValue(pointer: string, expected: string): never {
-  throw new FormatError(`invalid JSON at ${pointer || "/"}: expected ${expected}`);
+type Decoder = (json: unknown) => unknown;
+
+/** Collects its JSON pointer while it propagates, so that valid input builds none. */
+class InvalidValue {
+  pointer = "";
+
+  constructor(readonly expected: string) {}
 }
 
-function decodeValue(type: string, json: unknown, pointer: string): unknown {
+function refuseValue(expected: string): never {
+  throw new InvalidValue(expected);
+}
+
+function decodeChild(decode: Decoder, json: unknown, name: string | number): unknown {
+  try {
+    return decode(json);
+  } catch (error) {
+    if (error instanceof InvalidValue) error.pointer = `/${escapeText(`${name}`)}${error.pointer}`;
+    throw error;
+  }
+}
+
+function requireObject(json: unknown): JsonObject {
+  return typeof json === "object" && json !== null && !Array.isArray(json)
+    ? (json as JsonObject)
+    : refuseValue("an object");
+}
+
+const SCALAR_DECODERS: Record<string, Decoder> = {
+  boolean: (json) => (typeof json === "boolean" ? json : refuseValue("a boolean")),
+  int: (json) =>
+    typeof json === "number" && json === (json | 0) ? json : refuseValue("a 32-bit integer"),
+  long(json) {
+    // JSON.parse has already rounded a number above 2^53, so only safe integers are exact.
+    const text = Number.isSafeInteger(json) ? String(json) : json;
+    const value = typeof text === "string" && /^(0|-?[1-9]\d{0,18})$/.test(text) && BigInt(text);
+    return value !== false && value === BigInt.asIntN(64, value)
+      ? value
+      : refuseValue("a 64-bit decimal integer");
+  },
+  string: (json) =>
+    typeof json === "string" && json.isWellFormed()
+      ? json
+      : refuseValue("a string without unpaired surrogates"),
+  Address(json) {
+    if (typeof json !== "string") refuseValue("an address");
+    parseAddress(json);
+    return json.toLowerCase();
+  },
+};
+
+/** With `kind`, decodes the record as that variant of a union. */
+function createRecordDecoder(type: string, kind?: string): Decoder {
+  const { fields, plainFieldCount = fields.length } = DEFINITIONS[type as keyof Schema] as Extract<
+    Definition,
+    { fields: unknown }
+  >;
+  const jsonProperties = new Set(fields.map(([, jsonProperty]) => jsonProperty));
+  if (kind !== undefined) jsonProperties.add("kind");
+  return (json) => {
+    const object = requireObject(json);
+    for (const name in object)
+      if (!jsonProperties.has(name))
+        decodeChild(() => refuseValue(`a property of ${type}`), json, name);
+    const record: JsonObject = kind === undefined ? {} : { kind };
+    fields.forEach(([property, jsonProperty, fieldType], index) => {
+      const hasDefault = index >= plainFieldCount;
+      if (hasDefault && object[jsonProperty] == null) return;
+      const value = decodeChild(getDecoder(fieldType), object[jsonProperty], jsonProperty);
+      if (hasDefault ? !isDefaultValue(fieldType, value) : value !== undefined)
+        record[property] = value;
+    });
+    return record;
+  };
+}
+
+function createDecoder(type: string): Decoder {
   if (type.endsWith("?")) {
-    return json == null ? undefined : decodeValue(type.slice(0, -1), json, pointer);
+    const decodePresent = getDecoder(type.slice(0, -1));
+    return (json) => (json == null ? undefined : decodePresent(json));
   }
   if (type.endsWith("[]")) {
-    if (!Array.isArray(json)) refuseValue(pointer, "an array");
-    const itemType = type.slice(0, -2);
-    return json.map((item, index) => decodeValue(itemType, item, `${pointer}/${index}`));
+    const decodeItem = getDecoder(type.slice(0, -2));
+    return (json) =>
+      Array.isArray(json)
+        ? json.map((item, index) => decodeChild(decodeItem, item, index))
+        : refuseValue("an array");
   }
   const pattern = TEXT_PATTERNS[type];
-  if (pattern) {
-    if (typeof json !== "string" || !pattern.test(json)) refuseValue(pointer, `a ${type}`);
-    return json.toLowerCase();
-  }
-  switch (type) {
-    case "boolean":
-      return typeof json === "boolean" ? json : refuseValue(pointer, "a boolean");
-    case "int":
-      return typeof json === "number" && json === (json | 0)
-        ? json
-        : refuseValue(pointer, "a 32-bit integer");
-    case "long": {
-      // JSON.parse has already rounded a number above 2^53, so only safe integers are exact.
-      const text = Number.isSafeInteger(json) ? String(json) : json;
-      const value = typeof text === "string" && /^(0|-?[1-9]\d{0,18})$/.test(text) && BigInt(text);
-      return value !== false && value === BigInt.asIntN(64, value)
-        ? value
-        : refuseValue(pointer, "a 64-bit decimal integer");
-    }
-    case "string":
-      return typeof json === "string" && json.isWellFormed()
-        ? json
-        : refuseValue(pointer, "a string without unpaired surrogates");
-    case "Address":
-      if (typeof json !== "string") refuseValue(pointer, "an address");
-      decodeAddress(json);
-      return json.toLowerCase();
-  }
+  if (pattern)
+    return (json) =>
+      typeof json === "string" && pattern.test(json)
+        ? json.toLowerCase()
+        : refuseValue(`a ${type}`);
   const definition = DEFINITIONS[type as keyof Schema];
-  if ("constants" in definition) {
-    return definition.constants.includes(json as string) ? json : refuseValue(pointer, `a ${type}`);
+  if ("fields" in definition) return createRecordDecoder(type);
+  if ("constants" in definition)
+    return (json) =>
+      definition.constants.includes(json as string) ? json : refuseValue(`a ${type}`);
+  const decodersByKind = new Map<unknown, Decoder>(
+    definition.variants.map(([, kind, recordType]) => [
+      kind,
+      createRecordDecoder(recordType, kind),
+    ]),
+  );
+  const refuseKind = (json: unknown) =>
+    decodeChild(() => refuseValue(`a kind of ${type}`), json, "kind");
+  return (json) => (decodersByKind.get(requireObject(json).kind) ?? refuseKind)(json);
+}
+
+const decodersByType = new Map(Object.entries(SCALAR_DECODERS));
+
+function getDecoder(type: string): Decoder {
+  let decoder = decodersByType.get(type);
+  if (!decoder) {
+    decoder = createDecoder(type);
+    decodersByType.set(type, decoder);
   }
-  if (typeof json !== "object" || json === null || Array.isArray(json)) {
-    refuseValue(pointer, "an object");
+  return decoder;
+}
+
+function decodeValue(type: string, json: unknown): unknown {
+  try {
+    return getDecoder(type)(json);
+  } catch (error) {
+    if (!(error instanceof InvalidValue)) throw error;
+    throw new FormatError(`invalid JSON at ${error.pointer || "/"}: expected ${error.expected}`);
   }
-  if ("variants" in definition) {
-    const { kind, ...record } = json as JsonObject;
-    const variant = definition.variants.find((candidate) => candidate[1] === kind);
-    if (!variant) refuseValue(`${pointer}/kind`, `a kind of ${type}`);
-    return { kind, ...(decodeValue(variant[2], record, pointer) as object) };
-  }
-  for (const property of Object.keys(json)) {
-    if (!definition.fields.some((field) => field[1] === property)) {
-      refuseValue(`${pointer}/${escapeText(property)}`, `a property of ${type}`);
-    }
-  }
-  const record: JsonObject = {};
-  const { fields, plainFieldCount = fields.length } = definition;
-  fields.forEach(([property, jsonProperty, fieldType], index) => {
-    const fieldJson = (json as JsonObject)[jsonProperty];
-    const hasDefault = index >= plainFieldCount;
-    if (hasDefault && fieldJson == null) return;
-    const value = decodeValue(fieldType, fieldJson, `${pointer}/${jsonProperty}`);
-    if (hasDefault ? !isDefaultValue(fieldType, value) : value !== undefined)
-      record[property] = value;
-  });
-  return record;
 }
 
 function encodeValue(type: string, value: unknown): unknown {
@@ -101,12 +158,10 @@ function encodeValue(type: string, value: unknown): unknown {
   if (typeof value !== "object" || value === null || !definition) return value;
   const record = value as JsonObject;
   if ("fields" in definition) {
-    return Object.fromEntries(
-      definition.fields.map(([property, jsonProperty, fieldType]) => [
-        jsonProperty,
-        encodeValue(fieldType, record[property]),
-      ]),
-    );
+    const json: JsonObject = {};
+    for (const [property, jsonProperty, fieldType] of definition.fields)
+      json[jsonProperty] = encodeValue(fieldType, record[property]);
+    return json;
   }
   const variant =
     "variants" in definition && definition.variants.find(([, kind]) => kind === record.kind);
@@ -116,13 +171,13 @@ function encodeValue(type: string, value: unknown): unknown {
 
 /** Validates a value that JSON.parse returned, and converts it to the named record. */
 export function decodeJson<Name extends keyof Schema>(name: Name, json: unknown): Schema[Name] {
-  return decodeValue(name, json, "") as Schema[Name];
+  return decodeValue(name, json) as Schema[Name];
 }
 
 export function decodeScalar(type: "int", json: unknown): number;
 export function decodeScalar(type: "long", json: unknown): bigint;
 export function decodeScalar(type: string, json: unknown): unknown {
-  return decodeValue(type, json, "");
+  return decodeValue(type, json);
 }
 
 export function parseJson<Name extends keyof Schema>(name: Name, text: string): Schema[Name] {

@@ -2,7 +2,7 @@ import { hasProblemCode, ProblemError, requireProof, TimeoutError } from "./erro
 import { hashVariant } from "./hashing.js";
 import type { LedgerRouter } from "./ledger-router.js";
 import type { Answer, Call, Credential, EpochRecord, Seat, Statement } from "./schema.generated.js";
-import { isValidSignature } from "./signatures.js";
+import { isValidSignatureAsync } from "./signatures.js";
 import { addAbortCallback, waitForDelay } from "./timeouts.js";
 
 export interface PollSpecification {
@@ -44,18 +44,18 @@ export async function pollMembers(
   const removeAbortCallback = addAbortCallback(signal, () => stopPolling.abort(signal.reason));
   let lastFailure: unknown;
 
-  function handleResult(result: Answer | Error, seat: Seat, epoch: EpochRecord) {
+  async function handleResult(result: Answer | Error, seat: Seat, epoch: EpochRecord) {
     cancelFunctionsByMember.delete(seat.operator);
     try {
       if (result instanceof Error) throw result;
       requireProof(
         result.kind === "signed_statement" &&
-          isValidSignature(
+          (await isValidSignatureAsync(
             seat.key,
             networkId,
             hashVariant("Statement", result.statement),
             result.signature.signature,
-          ),
+          )),
         `answer is not a statement signed by member=${seat.operator}`,
       );
       onStatement(result.statement, seat.operator, epoch);

@@ -1,3 +1,4 @@
+import { BoundedCache } from "./bounded-cache.js";
 import { CallDispatcher } from "./call-dispatcher.js";
 import { ChainClient } from "./chain-client.js";
 import { FormatError, hasProblemCode, requireProof, VerificationError } from "./errors.js";
@@ -10,7 +11,6 @@ import { type CallOptions, runWithOptions, runWithTimeout } from "./timeouts.js"
 import { getProvenHeader, ProofVerifier, type VerifiedPayment } from "./verification.js";
 
 const DESCRIPTOR_VERSION = 1;
-const MAX_CACHED_CONFIRMATIONS = 4096;
 
 export interface ClientOptions {
   /** Replaces the global fetch, for example to use a proxy. */
@@ -36,7 +36,7 @@ export class NetworkClient {
   readonly dispatcher: CallDispatcher;
   readonly #transport: HttpTransport;
   /** By header hash. */
-  readonly #confirmations = new Map<string, Promise<void>>();
+  readonly #confirmations = new BoundedCache<Promise<void>>(4096);
 
   constructor(
     readonly network: NetworkDescriptor,
@@ -125,8 +125,6 @@ export class NetworkClient {
   /** Resolves once a majority of the current members has signed that the update is committed. */
   #confirmCommit(update: UpdateId): Promise<void> {
     const { ledger, height, hash } = update;
-    const cached = this.#confirmations.get(hash);
-    if (cached) return cached;
     const [confirming, denying] = [new MemberTally(), new MemberTally()];
     const pollMembers = (signal: AbortSignal) =>
       new Promise<void>((resolve, reject) => {
@@ -157,10 +155,11 @@ export class NetworkClient {
           )
           .catch(reject);
       });
-    const confirmation = runWithTimeout(this.#transport.timeoutMs, undefined, pollMembers);
-    if (this.#confirmations.size >= MAX_CACHED_CONFIRMATIONS) this.#confirmations.clear();
-    this.#confirmations.set(hash, confirmation);
-    confirmation.catch(() => this.#confirmations.delete(hash));
-    return confirmation;
+    return this.#confirmations.getOrCompute(hash, () =>
+      runWithTimeout(this.#transport.timeoutMs, undefined, pollMembers).catch((error) => {
+        this.#confirmations.deleteValue(hash);
+        throw error;
+      }),
+    );
   }
 }

@@ -1,6 +1,6 @@
 // Finds saved outcomes, and follows each to its final status (docs/client.md, "Paying").
 import { AbsenceProver } from "./absence-prover.js";
-import { decodeAddress, formatAddress } from "./address.js";
+import { formatAddress, parseAddress } from "./address.js";
 import { createPaymentCredential } from "./credentials.js";
 import { hasProblemCode, requireProof } from "./errors.js";
 import type { HistoryReader } from "./history-reader.js";
@@ -46,13 +46,13 @@ export class OutcomeReader {
     private readonly history: HistoryReader,
     private readonly getCredential: (node: number) => Credential,
   ) {
-    ({ ledger: this.#ledger, key: this.#walletKey } = decodeAddress(address));
+    ({ ledger: this.#ledger, key: this.#walletKey } = parseAddress(address));
     this.#absenceProver = new AbsenceProver(client.dispatcher, address, getCredential);
   }
 
   specifyOutcomeCall(call: Call, id: string, address = this.address): CallSpecification<"outcome"> {
     return {
-      ledger: decodeAddress(address).ledger,
+      ledger: parseAddress(address).ledger,
       call,
       answerKind: "outcome",
       verifyAnswer: (outcome) => this.client.verifier.verifyOutcome(address, id, outcome),
@@ -131,7 +131,7 @@ export class OutcomeReader {
   /** `credit` must be a verified credit of this wallet. */
   async fetchIncomingReceipt(credit: Posting, signal: AbortSignal): Promise<Receipt> {
     const { id, amount, memo, counterparty: sender = "" } = credit;
-    const { ledger, key: wallet } = decodeAddress(sender);
+    const { ledger, key: wallet } = parseAddress(sender);
     const specification = this.specifyOutcomeCall({ kind: "get_outcome", wallet, id }, id, sender);
     const credential = createPaymentCredential(this.#ledger, credit);
     const recipient = formatAddress({ ledger: this.#ledger, key: credit.wallet });
@@ -167,7 +167,7 @@ export class OutcomeReader {
     const credential = createPaymentCredential(source, debit);
     const answer = await dispatcher.sendUntilVerified(
       {
-        ledger: decodeAddress(debit.counterparty).ledger,
+        ledger: parseAddress(debit.counterparty).ledger,
         call: { kind: "get_credit", source, channelSequence: debit.channelSequence },
         answerKind: "outcome",
         getCredential: () => credential,

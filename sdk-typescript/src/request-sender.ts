@@ -1,5 +1,5 @@
 // Applies each id at most once (docs/client.md, "Paying").
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { ConflictError, hasProblemCode } from "./errors.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyAddress, type WalletKey } from "./keys.js";
@@ -54,7 +54,7 @@ export class RequestSender {
     // The head also answers while the chain is down.
     if (chain.estimateHeight() === undefined) {
       const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
-      await this.client.getHead(decodeAddress(this.#address).ledger, options);
+      await this.client.getHead(parseAddress(this.#address).ledger, options);
     }
     const blockCount = maxExpiryBlocks < EXPIRY_BLOCKS ? maxExpiryBlocks : EXPIRY_BLOCKS;
     const expiry = (chain.estimateHeight() ?? chain.verifiedHeight) + blockCount;

@@ -1,4 +1,4 @@
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { buildMerkleTree, computeRoot, hashRecord } from "./hashing.js";
 import type { Request, SignedRequest } from "./schema.generated.js";
 import { derivePublicKey, isValidSignature, signHash } from "./signatures.js";
@@ -13,7 +13,7 @@ interface QueuedRequest {
 
 /** Whether the signature is by the key that the request names. The ledger checks that key's rights. */
 export function isSigned(signed: SignedRequest, networkId: string): boolean {
-  const { request, signature, signer = decodeAddress(request.wallet).key, batchPath } = signed;
+  const { request, signature, signer = parseAddress(request.wallet).key, batchPath } = signed;
   const requestHash = hashRecord("Request", request);
   const root = batchPath && computeRoot(requestHash, batchPath);
   if (batchPath && !root) return false;
@@ -56,7 +56,7 @@ export class RequestSigner {
       resolve({
         request,
         signature,
-        ...(decodeAddress(request.wallet).key !== this.#publicKey && { signer: this.#publicKey }),
+        ...(parseAddress(request.wallet).key !== this.#publicKey && { signer: this.#publicKey }),
         ...(!isSingle && { batchPath: paths[index] }),
       });
     });

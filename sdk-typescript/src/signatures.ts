@@ -2,6 +2,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, concatBytes, equalBytes } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { hex, utf8 } from "@scure/base";
+import { BoundedCache } from "./bounded-cache.js";
 
 const { Point } = ed25519;
 const SIGNATURE_CONTEXT = utf8.decode("tarnwell/1");
@@ -35,6 +36,38 @@ export function isValidEd25519(
   return equalBytes(expected.toBytes(), commitment);
 }
 
+/** Absent for an invalid key, on a page served over HTTP, and in a browser without Ed25519. */
+const nativeKeys = new BoundedCache<Promise<CryptoKey | undefined>>(4096);
+
+/**
+ * Like isValidEd25519. WebCrypto is over 10 times faster, runs on another thread, and uses the same
+ * equation. It may refuse a valid crafted signature, so only its acceptance is final.
+ */
+export async function isValidEd25519Async(
+  key: Uint8Array,
+  message: Uint8Array,
+  signature: Uint8Array,
+): Promise<boolean> {
+  const { subtle } = globalThis.crypto;
+  const nativeKey = await nativeKeys.getOrCompute(
+    hex.encode(key),
+    async () =>
+      findKeyPoint(key) &&
+      subtle
+        ?.importKey("raw", Uint8Array.from(key), "Ed25519", false, ["verify"])
+        .catch(() => undefined),
+  );
+  const isAccepted =
+    nativeKey &&
+    (await subtle.verify(
+      "Ed25519",
+      nativeKey,
+      Uint8Array.from(signature),
+      Uint8Array.from(message),
+    ));
+  return isAccepted || isValidEd25519(key, message, signature);
+}
+
 function createMessage(networkId: string, recordHash: string): Uint8Array {
   return concatBytes(SIGNATURE_CONTEXT, hex.decode(networkId + recordHash));
 }
@@ -54,6 +87,19 @@ export function isValidSignature(
   signature: string,
 ): boolean {
   return isValidEd25519(
+    hex.decode(key),
+    createMessage(networkId, recordHash),
+    hex.decode(signature),
+  );
+}
+
+export function isValidSignatureAsync(
+  key: string,
+  networkId: string,
+  recordHash: string,
+  signature: string,
+): Promise<boolean> {
+  return isValidEd25519Async(
     hex.decode(key),
     createMessage(networkId, recordHash),
     hex.decode(signature),

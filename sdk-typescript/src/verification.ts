@@ -1,5 +1,6 @@
 // The rules of docs/client.md, "Verification". Each check throws VerificationError.
-import { decodeAddress, formatAddress } from "./address.js";
+import { formatAddress, parseAddress } from "./address.js";
+import { BoundedCache } from "./bounded-cache.js";
 import { ConflictError, requireProof } from "./errors.js";
 import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";
 import type {
@@ -20,7 +21,7 @@ import type {
   ResultProof,
   UpdateId,
 } from "./schema.generated.js";
-import { isValidSignature } from "./signatures.js";
+import { isValidSignatureAsync } from "./signatures.js";
 
 export type WalletEntry = Result_WalletEntry;
 /** An entry with or without the balance and position that only its wallet may see. */
@@ -51,7 +52,6 @@ export interface VerifiedPayment {
 export const RECEIPT_VERSION = 1;
 /** As `after` of a read, selects the newest entries. */
 export const NEWEST_ENTRIES = -1n;
-const MAX_CACHED_SIGNATURES = 8192;
 /** After this, the keys of an ended epoch's members are no longer trusted by themselves. */
 const ENDED_EPOCH_TRUST_BLOCKS = 30n;
 const KEY_ENTRY_TYPES = {
@@ -101,7 +101,7 @@ function formatContent(action: Action): string {
 type RequestContent = Omit<Request, "expiry">;
 
 function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): boolean {
-  const counterpartyKey = entry.counterparty && decodeAddress(entry.counterparty).key;
+  const counterpartyKey = entry.counterparty && parseAddress(entry.counterparty).key;
   if (action.kind === "open") return entry.type === "open";
   if (action.kind === "cancel") return false;
   if ("key" in action)
@@ -116,7 +116,7 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
       );
     case "enroll": {
       const customer = formatAddress({
-        ledger: decodeAddress(wallet).ledger,
+        ledger: parseAddress(wallet).ledger,
         key: action.customer,
       });
       return entry.type === "debit" && entry.counterparty === customer && entry.memo === "";
@@ -148,7 +148,7 @@ export function getDebit({ result }: ResultProof): Posting & { counterparty: str
 
 export class ProofVerifier {
   /** Only signatures are cached, because an epoch's record can change. */
-  readonly #validSignatures = new Set<string>();
+  readonly #signatureChecks = new BoundedCache<Promise<boolean>>(8192);
 
   constructor(
     private readonly networkId: string,
@@ -181,27 +181,26 @@ export class ProofVerifier {
       kind: isUnanimous ? "prevote" : "cosign",
       update: { ledger, epoch, height, hash: hashRecord("Header", header) },
     });
-    let previousSigner = -1;
-    for (const { signer, signature } of signatures) {
-      const seat = record.members.find((member) => member.operator === signer);
-      requireProof(
-        seat &&
-          signer > previousSigner &&
-          this.#isValidAttestation(seat.key, attestationHash, signature),
-        `certificate at ${position} has an invalid co-signature from signer=${signer}`,
-      );
-      previousSigner = signer;
-    }
+    const verdicts = await Promise.all(
+      signatures.map(({ signer, signature }, index) => {
+        const seat = record.members.find((member) => member.operator === signer);
+        const isAscending = signer > (signatures[index - 1]?.signer ?? -1);
+        return (
+          seat && isAscending && this.#isValidAttestation(seat.key, attestationHash, signature)
+        );
+      }),
+    );
+    requireProof(
+      verdicts.every(Boolean),
+      `certificate at ${position} has an invalid co-signature at index=${verdicts.findIndex((isValid) => !isValid)}`,
+    );
     return record;
   }
 
-  #isValidAttestation(key: string, attestationHash: string, signature: string): boolean {
-    const cacheKey = key + attestationHash + signature;
-    if (this.#validSignatures.has(cacheKey)) return true;
-    if (!isValidSignature(key, this.networkId, attestationHash, signature)) return false;
-    if (this.#validSignatures.size >= MAX_CACHED_SIGNATURES) this.#validSignatures.clear();
-    this.#validSignatures.add(cacheKey);
-    return true;
+  #isValidAttestation(key: string, attestationHash: string, signature: string): Promise<boolean> {
+    return this.#signatureChecks.getOrCompute(key + attestationHash + signature, () =>
+      isValidSignatureAsync(key, this.networkId, attestationHash, signature),
+    );
   }
 
   /** Returns the proven header. */
@@ -241,7 +240,7 @@ export class ProofVerifier {
     id: string,
     { proof, credit }: Answer_Outcome,
   ): Promise<void> {
-    const { ledger, key } = decodeAddress(wallet);
+    const { ledger, key } = parseAddress(wallet);
     const { result } = proof;
     requireProof(
       result.kind === "rejection"
@@ -256,7 +255,7 @@ export class ProofVerifier {
     const isLocalDebit =
       isPosting(result) &&
       result.type === "debit" &&
-      decodeAddress(getDebit(proof).counterparty).ledger === ledger;
+      parseAddress(getDebit(proof).counterparty).ledger === ledger;
     requireProof(
       isLocalDebit === (credit !== undefined),
       `outcome of id=${id} must have a credit exactly if it is a local debit`,
@@ -268,7 +267,7 @@ export class ProofVerifier {
   async verifyCredit(debitProof: ResultProof, creditProof: ResultProof): Promise<void> {
     const debit = getDebit(debitProof);
     const debitHeader = getProvenHeader(debitProof.header);
-    const recipient = decodeAddress(debit.counterparty);
+    const recipient = parseAddress(debit.counterparty);
     const credit = creditProof.result;
     requireProof(
       isPosting(credit) &&
@@ -300,7 +299,7 @@ export class ProofVerifier {
         refusal.channelSequence === debit.channelSequence,
       `result is not the refusal of debit id=${debit.id}`,
     );
-    await this.verifyResult(decodeAddress(debit.counterparty).ledger, refusalProof);
+    await this.verifyResult(parseAddress(debit.counterparty).ledger, refusalProof);
   }
 
   async verifyReceipt(receipt: Receipt): Promise<VerifiedPayment> {

@@ -1,4 +1,4 @@
-import { decodeAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { ReaderCredentials } from "./credentials.js";
 import { CreditWatcher } from "./credit-watcher.js";
 import { FormatError, hasProblemCode } from "./errors.js";
@@ -63,7 +63,7 @@ export class WalletReader {
     if (!(key?.seed instanceof Uint8Array))
       throw new FormatError("key is not a WalletKey: reading a wallet needs its key or a view key");
     this.address = getKeyAddress(key);
-    this.ledger = decodeAddress(this.address).ledger;
+    this.ledger = parseAddress(this.address).ledger;
     this.publicKey = getPublicKey(key);
     const { networkId, blockIntervalMs } = client.network;
     const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);

@@ -1,4 +1,4 @@
-import { decodeAddress, parseAccountAddress, parsePublicKey } from "./address.js";
+import { parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
 import { type BatchOptions, BatchPayer, type PaymentBatch } from "./batch-payment.js";
 import { FormatError, hasProblemCode, ProblemError } from "./errors.js";
 import { computeRefundId, createRequestId, parseId } from "./ids.js";
@@ -171,7 +171,7 @@ export class Wallet extends WalletReader {
         : payment;
     if (!credit) throw new ProblemError("not_found", `wallet has no credit with id=${payment}`);
     const { type, wallet, counterparty: to } = credit;
-    if (type !== "credit" || !to || wallet !== decodeAddress(this.address).key)
+    if (type !== "credit" || !to || wallet !== parseAddress(this.address).key)
       throw new FormatError(`entry id=${credit.id} is not a credit of wallet=${this.address}`);
     const amount = requestedAmount ?? credit.amount;
     if (amount > credit.amount)
@@ -282,7 +282,7 @@ export class Wallet extends WalletReader {
     return runWithOptions(options, async (signal) => {
       for (let index = 0; ; index++) {
         const id = await findWorkId(
-          decodeAddress(this.address).key,
+          parseAddress(this.address).key,
           WORK_BIT_COUNTS[index] ?? 0,
           signal,
         );

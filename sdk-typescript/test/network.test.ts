@@ -14,7 +14,6 @@ import {
   createRequestId,
   FormatError,
   formatAccountAddress,
-  formatAddress,
   formatKeyFile,
   getKeyAddress,
   NetworkClient,
@@ -343,8 +342,6 @@ test("a destination without a checksum or a usable key is refused", async () => 
   ]) {
     await assert.rejects(payer.withdrawFunds({ amount: 1n, ...destination }), FormatError);
   }
-  const to = formatAddress({ ledger: 1, key: offCurveKey });
-  await assert.rejects(payer.sendPayment({ to, amount: 1n }), FormatError);
 });
 
 test("a network file with another chain key is refused", async () => {

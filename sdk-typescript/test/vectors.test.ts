@@ -6,7 +6,13 @@ import { hex } from "@scure/base";
 import { encodeBinary } from "../src/binary.js";
 import { hashRecord, isValidPath } from "../src/hashing.js";
 import { ConflictError, decodeJson, formatJson, VerificationError } from "../src/index.js";
-import { derivePublicKey, isValidEd25519, isValidSignature, signHash } from "../src/signatures.js";
+import {
+  derivePublicKey,
+  isValidEd25519,
+  isValidEd25519Async,
+  isValidSignature,
+  signHash,
+} from "../src/signatures.js";
 import { checkContent, ProofVerifier } from "../src/verification.js";
 
 function readVectors(name: string) {
@@ -54,11 +60,12 @@ test("encoding.json", () => {
 });
 
 for (const { description, key, message, signature, valid } of readVectors("signatures").vectors) {
-  test(`signature: ${description}`, () => {
-    assert.equal(
-      isValidEd25519(hex.decode(key), hex.decode(message), hex.decode(signature)),
-      valid,
-    );
+  test(`signature: ${description}`, async () => {
+    for (const isValid of [isValidEd25519, isValidEd25519Async])
+      assert.equal(
+        await isValid(hex.decode(key), hex.decode(message), hex.decode(signature)),
+        valid,
+      );
   });
 }
 

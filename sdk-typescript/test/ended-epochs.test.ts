@@ -1,0 +1,173 @@
+// Certificates of frozen and ended epochs, with the receipt of the test vectors and a mock network.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hashRecord, hashVariant } from "../src/hashing.js";
+import {
+  type ChainFact,
+  type ChainFact_Route,
+  decodeJson,
+  type EpochRecord,
+  formatJson,
+  NetworkClient,
+  parseJson,
+  type Statement,
+  type Transaction,
+  type UpdateId,
+} from "../src/index.js";
+import { derivePublicKey, signHash } from "../src/signatures.js";
+import { getProvenHeader } from "../src/verification.js";
+
+const vectors = JSON.parse(
+  readFileSync(new URL("../../test-vectors/client.json", import.meta.url), "utf8"),
+);
+const networkId: string = vectors.network_id;
+const receipt = decodeJson("Receipt", vectors.receipts[0].receipt);
+const { certificate } = receipt.debit.header;
+const { ledger, epoch, height } = certificate.header;
+const signingEpoch: EpochRecord = (vectors.receipts[0].epochs ?? vectors.epochs)
+  .map((json: unknown) => decodeJson("EpochRecord", json))
+  .find((record: EpochRecord) => record.ledger === ledger && record.epoch === epoch);
+const CURRENT_MEMBERS = [1, 2, 3];
+const CHAIN_ID = 9;
+
+function getSeed(id: number): Uint8Array {
+  return new Uint8Array(32).fill(id);
+}
+
+function createRoute(
+  current: EpochRecord,
+  change: Partial<ChainFact_Route["ledger"]> = {},
+): ChainFact {
+  const vault = {
+    balance: 0n,
+    paidToPool: 0n,
+    drawnFromPool: 0n,
+    withdrawn: 0n,
+    anchoredHeight: 0n,
+  };
+  const fixedFields = {
+    id: ledger,
+    fee: 1n,
+    minimumHeadroom: 0n,
+    quorumSize: 3,
+    createdAt: 0n,
+    stake: 0n,
+    vault,
+  };
+  return {
+    kind: "route",
+    chainHeight: 1000n,
+    ledger: {
+      ...fixedFields,
+      currentEpoch: current.epoch,
+      pendingEpoch: 0,
+      nextEpoch: current.epoch + 1,
+      ...change,
+    },
+    epochs: [current],
+    operators: CURRENT_MEMBERS.map((id) => ({
+      id,
+      key: derivePublicKey(getSeed(id)),
+      peerAddress: "",
+      apiUrl: `https://node-${id}.example`,
+      convicted: false,
+      stakedLedgerCount: 0,
+      seatCount: 0,
+    })),
+  };
+}
+
+function createClient(
+  getFact: (path: string) => ChainFact,
+  getCommit?: (member: number) => UpdateId,
+) {
+  const transactions: Transaction[] = [];
+  const chainKey = derivePublicKey(getSeed(CHAIN_ID));
+  const client = new NetworkClient(
+    { version: 1, networkId, chainKey, chainUrl: "https://chain.example", blockIntervalMs: 100 },
+    {
+      async fetch(url, init) {
+        const { hostname, pathname } = new URL(`${url}`);
+        if (pathname === "/v1/transactions") {
+          transactions.push(parseJson("Transaction", `${init?.body}`));
+          return new Response("{}");
+        }
+        if (pathname === "/v1/batch" && getCommit) {
+          const signer = Number(/\d/.exec(hostname)?.[0]);
+          const statement: Statement = { kind: "commit", update: getCommit(signer) };
+          const signature = signHash(
+            getSeed(signer),
+            networkId,
+            hashVariant("Statement", statement),
+          );
+          const answer = {
+            kind: "signed_statement",
+            statement,
+            signature: { signer, signature },
+          } as const;
+          return new Response(formatJson("Batch.Item", { index: 0, answer }));
+        }
+        const fact = getFact(pathname);
+        const signature = signHash(getSeed(CHAIN_ID), networkId, hashVariant("ChainFact", fact));
+        return new Response(formatJson("SignedFact", { fact, signature }));
+      },
+    },
+  );
+  return { client, transactions };
+}
+
+test("a certificate that the chain lacks is submitted when its epoch freezes", async () => {
+  let route = createRoute({ ...signingEpoch, state: "active", end: undefined });
+  const freezeEpoch = (highestHeight: bigint) =>
+    createRoute(
+      { ...signingEpoch, state: "frozen", end: undefined },
+      { takeover: { frozenAt: 999n, reporters: [], highestHeight } },
+    );
+  const { client, transactions } = createClient(() => route);
+  await client.verifier.verifyResult(ledger, receipt.debit);
+  await client.chain.fetchRoute(ledger);
+  assert.deepEqual(transactions, []);
+  route = freezeEpoch(height - 1n);
+  await client.chain.fetchRoute(ledger);
+  route = freezeEpoch(height);
+  await client.chain.fetchRoute(ledger);
+  assert.deepEqual(transactions, [{ kind: "add_certificate", certificate }]);
+});
+
+test("a proof of a long-ended epoch needs a majority of the current members", async () => {
+  const header = getProvenHeader(receipt.debit.header);
+  const update = { ledger, epoch, height: header.height, hash: hashRecord("Header", header) };
+  const otherUpdate = { ...update, hash: "11".repeat(32) };
+  const members = CURRENT_MEMBERS.map((operator) => ({
+    operator,
+    key: derivePublicKey(getSeed(operator)),
+    commitment: otherUpdate.hash,
+  }));
+  const route = createRoute({
+    ...signingEpoch,
+    epoch: epoch + 1,
+    state: "active",
+    end: undefined,
+    members,
+  });
+  const verifyDebit = (stoppedAt: bigint, confirmingCount: number) => {
+    const end = { ...otherUpdate, height: height + 5n };
+    const ended: ChainFact = {
+      kind: "epoch",
+      chainHeight: 1000n,
+      epoch: { ...signingEpoch, state: "ended", stoppedAt, end },
+    };
+    const { client } = createClient(
+      (path) => (path.includes("/epochs/") ? ended : route),
+      (member) => (member <= confirmingCount ? update : otherUpdate),
+    );
+    return client.verifier.verifyResult(ledger, receipt.debit);
+  };
+  await verifyDebit(970n, 0);
+  await verifyDebit(969n, 2);
+  await assert.rejects(verifyDebit(969n, 1), {
+    name: "VerificationError",
+    message: /another update/,
+  });
+});

@@ -1,0 +1,143 @@
+// Key files, payment requests and fees: what needs no network.
+import assert from "node:assert/strict";
+import { chmodSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import fc from "fast-check";
+import { hashRecord } from "../src/hashing.js";
+import {
+  createKey,
+  createKeyForWallet,
+  createPaymentRequest,
+  createRequestId,
+  decryptKeyFile,
+  encryptKeyFile,
+  FormatError,
+  formatKeyFile,
+  formatPaymentUri,
+  getKeyAddress,
+  getKeyInfo,
+  inspectKeyFile,
+  MAX_AMOUNT,
+  PassphraseError,
+  parseKeyFile,
+  parsePaymentUri,
+  UnusualFeeError,
+} from "../src/index.js";
+import { readKeyFile, writeKeyFile } from "../src/node.js";
+import { createTransfer } from "../src/payment-fields.js";
+import { isSigned, RequestSigner } from "../src/request-signer.js";
+import { findWorkId } from "../src/request-work.js";
+
+fc.configureGlobal({ seed: 1, numRuns: 300 });
+
+const walletKey = createKey(3);
+const address = getKeyAddress(walletKey);
+
+test("an encrypted key file needs its passphrase, and binds its wallet and role", async () => {
+  const key = createKeyForWallet(address, "view");
+  assert.deepEqual(parseKeyFile(formatKeyFile(key)), key);
+  const text = await encryptKeyFile(key, "caf\u00e9");
+  assert.deepEqual(await decryptKeyFile(text, "cafe\u0301"), key);
+  assert.deepEqual(inspectKeyFile(text), { ...getKeyInfo(key), isEncrypted: true });
+  assert.throws(() => parseKeyFile(text), PassphraseError);
+  await assert.rejects(encryptKeyFile(key, ""), PassphraseError);
+  await assert.rejects(decryptKeyFile(text, "cafe"), PassphraseError);
+  for (const [from, to] of [
+    ['"view"', '"signing"'],
+    ['"ledger": 3', '"ledger": 4'],
+  ] as const)
+    await assert.rejects(decryptKeyFile(text.replace(from, to), "caf\u00e9"), PassphraseError);
+  for (const [from, to] of [
+    ["600000", "1"],
+    ["600000", "99999999999"],
+    ['"role"', '"rolle"'],
+  ] as const)
+    await assert.rejects(decryptKeyFile(text.replace(from, to), "caf\u00e9"), FormatError);
+  const otherSeed = { ...JSON.parse(formatKeyFile(key)), seed: "11".repeat(32) };
+  assert.throws(() => parseKeyFile(JSON.stringify(otherSeed)), /seed of its public_key/);
+});
+
+test("a key file is never overwritten, and is refused if others can read it", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "tarnwell-keys-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const path = join(directory, "key.json");
+  await writeKeyFile(path, walletKey, "passphrase");
+  await assert.rejects(writeKeyFile(path, createKey(0), null), { code: "EEXIST" });
+  assert.deepEqual(await readKeyFile(path, "passphrase"), walletKey);
+  chmodSync(path, 0o640);
+  await assert.rejects(readKeyFile(path, "passphrase"), /mode=640/);
+});
+
+test("a payment request round-trips, and a damaged URI raises only FormatError", () => {
+  const fields = fc.record({
+    amount: fc.bigInt(1n, MAX_AMOUNT),
+    reference: fc.string({ unit: "binary", maxLength: 32 }),
+    expiresAt: fc.option(
+      fc.nat().map((seconds) => new Date(seconds * 1000)),
+      { nil: undefined },
+    ),
+  });
+  fc.assert(
+    fc.property(fields, fc.nat(250), fc.string({ maxLength: 3 }), (values, index, insertion) => {
+      const request = createPaymentRequest({ to: address, ...values });
+      const uri = formatPaymentUri(request);
+      assert.deepEqual(parsePaymentUri(uri), request);
+      try {
+        assert.equal(
+          parsePaymentUri(uri.slice(0, index) + insertion + uri.slice(index + 1)).to,
+          address,
+        );
+      } catch (error) {
+        assert.ok(error instanceof FormatError, `${error}`);
+      }
+    }),
+  );
+  const uri = formatPaymentUri(createPaymentRequest({ to: address, amount: 5n }));
+  assert.equal(parsePaymentUri(`${uri}&reference=a+b`).reference, "a+b");
+  for (const suffix of ["&amount=5", "&fee=1", ".5", "&reference=%ff", "&expires=-1", "#x"])
+    assert.throws(() => parsePaymentUri(uri + suffix), FormatError, suffix);
+});
+
+test("an unusual fee needs maxFee", () => {
+  assert.equal(createTransfer({ to: address, amount: 1n }, 100n).maxFee, 100n);
+  assert.equal(createTransfer({ to: address, amount: 90_000_000n }, 900_000n).maxFee, 900_000n);
+  assert.throws(() => createTransfer({ to: address, amount: 1n }, 900_000n), UnusualFeeError);
+  assert.equal(
+    createTransfer({ to: address, amount: 1n, maxFee: 900_000n }, 900_000n).maxFee,
+    900_000n,
+  );
+});
+
+test("concurrent requests share signatures, each of which covers its request", async () => {
+  const networkId = "ab".repeat(32);
+  const signer = new RequestSigner(walletKey.seed, networkId);
+  for (const [requestCount, signatureCount] of [
+    [1, 1],
+    [3, 1],
+    [257, 2],
+  ] as const) {
+    const signedRequests = await Promise.all(
+      Array.from({ length: requestCount }, () =>
+        signer.signRequest({
+          wallet: address,
+          id: createRequestId(),
+          expiry: 9n,
+          action: { kind: "open" },
+        }),
+      ),
+    );
+    assert.equal(new Set(signedRequests.map(({ signature }) => signature)).size, signatureCount);
+    for (const signed of signedRequests.slice(-3)) {
+      assert.ok(isSigned(signed, networkId));
+      assert.ok(!isSigned({ ...signed, request: { ...signed.request, expiry: 10n } }, networkId));
+    }
+  }
+});
+
+test("an id with work has the required leading zero bits", async () => {
+  const wallet = getKeyInfo(walletKey).publicKey;
+  const id = await findWorkId(wallet, 12, new AbortController().signal);
+  assert.match(hashRecord("RequestKey", { wallet, id }), /^000/);
+});
