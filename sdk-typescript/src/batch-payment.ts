@@ -1,7 +1,7 @@
 // Pays many rows, each once however often the batch is repeated (docs/client.md, "Derived ids").
 import { parseAddress } from "./address.js";
 import { ConflictError, FormatError, InsufficientFundsError, InvalidRowError } from "./errors.js";
-import { deriveId, parseId } from "./ids.js";
+import { computeRowId, parseId } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { createTransfer, type Payment } from "./payment-fields.js";
@@ -64,7 +64,7 @@ function createRows({ id: batchId, rows }: PaymentBatch, fee: bigint): Row[] {
       const action = createTransfer(payment, fee);
       const rowCount = rowCountsByRecipient.get(action.recipient) ?? 0;
       if (payment.id === undefined) rowCountsByRecipient.set(action.recipient, rowCount + 1);
-      const id = parseId(payment.id ?? deriveId(parentId, `row:${action.recipient}:${rowCount}`));
+      const id = parseId(payment.id ?? computeRowId(parentId, action.recipient, rowCount));
       if (ids.has(id)) throw new FormatError(`id=${id} is also the id of an earlier row`);
       ids.add(id);
       return { index, id, action };
@@ -99,7 +99,7 @@ export class BatchPayer {
     const payRow = async ({ index, id, action, outcome }: Row, signal: AbortSignal) => {
       const result = await (outcome
         ? this.sender.resumeRequest({ id, action }, outcome, signal)
-        : this.sender.submitOnce({ id, action, isNewId: false }, signal)
+        : this.sender.submitOnce({ id, action, isNewId: false, renewsOnExpiry: true }, signal)
       ).catch((cause): RequestResult => ({ id, status: "unknown", cause }));
       results[index] = result;
       options.onResult?.(index, result);

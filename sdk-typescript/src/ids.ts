@@ -31,7 +31,12 @@ export function deriveId(parentId: string, label: string): string {
   return id.slice(0, 14) + hex.encode(digest.subarray(6, 16)).replace(/^(.{4})(.{4})/, "$1-$2-");
 }
 
-/** Returns the id of the one refund of a payment, which its payer can compute too. */
-export function computeRefundId(payer: string, paymentId: string): string {
-  return deriveId(paymentId, `refund:${payer.toLowerCase()}`);
+/** `occurrence` counts the earlier rows to the recipient that have no id of their own. */
+export function computeRowId(batchId: string, recipient: string, occurrence: number): string {
+  return deriveId(batchId, `row:${recipient.toLowerCase()}:${occurrence}`);
+}
+
+/** Returns the id of a payment's refund after `attempt` earlier ones have failed. */
+export function computeRefundId(payer: string, paymentId: string, attempt = 0): string {
+  return deriveId(paymentId, `refund:${payer.toLowerCase()}${attempt === 0 ? "" : `:${attempt}`}`);
 }

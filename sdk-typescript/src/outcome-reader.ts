@@ -128,6 +128,19 @@ export class OutcomeReader {
     return { id, status: "refunded", reason: credit.result.reason };
   }
 
+  /** Whether the id has a final status that moved no money, whatever its content. False if unsure. */
+  async hasFailed(id: string, signal: AbortSignal): Promise<boolean> {
+    try {
+      const outcome = await this.findOutcome(id, 0n, signal);
+      return (
+        outcome !== undefined &&
+        (await this.completeOutcome(id, outcome, signal)).status !== "completed"
+      );
+    } catch {
+      return false;
+    }
+  }
+
   /** `credit` must be a verified credit of this wallet. */
   async fetchIncomingReceipt(credit: Posting, signal: AbortSignal): Promise<Receipt> {
     const { id, amount, memo, counterparty: sender = "" } = credit;

@@ -25,6 +25,8 @@ export interface Submission {
   onSigned?(signed: SignedRequest): unknown;
   /** Ends the call with the status unknown when the leader answers rationed. */
   endsOnRationed?: boolean;
+  /** Signs an expired request again instead of cancelling its id. */
+  renewsOnExpiry?: boolean;
 }
 
 export class RequestSender {
@@ -78,7 +80,7 @@ export class RequestSender {
     }
     if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
     await submission.onSigned?.(signedOrSaved);
-    return this.sendSigned(signedOrSaved, signal, submission.endsOnRationed);
+    return this.sendSigned(signedOrSaved, signal, submission);
   }
 
   /** Follows a saved outcome to its final status. Throws ConflictError if its content differs. */
@@ -99,7 +101,7 @@ export class RequestSender {
   async sendSigned(
     signed: SignedRequest,
     signal: AbortSignal,
-    endsOnRationed = false,
+    { endsOnRationed = false, renewsOnExpiry = false }: Partial<Submission> = {},
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
@@ -107,13 +109,10 @@ export class RequestSender {
       if (!outcome && (!this.#canCancel || action.kind === "open"))
         return { id, status: "expired" };
       // A saved cancellation makes expired final, also for a repeat from another machine.
+      const nextAction: Action = renewsOnExpiry ? action : { kind: "cancel" };
       while (!outcome) {
-        const cancel = await this.signIfUnused(
-          { id, action: { kind: "cancel" }, isNewId: false },
-          signal,
-        );
-        outcome =
-          "proof" in cancel ? cancel : await this.#submitUntilExpired(cancel, signal, false);
+        const next = await this.signIfUnused({ id, action: nextAction, isNewId: false }, signal);
+        outcome = "proof" in next ? next : await this.#submitUntilExpired(next, signal, false);
       }
       checkContent(signed.request, outcome);
       return await this.outcomes.completeOutcome(id, outcome, signal);

@@ -44,7 +44,7 @@ export interface SendOptions extends CallOptions {
 export interface Refund {
   /** The credit to return: its entry in this wallet's history, or its id. */
   payment: Posting | string;
-  /** Defaults to the whole amount. A payment can be refunded only once. */
+  /** Defaults to the whole amount. Only one refund of a payment can complete. */
   amount?: bigint;
   maxFee?: bigint;
 }
@@ -128,35 +128,23 @@ export class Wallet extends WalletReader {
     paymentRequest: PaymentRequest,
     options: SendOptions & Pick<Payment, "maxFee"> = {},
   ): Promise<RequestResult> {
-    this.#requireRole("signing");
     const request = normalizePaymentRequest(paymentRequest);
     const { to, amount, reference: memo, expiresAt } = request;
     const remainingMs = (expiresAt?.getTime() ?? Number.MAX_SAFE_INTEGER) - Date.now();
     const blockCount = Math.ceil(remainingMs / this.client.network.blockIntervalMs);
-    return runWithOptions(options, async (signal) => {
-      const action = createTransfer(
-        { to, amount, memo, maxFee: options.maxFee },
-        await this.#fetchFee(signal),
-      );
-      for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        const onSigned = (signed: SignedRequest) => {
+    return this.#payFirstOpenAttempt(
+      (attempt) => getAttemptId(request, attempt),
+      { to, amount, memo, maxFee: options.maxFee },
+      {
+        ...options,
+        onSigned(signed) {
           if (remainingMs <= 0)
             throw new ProblemError("expired", `request expired at ${expiresAt?.toISOString()}`);
           return options.onSigned?.(signed);
-        };
-        const id = getAttemptId(request, attempt);
-        const maxExpiryBlocks = BigInt(Math.max(0, blockCount) + 1);
-        const result = await this.#sender.submitOnce(
-          { id, action, isNewId: false, maxExpiryBlocks, onSigned },
-          signal,
-        );
-        if (!result.isRepeat || result.status === "completed") return result;
-      }
-      throw new ProblemError(
-        "conflict",
-        `request id=${request.id} has failed ${MAX_ATTEMPT_COUNT} times`,
-      );
-    });
+        },
+      },
+      BigInt(Math.max(0, blockCount) + 1),
+    );
   }
 
   /** Pays a credit back to its sender. The refund's id and memo name the original payment. */
@@ -176,8 +164,11 @@ export class Wallet extends WalletReader {
     const amount = requestedAmount ?? credit.amount;
     if (amount > credit.amount)
       throw new FormatError(`amount=${amount} exceeds the payment's amount=${credit.amount}`);
-    const id = computeRefundId(to, credit.id);
-    return this.sendPayment({ id, to, amount, memo: `refund ${credit.id}`, maxFee }, options);
+    return this.#payFirstOpenAttempt(
+      (attempt) => computeRefundId(to, credit.id, attempt),
+      { to, amount, memo: `refund ${credit.id}`, maxFee },
+      options,
+    );
   }
 
   /** Lets a key from createKeyForWallet(address, "view") read the wallet. */
@@ -244,6 +235,26 @@ export class Wallet extends WalletReader {
       const selectedId = selectId(id);
       const action = createAction(await this.#fetchFee(signal));
       return this.#sender.submitOnce({ ...selectedId, action, onSigned }, signal);
+    });
+  }
+
+  /** Skips the attempts that have failed, and sends or resumes the next one. */
+  #payFirstOpenAttempt(
+    getId: (attempt: number) => string,
+    payment: Payment,
+    options: SendOptions,
+    maxExpiryBlocks?: bigint,
+  ): Promise<RequestResult> {
+    return runWithOptions(options, async (signal) => {
+      this.#requireRole("signing");
+      const action = createTransfer(payment, await this.#fetchFee(signal));
+      const submission = { action, isNewId: false, maxExpiryBlocks, onSigned: options.onSigned };
+      for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        const id = getId(attempt);
+        if (!(await this.outcomes.hasFailed(id, signal)))
+          return this.#sender.submitOnce({ ...submission, id }, signal);
+      }
+      throw new ProblemError("conflict", `id=${getId(0)} has failed ${MAX_ATTEMPT_COUNT} times`);
     });
   }
 

@@ -14,13 +14,14 @@ import {
   Wallet,
 } from "../src/index.js";
 
-const LAUNCHER = fileURLToPath(new URL("../../bin/tarnwell", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../bin/tarnwell", import.meta.url));
+
+// The processes are too short-lived to repay the optimizing compiler.
+export const env = { ...process.env, JAVA_TOOL_OPTIONS: "-XX:TieredStopAtLevel=1" };
 
 export const runProgram = promisify(execFile);
 
 export async function runTarnwell(...commandArguments: string[]) {
-  // The processes are too short-lived to repay the optimizing compiler.
-  const env = { ...process.env, JAVA_TOOL_OPTIONS: "-XX:TieredStopAtLevel=1" };
   return JSON.parse((await runProgram(LAUNCHER, [...commandArguments, "--json"], { env })).stdout);
 }
 
@@ -32,7 +33,7 @@ export class Cluster {
   #chainPid = Number.NaN;
 
   /** Returns the chain's URL. */
-  async startCluster(...extraArguments: string[]): Promise<string> {
+  async startCluster({ blockInterval = "2s", silenceBlocks = 30 } = {}): Promise<string> {
     const status = await runTarnwell(
       "cluster",
       "up",
@@ -40,8 +41,8 @@ export class Cluster {
       this.directory,
       "--operators=7",
       "--quorum-size=5",
-      "--block-interval=2s",
-      ...extraArguments,
+      `--block-interval=${blockInterval}`,
+      `--silence-blocks=${silenceBlocks}`,
     );
     this.#nodes = status.operators;
     this.#chainPid = status.chain.pid;

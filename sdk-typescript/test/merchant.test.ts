@@ -131,11 +131,14 @@ test("a request is paid once, after a rejection too, and refunded once", async (
   const balance = await customer.getBalance();
   await assert.rejects(shop.refundPayment({ payment: paid.id, amount: 51n }), /exceeds/);
   await assert.rejects(shop.refundPayment({ payment: createRequestId() }), { code: "not_found" });
+  await shop.withdrawFunds({ amount: 60n });
+  assert.equal((await shop.refundPayment({ payment: paid.id, amount: 49n })).status, "rejected");
+  await cluster.fundWallet(shop.address, 200n);
   for (const _ of [1, 2])
     assert.equal((await shop.refundPayment({ payment: paid.id })).status, "completed");
   await assert.rejects(shop.refundPayment({ payment: paid.id, amount: 1n }), ConflictError);
   assert.equal(await customer.getBalance(), balance + 50n);
-  const refund = await customer.getStatus(computeRefundId(customer.address, paid.id));
+  const refund = await customer.getStatus(computeRefundId(customer.address, paid.id, 1));
   assert.ok(refund.status === "completed" && refund.isIncoming);
 
   const expiring = createPaymentRequest({ to: shop.address, amount: 5n, expiresAt: new Date() });

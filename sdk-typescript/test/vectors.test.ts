@@ -5,7 +5,20 @@ import { test } from "node:test";
 import { hex } from "@scure/base";
 import { encodeBinary } from "../src/binary.js";
 import { hashRecord, isValidPath } from "../src/hashing.js";
-import { ConflictError, decodeJson, formatJson, VerificationError } from "../src/index.js";
+import { computeRefundId, computeRowId } from "../src/ids.js";
+import {
+  ConflictError,
+  decodeJson,
+  decryptKeyFile,
+  formatAccountAddress,
+  formatJson,
+  formatPaymentUri,
+  parseAccountAddress,
+  parsePaymentUri,
+  type SignedRequest,
+  VerificationError,
+} from "../src/index.js";
+import { RequestSigner } from "../src/request-signer.js";
 import {
   derivePublicKey,
   isValidEd25519,
@@ -140,4 +153,30 @@ test("a change to any value in a receipt invalidates it", async () => {
   }
   await mutateValues(receipt);
   assert.ok(mutationCount > 50);
+});
+
+test("client-formats.json", async () => {
+  const vector = readVectors("client-formats");
+  const key = await decryptKeyFile(JSON.stringify(vector.key_file), vector.passphrase);
+  assert.equal(hex.encode(key.seed), vector.seed);
+  assert.equal(formatAccountAddress(vector.account_key), vector.account_address);
+  assert.equal(parseAccountAddress(vector.account_address), vector.account_key);
+  for (const { parent, address, number, id } of vector.row_ids)
+    assert.equal(computeRowId(parent, address, number), id);
+  for (const { parent, address, number, id } of vector.refund_ids)
+    assert.equal(computeRefundId(address, parent, number), id);
+  for (const { uri, id, recipient, amount, reference, expires } of vector.payment_requests) {
+    const expiry = expires !== "0" && { expiresAt: new Date(Number(expires) * 1000) };
+    const request = { id, to: recipient, amount: BigInt(amount), reference, ...expiry };
+    assert.deepEqual(parsePaymentUri(uri), request);
+    assert.equal(formatPaymentUri(request), uri);
+  }
+  const expectedBatch: SignedRequest[] = vector.signed_batch.map((json: unknown) =>
+    decodeJson("SignedRequest", json),
+  );
+  const signer = new RequestSigner(key.seed, client.network_id);
+  assert.deepEqual(
+    await Promise.all(expectedBatch.map(({ request }) => signer.signRequest(request))),
+    expectedBatch,
+  );
 });

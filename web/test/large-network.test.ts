@@ -128,7 +128,7 @@ test("the explorer maps, sorts and filters 400 ledgers", async (context) => {
   ]);
   assert.match(
     await page.locator("#takeovers details[open]").innerText(),
-    /Evidence.*Winner.*500,000 to 140, 12/s,
+    /Evidence.*Successor.*500,000 to 140, 12/s,
   );
 
   const session = await page.context().newCDPSession(page);

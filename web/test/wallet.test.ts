@@ -82,7 +82,7 @@ test("created and imported keys are stored only encrypted", async () => {
   await unlockWallet(payer);
 });
 
-test("a key that an earlier version stored in clear must be encrypted first", async () => {
+test("a key that an earlier version stored in clear must be encrypted first, also without WebCrypto", async () => {
   const client = cluster.createClient();
   const { key } = await cluster.createWallet(client, 0);
   const page = await openWalletPage();
@@ -90,6 +90,8 @@ test("a key that an earlier version stored in clear must be encrypted first", as
     ([item = "", text = ""]) => localStorage.setItem(item, text),
     [`tarnwell/1/${client.network.networkId}/key`, formatKeyFile(key)],
   );
+  // A page that is served over HTTP has no WebCrypto.
+  await page.addInitScript("delete Crypto.prototype.subtle");
   await page.reload();
   await fillNewPassphrase(page);
   await clickButton(page, "Encrypt key");

@@ -1,7 +1,7 @@
 import type { ChainFact_Route, Vacancy, Vacancy_Cause } from "@tarnwell/sdk";
 import { formatExact } from "../formatting.js";
 
-export const VACANCY_CAUSES: Record<Vacancy_Cause, string> = {
+const VACANCY_CAUSES: Record<Vacancy_Cause, string> = {
   resignation: "resigned",
   silence: "stayed away too long",
   censorship: "held back payments",

@@ -1,3 +1,4 @@
+import type { Verdict } from "@tarnwell/sdk";
 import { formatExact, formatTime } from "../formatting.js";
 import type { TakeoverEvent, Timeline } from "../overview.js";
 import { Term } from "../terms.js";
@@ -21,38 +22,50 @@ function mergeAwards(events: TakeoverEvent[]): TakeoverEvent[] {
   return merged;
 }
 
-function describeEvent({
-  kind,
-  operators,
-  verdict,
-  amount,
-}: TakeoverEvent): [title: string, detail: string] {
+const VERDICTS: Record<Verdict, string> = {
+  blameless: "the operator is not at fault",
+  unresponsive: "the operator did not serve the ledger",
+  fraud: "the operator cheated",
+};
+
+function describeEvent(
+  { kind, operators, verdict = "blameless", amount }: TakeoverEvent,
+  formerOperator: number,
+): [title: string, detail: string] {
   const ids = operators.join(", ");
   const stake = formatExact(amount);
   switch (kind) {
     case "equivocation":
-      return ["Evidence", `operator ${ids} signed two updates at one position`];
+      return ["Evidence", `operator ${ids} signed two different versions of the ledger`];
     case "invalid_update":
-      return ["Evidence", `operator ${ids} proposed an invalid update`];
+      return ["Evidence", `an invalid change was signed by ${ids}`];
     case "reports":
-      return ["Reports", `${operators.length > 1 ? "members" : "member"} ${ids}: ${verdict}`];
-    case "lottery":
       return [
-        "Lottery",
-        `verdict ${verdict}; ${ids ? `ranking ${ids}` : "the pending handover completes"}`,
+        "Reports",
+        `${operators.length > 1 ? "members" : "member"} ${ids}: ${VERDICTS[verdict]}`,
       ];
+    case "lottery":
+      return ["Lottery", `${VERDICTS[verdict]}; the ledger is offered to ${ids}, in this order`];
     case "winner":
-      return ["Winner", `operator ${ids} starts the next epoch`];
+      return operators[0] === formerOperator
+        ? ["Resumed", `operator ${ids} keeps the ledger`]
+        : ["Successor", `operator ${ids} now runs the ledger`];
     case "stake_seized":
-      return ["Stake seized", `${stake} from operator ${ids}`];
+      return ["Stake held", `${stake} of operator ${ids}`];
     case "stake_forfeited":
-      return ["Stake forfeited", `${stake} by operator ${ids}`];
+      return ["Stake lost", `${stake} of operator ${ids}`];
     case "stake_awarded":
-      return ["Stake awarded", `${stake} to ${ids}`];
+      return ["Reward", `${stake} to ${ids}`];
     case "stake_returned":
       return ["Stake returned", `${stake} to operator ${ids}`];
   }
 }
+
+const CAUSES: Record<Verdict, string> = {
+  blameless: "resigned",
+  unresponsive: "absent",
+  fraud: "cheated",
+};
 
 export function Takeovers({ takeovers }: { takeovers: Timeline[] }) {
   return (
@@ -61,7 +74,9 @@ export function Takeovers({ takeovers }: { takeovers: Timeline[] }) {
         <Term name="takeover">Takeovers</Term> <small>newest first</small>
       </h2>
       {takeovers.length === 0 && (
-        <p class="muted">None yet. A quorum replaces an operator that cheats or stops.</p>
+        <p class="muted">
+          None yet. The members replace an operator that cheats, resigns or stays away.
+        </p>
       )}
       <div class="scroll">
         {takeovers.toReversed().map(({ ledger, epoch, operator, events }, index) => {
@@ -72,14 +87,18 @@ export function Takeovers({ takeovers }: { takeovers: Timeline[] }) {
               <summary>
                 <b>Ledger {ledger}</b>: operator {operator} → {winner ?? "?"}
                 <span
-                  class={`status ${winner === undefined ? "frozen" : verdict === "fraud" ? "convicted" : "idle"}`}
+                  class={`status ${winner === undefined ? "pending" : verdict === "fraud" ? "convicted" : "idle"}`}
                 >
-                  {winner === undefined ? "in progress" : (verdict ?? "handover")}
+                  {winner === undefined
+                    ? "in progress"
+                    : winner === operator
+                      ? "resumed"
+                      : CAUSES[verdict ?? "blameless"]}
                 </span>
               </summary>
               <ol class="timeline">
                 {mergeAwards(events).map((event, eventIndex) => {
-                  const [title, detail] = describeEvent(event);
+                  const [title, detail] = describeEvent(event, operator);
                   return (
                     <li key={eventIndex}>
                       <b>{title}</b>{" "}

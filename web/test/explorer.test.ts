@@ -1,0 +1,142 @@
+// Watches a real cluster's failures in the explorer. The tests share the cluster and run in order.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout as waitForDelay } from "node:timers/promises";
+import type { Browser, Page } from "playwright-core";
+import { Cluster } from "../../sdk-typescript/test/cluster.js";
+import { checkNarrowLayout, launchBrowser, openPage, saveScreenshot } from "./browser.js";
+import {
+  clickButton,
+  createWallet,
+  submitPayment,
+  waitForAttempt,
+  waitForBalance,
+} from "./wallet-driver.js";
+
+const cluster = new Cluster();
+const errors: string[] = [];
+const stopTraffic = new AbortController();
+let traffic: Promise<void>;
+let browser: Browser;
+let chainUrl: string;
+let explorer: Page;
+let shopAddress: string;
+
+function waitForDetail(label: string, value: RegExp): Promise<void> {
+  const row = explorer.locator("#ledger-details .rows > div", {
+    has: explorer.getByText(label, { exact: true }),
+  });
+  return row.locator("dd", { hasText: value }).waitFor();
+}
+
+function waitForThroughput(value: RegExp): Promise<void> {
+  return explorer
+    .locator(".figures div", { hasText: "Requests per second" })
+    .locator("dd", { hasText: value })
+    .waitFor();
+}
+
+before(async () => {
+  chainUrl = await cluster.startCluster({ silenceBlocks: 6 });
+  const { wallet } = await cluster.createWallet(cluster.createClient(), 3, 1_000_000n);
+  shopAddress = wallet.address;
+  const { signal } = stopTraffic;
+  const sendTraffic = async () => {
+    while (!signal.aborted)
+      await Promise.all([
+        wallet.sendPayment({ to: shopAddress, amount: 1n }, { signal }),
+        waitForDelay(250),
+      ]);
+  };
+  traffic = sendTraffic();
+  browser = await launchBrowser();
+  explorer = await openPage(browser, `${chainUrl}/#explorer?ledger=1`, errors);
+});
+
+after(async () => {
+  stopTraffic.abort();
+  await Promise.allSettled([traffic, browser?.close()]);
+  await cluster.deleteCluster();
+});
+
+test("a link selects a ledger, a selection moves the focus, and terms explain themselves", async () => {
+  const details = explorer.locator("#ledger-details");
+  await details.getByRole("heading", { name: "Ledger 1 serving" }).waitFor();
+  await details.getByText("certificate verified").waitFor();
+  await waitForDetail("Leader", /^1$/);
+  await waitForThroughput(/^[1-9]/);
+  await details.getByRole("button", { name: "Headroom" }).press("Enter");
+  await details.getByText("The ledger can receive payments up to this amount.").waitFor();
+
+  await explorer.setViewportSize({ width: 390, height: 800 });
+  await clickButton(explorer, "Select ledger 6");
+  await explorer.locator("#ledger-details:focus", { hasText: "Ledger 6" }).waitFor();
+  const top = (await details.boundingBox())?.y ?? -1;
+  assert.ok(top >= 0 && top < 800, `top=${top}`);
+  await checkNarrowLayout(explorer, "explorer-narrow");
+  await explorer.goBack();
+  await details.getByRole("heading", { name: "Ledger 1" }).waitFor();
+});
+
+test("a killed operator's ledger gets another leader, pays, and then gets a successor", async () => {
+  const payer = await openPage(browser, `${chainUrl}/#wallet`, errors);
+  await cluster.fundWallet(await createWallet(payer, 1), 500n);
+  await waitForBalance(payer, "500");
+  const killedOperator = await cluster.killOperator(1);
+  await submitPayment(payer, shopAddress, "300", "during the failover");
+  await waitForAttempt(payer, /Completed/);
+  await waitForBalance(payer, "199");
+  await payer.close();
+  await waitForDetail("Leader", /^[02-6]$/);
+
+  await waitForDetail("Operator", /^[02-6]$/);
+  const successor = (await cluster.getOperator(1)).id;
+  const timeline = explorer.locator("#takeovers details", {
+    hasText: `Ledger 1: operator ${killedOperator} → ${successor}`,
+  });
+  const steps = `${await timeline.textContent()}`;
+  assert.match(steps, /Lottery.*did not serve the ledger.*Successor/);
+  assert.match(steps, /Stake held/);
+  await explorer.getByText("7 of 7").waitFor();
+  await explorer.evaluate(() => scrollTo(0, 0));
+  await saveScreenshot(explorer, "explorer", false);
+});
+
+test("a ledger without a majority is stalled", async () => {
+  stopTraffic.abort();
+  const { epochs, ledger } = await cluster.createClient().chain.fetchRoute(1);
+  const members = epochs.find(({ epoch }) => epoch === ledger.currentEpoch)?.members ?? [];
+  for (const { operator } of members.slice(0, 3)) cluster.signalNode(operator, "SIGKILL");
+  await explorer
+    .locator("#ledger-details")
+    .getByRole("heading", { name: "Ledger 1 stalled" })
+    .waitFor();
+});
+
+test("without a connection or a chain, no figure is shown as current", async () => {
+  await explorer.context().setOffline(true);
+  await explorer.locator("#connection", { hasText: /You are offline.*s old/ }).waitFor();
+  await waitForThroughput(/^–$/);
+  await explorer.locator("#ledger-details").getByText("may be out of date").waitFor();
+  await explorer.context().setOffline(false);
+  await explorer.locator("#connection").waitFor({ state: "detached" });
+  cluster.signalChain("SIGKILL");
+  await explorer
+    .locator("#connection", { hasText: /The chain does not answer.*cannot be confirmed/ })
+    .waitFor();
+  assert.deepEqual(
+    new Set(await explorer.locator("#ledgers .status").allTextContents()),
+    new Set(["unknown"]),
+  );
+  await saveScreenshot(explorer, "explorer-without-chain");
+});
+
+test("the page loads its files from the chain alone, without errors", async () => {
+  const origins = await explorer.evaluate(() =>
+    (performance.getEntriesByType("resource") as PerformanceResourceTiming[])
+      .filter(({ initiatorType }) => initiatorType !== "fetch")
+      .map(({ name }) => new URL(name).origin),
+  );
+  assert.deepEqual([...new Set(origins)], [chainUrl]);
+  assert.deepEqual(errors, []);
+});
