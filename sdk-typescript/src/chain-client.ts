@@ -127,14 +127,17 @@ export class ChainClient {
     const text = await this.transport.fetchText(
       `${this.network.chainUrl}/v1/blocks?from=${fromHeight}`,
     );
-    return parseJson("BlockPage", text).blocks.map(({ block, signature }, index) => {
-      this.#checkSignature(hashRecord("Block", block), signature);
-      requireProof(
-        block.height === fromHeight + BigInt(index),
-        `block at index=${index} has height=${block.height}`,
-      );
-      return block;
-    });
+    const { blocks } = parseJson("BlockPage", text);
+    return Promise.all(
+      blocks.map(async ({ block, signature }, index) => {
+        await this.#checkSignature(hashRecord("Block", block), signature);
+        requireProof(
+          block.height === fromHeight + BigInt(index),
+          `block at index=${index} has height=${block.height}`,
+        );
+        return block;
+      }),
+    );
   }
 
   /** Takes an account address, or a public key in hexadecimal. */
@@ -206,7 +209,7 @@ export class ChainClient {
   ): Promise<Extract<ChainFact, { kind: Kind }>> {
     const text = await this.transport.fetchText(this.network.chainUrl + path, undefined, signal);
     const { fact, signature } = parseJson("SignedFact", text);
-    this.#checkSignature(hashVariant("ChainFact", fact), signature);
+    await this.#checkSignature(hashVariant("ChainFact", fact), signature);
     requireProof(
       fact.kind === kind,
       `fact at path=${path} has kind=${fact.kind}, expected ${kind}`,
@@ -215,10 +218,10 @@ export class ChainClient {
     return fact as Extract<ChainFact, { kind: Kind }>;
   }
 
-  #checkSignature(recordHash: string, signature: string): void {
+  async #checkSignature(recordHash: string, signature: string): Promise<void> {
     const { chainKey, networkId } = this.network;
     requireProof(
-      isValidSignature(chainKey, networkId, recordHash, signature),
+      await isValidSignature(chainKey, networkId, recordHash, signature),
       `answer is not signed by chain_key=${chainKey}`,
     );
   }

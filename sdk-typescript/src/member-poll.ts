@@ -2,7 +2,7 @@ import { hasProblemCode, ProblemError, requireProof, TimeoutError } from "./erro
 import { hashVariant } from "./hashing.js";
 import type { LedgerRouter } from "./ledger-router.js";
 import type { Answer, Call, Credential, EpochRecord, Seat, Statement } from "./schema.generated.js";
-import { isValidSignatureAsync } from "./signatures.js";
+import { isValidSignature } from "./signatures.js";
 import { addAbortCallback, waitForDelay } from "./timeouts.js";
 
 export interface PollSpecification {
@@ -50,7 +50,7 @@ export async function pollMembers(
       if (result instanceof Error) throw result;
       requireProof(
         result.kind === "signed_statement" &&
-          (await isValidSignatureAsync(
+          (await isValidSignature(
             seat.key,
             networkId,
             hashVariant("Statement", result.statement),

@@ -12,7 +12,7 @@ interface QueuedRequest {
 }
 
 /** Whether the signature is by the key that the request names. The ledger checks that key's rights. */
-export function isSigned(signed: SignedRequest, networkId: string): boolean {
+export async function isSigned(signed: SignedRequest, networkId: string): Promise<boolean> {
   const { request, signature, signer = parseAddress(request.wallet).key, batchPath } = signed;
   const requestHash = hashRecord("Request", request);
   const root = batchPath && computeRoot(requestHash, batchPath);

@@ -616,6 +616,7 @@ export interface ChannelMessage_Credit {
   id: string;
   amount: bigint;
   memo: string;
+  chainHeight?: bigint;
 }
 export type ChannelMessage_Payload =
   | ({ kind: "credit" } & ChannelMessage_Credit)
@@ -1183,7 +1184,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
-  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"]]},
+  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"]],"plainFieldCount":5},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"]]},

@@ -80,28 +80,20 @@ export function signHash(seed: Uint8Array, networkId: string, recordHash: string
   return hex.encode(ed25519.sign(createMessage(networkId, recordHash), seed));
 }
 
+/** Many answers carry the same certificate, and many requests the same batch signature. */
+const signatureChecks = new BoundedCache<Promise<boolean>>(8192);
+
 export function isValidSignature(
   key: string,
   networkId: string,
   recordHash: string,
   signature: string,
-): boolean {
-  return isValidEd25519(
-    hex.decode(key),
-    createMessage(networkId, recordHash),
-    hex.decode(signature),
-  );
-}
-
-export function isValidSignatureAsync(
-  key: string,
-  networkId: string,
-  recordHash: string,
-  signature: string,
 ): Promise<boolean> {
-  return isValidEd25519Async(
-    hex.decode(key),
-    createMessage(networkId, recordHash),
-    hex.decode(signature),
+  return signatureChecks.getOrCompute(`${key}/${networkId}/${recordHash}/${signature}`, () =>
+    isValidEd25519Async(
+      hex.decode(key),
+      createMessage(networkId, recordHash),
+      hex.decode(signature),
+    ),
   );
 }

@@ -1,6 +1,5 @@
 // The rules of docs/client.md, "Verification". Each check throws VerificationError.
 import { formatAddress, parseAddress } from "./address.js";
-import { BoundedCache } from "./bounded-cache.js";
 import { ConflictError, requireProof } from "./errors.js";
 import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";
 import type {
@@ -21,7 +20,7 @@ import type {
   ResultProof,
   UpdateId,
 } from "./schema.generated.js";
-import { isValidSignatureAsync } from "./signatures.js";
+import { isValidSignature } from "./signatures.js";
 
 export type WalletEntry = Result_WalletEntry;
 /** An entry with or without the balance and position that only its wallet may see. */
@@ -147,9 +146,6 @@ export function getDebit({ result }: ResultProof): Posting & { counterparty: str
 }
 
 export class ProofVerifier {
-  /** Only signatures are cached, because an epoch's record can change. */
-  readonly #signatureChecks = new BoundedCache<Promise<boolean>>(8192);
-
   constructor(
     private readonly networkId: string,
     private readonly context: VerificationContext,
@@ -186,7 +182,9 @@ export class ProofVerifier {
         const seat = record.members.find((member) => member.operator === signer);
         const isAscending = signer > (signatures[index - 1]?.signer ?? -1);
         return (
-          seat && isAscending && this.#isValidAttestation(seat.key, attestationHash, signature)
+          seat &&
+          isAscending &&
+          isValidSignature(seat.key, this.networkId, attestationHash, signature)
         );
       }),
     );
@@ -195,12 +193,6 @@ export class ProofVerifier {
       `certificate at ${position} has an invalid co-signature at index=${verdicts.findIndex((isValid) => !isValid)}`,
     );
     return record;
-  }
-
-  #isValidAttestation(key: string, attestationHash: string, signature: string): Promise<boolean> {
-    return this.#signatureChecks.getOrCompute(key + attestationHash + signature, () =>
-      isValidSignatureAsync(key, this.networkId, attestationHash, signature),
-    );
   }
 
   /** Returns the proven header. */

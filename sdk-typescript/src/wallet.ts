@@ -108,7 +108,7 @@ export class Wallet extends WalletReader {
   async sendRequest(request: SignedRequest, options: CallOptions = {}): Promise<RequestResult> {
     const signed = normalizeRecord("SignedRequest", request);
     const { wallet, id } = signed.request;
-    if (wallet !== this.address || !isSigned(signed, this.client.network.networkId)) {
+    if (wallet !== this.address || !(await isSigned(signed, this.client.network.networkId))) {
       throw new FormatError(
         `request id=${id} is not signed by wallet=${this.address} for this network`,
       );

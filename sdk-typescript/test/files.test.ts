@@ -130,8 +130,10 @@ test("concurrent requests share signatures, each of which covers its request", a
     );
     assert.equal(new Set(signedRequests.map(({ signature }) => signature)).size, signatureCount);
     for (const signed of signedRequests.slice(-3)) {
-      assert.ok(isSigned(signed, networkId));
-      assert.ok(!isSigned({ ...signed, request: { ...signed.request, expiry: 10n } }, networkId));
+      assert.ok(await isSigned(signed, networkId));
+      assert.ok(
+        !(await isSigned({ ...signed, request: { ...signed.request, expiry: 10n } }, networkId)),
+      );
     }
   }
 });

@@ -83,14 +83,14 @@ for (const { description, key, message, signature, valid } of readVectors("signa
 }
 
 for (const vector of client.requests) {
-  test(`request: ${vector.description}`, () => {
+  test(`request: ${vector.description}`, async () => {
     const { request, signature } = decodeJson("SignedRequest", vector.signed);
     const seed = hex.decode(vector.seed);
     assert.equal(hex.encode(encodeBinary("Request", request)), vector.encoding);
     assert.equal(hashRecord("Request", request), vector.hash);
     assert.equal(signHash(seed, client.network_id, vector.hash) === signature, vector.valid);
     assert.equal(
-      isValidSignature(derivePublicKey(seed), client.network_id, vector.hash, signature),
+      await isValidSignature(derivePublicKey(seed), client.network_id, vector.hash, signature),
       vector.valid,
     );
   });
