@@ -148,11 +148,10 @@ export class ChainClient {
     return account;
   }
 
-  /** Submits a verified withdrawal once per block, until the chain signs that it is paid. */
+  /** Waits until the chain signs that a verified withdrawal is paid. The ledger's nodes submit it. */
   async waitForPayout(proof: ResultProof, signal: AbortSignal): Promise<void> {
     const { ledger } = getProvenHeader(proof.header);
     const entryHash = hashResult(proof.result);
-    let submittedAtHeight = -1n;
     let lastFailure: unknown;
     while (!signal.aborted) {
       try {
@@ -163,12 +162,6 @@ export class ChainClient {
           `fact at path=${path} is for another payout`,
         );
         if (payout.paid) return;
-        if (payout.chainHeight > submittedAtHeight) {
-          // A restart of the chain loses its mempool, and a refusal may last only one block.
-          submittedAtHeight = payout.chainHeight;
-          const body = formatJson("Transaction", { kind: "withdrawal", proof });
-          await this.transport.fetchText(`${this.network.chainUrl}/v1/transactions`, body, signal);
-        }
       } catch (error) {
         if (!signal.aborted) lastFailure = error;
       }

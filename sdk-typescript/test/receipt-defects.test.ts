@@ -25,7 +25,7 @@ test("verifyReceipt refuses an amount that is 2^64 higher than the saved one", a
   const receipt = decodeJson("Receipt", vectors.receipts[0].receipt);
   await client.verifyReceipt(receipt);
   for (const { result } of [receipt.debit, receipt.credit]) {
-    if (result.kind === "wallet_entry") result.amount += 2n ** 64n;
+    if ("amount" in result) result.amount += 2n ** 64n;
   }
   await assert.rejects(client.verifyReceipt(receipt), FormatError);
   await assert.rejects(client.verifier.verifyReceipt(receipt), FormatError);

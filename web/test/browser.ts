@@ -24,7 +24,7 @@ export async function openTab(
   errors: string[],
 ): Promise<Page> {
   const page = await context.newPage();
-  page.setDefaultTimeout(Number(process.env.TS_T ?? 90_000));
+  page.setDefaultTimeout(90_000);
   page.on("pageerror", (error) => errors.push(String(error)));
   page.on(
     "console",
