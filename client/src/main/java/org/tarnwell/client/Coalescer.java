@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Groups concurrent items. An item that follows a quiet window is passed on at once, on its own
@@ -13,7 +14,7 @@ final class Coalescer<T> {
   private static final int MAX_SKIP_COUNT = 64;
 
   private final Scheduler scheduler;
-  private final long windowNs;
+  private final LongSupplier windowNs;
   private final Consumer<List<T>> consumer;
 
   // Guarded by this.
@@ -22,7 +23,7 @@ final class Coalescer<T> {
   private int skipCount;
   private int remainingSkipCount;
 
-  Coalescer(Scheduler scheduler, long windowNs, Consumer<List<T>> consumer) {
+  Coalescer(Scheduler scheduler, LongSupplier windowNs, Consumer<List<T>> consumer) {
     this.scheduler = scheduler;
     this.windowNs = windowNs;
     this.consumer = consumer;
@@ -41,7 +42,7 @@ final class Coalescer<T> {
         scheduler.scheduleTask(windowEndNs - nowNs, this::flushItems);
         return;
       }
-      windowEndNs = nowNs + windowNs;
+      windowEndNs = nowNs + windowNs.getAsLong();
     }
     consumer.accept(List.of(item));
   }
@@ -51,7 +52,7 @@ final class Coalescer<T> {
     synchronized (this) {
       items = waiting;
       waiting = List.of();
-      windowEndNs = System.nanoTime() + windowNs;
+      windowEndNs = System.nanoTime() + windowNs.getAsLong();
       skipCount = items.size() > 1 ? 0 : Math.min(2 * skipCount + 1, MAX_SKIP_COUNT);
       remainingSkipCount = skipCount;
     }

@@ -283,7 +283,11 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
       }
       T value = handler.verifyAnswer(answer);
       if (!target.isEscalation && needsUpdate()) {
-        leaders.recordProgress(target.node, Math.min(System.nanoTime() - sendNs, timing.blockNs()));
+        long latencyNs = Math.min(System.nanoTime() - sendNs, timing.blockNs());
+        leaders.recordProgress(target.node, latencyNs);
+        if (call instanceof Call.Submit) {
+          directory.getQueueingDelay().addLatency(latencyNs);
+        }
         releasePermit(Feedback.ANSWERED);
       }
       CompletableFuture<?> confirmation = caller.confirmHeaders(listHeaders(answer));

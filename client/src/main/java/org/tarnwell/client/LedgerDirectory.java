@@ -32,6 +32,7 @@ final class LedgerDirectory {
 
   private final LeaderTracker leaderTracker;
   private final SubmissionWindow submissionWindow;
+  private final QueueingDelay queueingDelay = new QueueingDelay();
 
   /** Calls that failed or were escalated. While there are any, the route is polled. */
   private final AtomicInteger retryingCount = new AtomicInteger();
@@ -77,6 +78,10 @@ final class LedgerDirectory {
 
   LeaderTracker getLeaderTracker() {
     return leaderTracker;
+  }
+
+  QueueingDelay getQueueingDelay() {
+    return queueingDelay;
   }
 
   SubmissionWindow getSubmissionWindow() {

@@ -420,6 +420,10 @@ public final class NetworkClient implements AutoCloseable {
     return options;
   }
 
+  QueueingDelay getQueueingDelay(int ledger) {
+    return caller.getDirectory(ledger).getQueueingDelay();
+  }
+
   Timing getTiming() {
     return caller.getTiming();
   }

@@ -26,7 +26,7 @@ import org.tarnwell.protocol.encoding.MalformedException;
  * batches are spaced in proportion to the number in flight, so that the number of connections grows
  * with the square root of the node's latency and not with the call rate. The spacing also grows
  * with the batches in flight to all nodes, which bounds a client of hundreds of slow nodes to a few
- * thousand connections.
+ * thousand connections. It stays within 30 units until connections run short.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NodeBatcher {
@@ -41,6 +41,14 @@ final class NodeBatcher {
   private static final int MAX_SHARED_BATCHES = 3072;
 
   private static final int RESERVED_BATCHES = 4;
+
+  /**
+   * The longest spacing, in units of batchSpacing, up to the next two counts of batches in flight.
+   */
+  private static final int MAX_SPACING_UNITS = 30;
+
+  private static final int BUSY_BATCHES = 96;
+  private static final int BUSY_SHARED_BATCHES = 1536;
 
   /** A third of the time for which the JDK caches a name's addresses. */
   private static final long URL_CHECK_INTERVAL_NS = 10_000_000_000L;
@@ -134,9 +142,10 @@ final class NodeBatcher {
     if (!isUrlChecked) {
       return List.of();
     }
-    double sharedLoad = (double) sharedInFlightCount.get() / SHARED_BATCH_THRESHOLD;
-    long spacingFactor = Math.max(1, (long) (sharedLoad * sharedLoad));
-    long waitNs = lastSendNs + spacingNs * inFlightCount * spacingFactor - nowNs;
+    long waitNs =
+        lastSendNs
+            - nowNs
+            + (long) (spacingNs * countSpacingUnits(inFlightCount, sharedInFlightCount.get()));
     if (waitNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
       if (!flushScheduled) {
         flushScheduled = true;
@@ -157,6 +166,18 @@ final class NodeBatcher {
       lastSendNs = nowNs;
     }
     return batch;
+  }
+
+  private static double countSpacingUnits(int nodeBatchCount, int sharedBatchCount) {
+    double sharedLoad = Math.max(1, (double) sharedBatchCount / SHARED_BATCH_THRESHOLD);
+    double shortage =
+        Math.max(
+            1,
+            Math.max(
+                (double) nodeBatchCount / BUSY_BATCHES,
+                (double) sharedBatchCount / BUSY_SHARED_BATCHES));
+    return Math.min(
+        nodeBatchCount * sharedLoad * sharedLoad, MAX_SPACING_UNITS * Math.pow(shortage, 5));
   }
 
   /** Only the first check delays calls. */

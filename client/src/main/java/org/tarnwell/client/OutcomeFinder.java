@@ -42,7 +42,7 @@ final class OutcomeFinder {
     this.caller = caller;
     this.wallet = wallet;
     this.credentials = credentials;
-    this.queries = new Coalescer<>(caller.getScheduler(), WINDOW_NS, this::startPolls);
+    this.queries = new Coalescer<>(caller.getScheduler(), () -> WINDOW_NS, this::startPolls);
   }
 
   /** Returns the saved outcome, or nothing if no update below minChainHeight has one. */

@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +31,16 @@ final class RequestSender {
   private final WalletReader wallet;
   private final RequestSigner signer;
   private final @Nullable PendingRequests pending;
+  private final AtomicInteger storedSendCount = new AtomicInteger();
 
   RequestSender(
       NetworkClient client, WalletReader wallet, Signer signer, @Nullable PendingRequests pending) {
     this.client = client;
     this.tracker = client.getRequestTracker();
     this.wallet = wallet;
-    this.signer = new RequestSigner(signer, client.getScheduler());
+    this.signer =
+        new RequestSigner(
+            signer, client.getScheduler(), client.getQueueingDelay(wallet.address().ledger()));
     this.pending = pending;
   }
 
@@ -86,7 +90,20 @@ final class RequestSender {
                 .thenCompose(signed -> sendSigned(signed, deadlineNs))
             : client
                 .getScheduler()
-                .runBlocking(() -> sendStored(store, id, action, maxLifetimeBlocks, deadlineNs));
+                .runBlocking(
+                    () -> {
+                      try {
+                        return sendStored(
+                            store,
+                            storedSendCount.getAndIncrement() == 0,
+                            id,
+                            action,
+                            maxLifetimeBlocks,
+                            deadlineNs);
+                      } finally {
+                        storedSendCount.decrementAndGet();
+                      }
+                    });
     return result.exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
@@ -157,12 +174,30 @@ final class RequestSender {
             });
   }
 
+  /**
+   * Sends the stored request of id, or a new one.
+   *
+   * @param isAlone whether to store a new request before it is sent. A file costs several times the
+   *     rest of a payment, so concurrent requests are stored only if they end without an outcome.
+   */
   private RequestResult sendStored(
-      PendingRequests store, UUID id, Action action, long maxLifetimeBlocks, long deadlineNs)
+      PendingRequests store,
+      boolean isAlone,
+      UUID id,
+      Action action,
+      long maxLifetimeBlocks,
+      long deadlineNs)
       throws InterruptedException {
     SignedRequest signed = store.findRequest(id);
     if (signed == null) {
       signed = Scheduler.awaitResult(signAction(id, action, maxLifetimeBlocks, deadlineNs));
+      if (!isAlone) {
+        RequestResult result = Scheduler.awaitResult(sendSigned(signed, deadlineNs));
+        if (result.outcome() == null) {
+          store.storeRequest(signed);
+        }
+        return result;
+      }
       store.storeRequest(signed);
     }
     Request request = createRequest(id, 0, action);

@@ -11,7 +11,8 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  * largest cost of a transfer (journal/transfer-cpu.md). Thread-safe.
  */
 final class RequestSigner {
-  private static final long WINDOW_NS = 10_000_000;
+  private static final long MIN_WINDOW_NS = 10_000_000;
+  private static final long MAX_WINDOW_NS = 100_000_000;
 
   private record Waiter(Request request, CompletableFuture<SignedRequest> signed) {}
 
@@ -19,10 +20,15 @@ final class RequestSigner {
   private final Scheduler scheduler;
   private final Coalescer<Waiter> waiters;
 
-  RequestSigner(Signer signer, Scheduler scheduler) {
+  /** The window grows with queueing, so that the work per request falls when a ledger is behind. */
+  RequestSigner(Signer signer, Scheduler scheduler, QueueingDelay queueing) {
     this.signer = signer;
     this.scheduler = scheduler;
-    this.waiters = new Coalescer<>(scheduler, WINDOW_NS, this::signBatch);
+    this.waiters =
+        new Coalescer<>(
+            scheduler,
+            () -> Math.min(MIN_WINDOW_NS + queueing.getDelayNs() / 4, MAX_WINDOW_NS),
+            this::signBatch);
   }
 
   CompletableFuture<SignedRequest> signRequest(Request request) {

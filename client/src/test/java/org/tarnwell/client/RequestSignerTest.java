@@ -27,7 +27,7 @@ class RequestSignerTest {
             .toList();
     Scheduler scheduler = new Scheduler();
     try {
-      RequestSigner signer = new RequestSigner(key, scheduler);
+      RequestSigner signer = new RequestSigner(key, scheduler, new QueueingDelay());
       List<CompletableFuture<SignedRequest>> futures =
           requests.stream().map(signer::signRequest).toList();
       List<SignedRequest> signed = futures.stream().map(CompletableFuture::join).toList();
