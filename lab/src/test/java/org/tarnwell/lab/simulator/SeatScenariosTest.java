@@ -1,0 +1,37 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+
+final class SeatScenariosTest {
+  @ParameterizedTest
+  @CsvSource({
+    "5,2,0.05",
+    "5,2,0.3",
+    "5,2,0.48",
+    "5,2,0.55",
+    "5,2,0.8",
+    "3,1,0.3",
+    "3,1,0.55",
+    "7,2,0.3",
+    "7,3,0.55"
+  })
+  void ledgerBelowItsVoteThresholdPaysAgainWithinSixBlocks(
+      int quorumSize, int deadCount, double offsetBlocks) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    scenario.simulation.runBlocks(offsetBlocks);
+    List<Integer> dead = IntStream.rangeClosed(1, deadCount).boxed().toList();
+    dead.forEach(member -> scenario.faults.crashNode(member, Scenario.UNTIL_HEALED));
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.getEpoch().operator()).isZero();
+    assertThat(scenario.listMembers()).doesNotContainAnyElementsOf(dead).contains(quorumSize);
+    scenario.finishScenario();
+  }
+}
