@@ -18,7 +18,7 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | A request justifies a view | Only a majority of suspicions does; members answer a request with one | One kind of justification. It costs a planned transfer half a round trip. |
 | Suspicions name one view | A suspicion supports every view up to its target | Members that disagree on who is alive still move, and a minority cannot steer the operator's grant to an accomplice for good. |
 | Probe, then suspect; redial, then suspect | The leader sends beacons; a closed connection is suspected at once | A majority is needed anyway, so one member's false suspicion costs nothing. |
-| Timeouts follow round trips | One setting, doubled after each timeout | Silence between beacons does not depend on the round trip. |
+| Timeouts follow round trips | One setting, raised by round trips only beyond 100 ms | Silence between beacons does not depend on distance. It does depend on queues: with a fixed timeout, six starved nodes changed leaders 40 times and froze 7 epochs with no fault. |
 | Members suspect a slow leader | The leader yields when its own thread is saturated and a peer's is not | A member cannot tell a slow leader from slow members. A dishonest slow leader meets the escalation and stall timers. |
 | Participants forward calls | They redirect, and hold a call while there is no leader | Forwarding doubles the work per call just when a node is short of it, and followers learn of certificates up to a tick late. |
 | Finish signature checks before fencing | No wait | A vote or a report still waits for them, and a head vouches for nothing. |

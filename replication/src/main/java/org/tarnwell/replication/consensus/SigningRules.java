@@ -168,7 +168,7 @@ public final class SigningRules {
       case Stage.ChangingView(LogSuffix adopted) ->
           adopted != null && update.hash().equals(adopted.findHash(update.height()));
       case Stage.InView(LogSuffix inherited) ->
-          inherited != null && update.height() <= inherited.getLastHeight()
+          (inherited != null && update.height() <= inherited.getLastHeight())
               ? update.hash().equals(inherited.findHash(update.height()))
               : proposer == getLeader();
       // Reports that name the same head close the report window sooner.

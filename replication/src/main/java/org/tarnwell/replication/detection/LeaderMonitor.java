@@ -16,6 +16,12 @@ public final class LeaderMonitor {
 
   private static final int MAX_DOUBLINGS = 3;
 
+  /**
+   * Round trips include the queues of starved machines, on which a fixed timeout would keep
+   * expiring.
+   */
+  private static final int ROUND_TRIPS_PER_TIMEOUT = 8;
+
   /** One doubling is undone after this many timeouts without a suspicion. */
   private static final int DECAY_TIMEOUTS = 8;
 
@@ -29,6 +35,8 @@ public final class LeaderMonitor {
   private long unheardMicros;
   private long idleMicros;
   private long calmMicros;
+  private long enteredAtMicros = Long.MIN_VALUE / 2;
+  private long roundTripMicros;
   private int doublingCount;
   private boolean isDisconnected;
 
@@ -61,20 +69,27 @@ public final class LeaderMonitor {
   }
 
   public void onViewEntered() {
-    if (unheardMicros >= getTimeoutMicros()) {
+    long now = context.getTimeMicros();
+    if (unheardMicros >= getTimeoutMicros() || now - enteredAtMicros < 2 * getTimeoutMicros()) {
       doublingCount = Math.min(doublingCount + 1, MAX_DOUBLINGS);
       calmMicros = 0;
     }
+    enteredAtMicros = now;
     onLeaderHeard();
     idleMicros = 0;
   }
 
   private long getTimeoutMicros() {
-    return context.settings().failoverTimeoutMicros() << doublingCount;
+    long baseMicros = context.settings().failoverTimeoutMicros();
+    return Math.clamp(
+        ROUND_TRIPS_PER_TIMEOUT * roundTripMicros,
+        baseMicros << doublingCount,
+        baseMicros << MAX_DOUBLINGS);
   }
 
   /** areUpdatesDue is whether the epoch has begun and this node follows its updates. */
   public void onPoll(long elapsedMicros, boolean areUpdatesDue) {
+    roundTripMicros = heartbeats.getMedianRoundTripMicros(false);
     calmMicros += elapsedMicros;
     if (calmMicros >= DECAY_TIMEOUTS * getTimeoutMicros()) {
       doublingCount = Math.max(0, doublingCount - 1);

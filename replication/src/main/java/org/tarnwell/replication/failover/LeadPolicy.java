@@ -46,6 +46,7 @@ public final class LeadPolicy {
   private int overloadedPollCount;
   private int yieldCount;
   private long yieldedAtMicros;
+  private long enteredAtMicros;
   private int operatorLossCount;
   private boolean wasOperatorLeading;
 
@@ -81,6 +82,7 @@ public final class LeadPolicy {
       operatorChangedAtMicros = now;
     }
     wasOperatorLeading = isOperatorLeading;
+    enteredAtMicros = now;
     overloadedPollCount = 0;
   }
 
@@ -167,8 +169,8 @@ public final class LeadPolicy {
 
   /** Returns whether this node's messages take much longer than its peers' do. */
   private boolean isDistant(boolean isLasting) {
-    return heartbeats.getMedianRoundTripMicros(isLasting)
-        > 2 * heartbeats.getPeersRoundTripMicros() + context.settings().failoverTimeoutMicros() / 2;
+    return exceedsRoundTrip(
+        heartbeats.getMedianRoundTripMicros(isLasting), heartbeats.getPeersRoundTripMicros());
   }
 
   /**
@@ -217,14 +219,31 @@ public final class LeadPolicy {
       return false;
     }
     int successor = ViewCertificate.getLeader(rules.listParticipants(), view);
-    long backoffMicros =
-        Math.min(
-            2 * context.settings().failoverTimeoutMicros() << operatorLossCount,
-            getSilenceMicros() / 4);
     return !isBarred(successor)
         && (peer == rules.getLeader()
-            || (peer == getOperator()
-                && successor == peer
-                && context.getTimeMicros() - operatorChangedAtMicros >= backoffMicros));
+            || (peer == getOperator() && successor == peer && mayOperatorReturn()));
+  }
+
+  private boolean mayOperatorReturn() {
+    long now = context.getTimeMicros();
+    long timeoutMicros = context.settings().failoverTimeoutMicros();
+    long absentMicros = now - operatorChangedAtMicros;
+    PeerMessage.Status status = heartbeats.findRecentStatus(getOperator());
+    // The operator's own measurement lags by its delay, so a member relies on one that began later.
+    boolean isNear =
+        status != null
+            && status.timing().echoMicros() > operatorChangedAtMicros
+            && !exceedsRoundTrip(
+                heartbeats.getRoundTripMicros(getOperator()),
+                heartbeats.getMedianRoundTripMicros(true));
+    return absentMicros > getSilenceMicros() / 2
+        || (isNear
+            && now - enteredAtMicros >= 2 * timeoutMicros
+            && absentMicros
+                >= Math.min(2 * timeoutMicros << operatorLossCount, getSilenceMicros() / 4));
+  }
+
+  private boolean exceedsRoundTrip(long actualMicros, long usualMicros) {
+    return actualMicros > 2 * usualMicros + context.settings().failoverTimeoutMicros() / 2;
   }
 }
