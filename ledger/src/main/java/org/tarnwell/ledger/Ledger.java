@@ -97,11 +97,6 @@ public final class Ledger {
     return state.replayWindow.getFingerprintCount();
   }
 
-  /** Starts an update of format 1, which cannot follow one of format 2. */
-  public UpdateBuilder beginUpdate(int epoch, long chainHeight, ChainReader chain) {
-    return beginUpdate(epoch, chainHeight, 0, null, chain);
-  }
-
   /**
    * Starts the next proposal and books the vault events up to chainHeight.
    *

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
@@ -24,6 +27,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
 
 /** What nodes answer to single calls about ids, keys and incoming payments. */
 class CallScenariosTest {
@@ -198,5 +202,68 @@ class CallScenariosTest {
         .map(Json::writeString)
         .allSatisfy(
             json -> assertThat(json).contains("redacted_entry").doesNotContain("\"balance\""));
+  }
+
+  @Test
+  void sourceDefersADebitWhileTheDestinationIsStalled() {
+    List.of(2, 3, 4).forEach(member -> scenario.faults.killNode(member, Scenario.UNTIL_HEALED));
+    scenario.simulation.runBlocks(2);
+    SimulatedRequest payment = scenario.sendPayment(5, 0, 100);
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(5, 5, 1), 1))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    long balance = scenario.getBalance(5);
+    scenario.simulation.runBlocks(4);
+    assertThat(scenario.getBalance(5))
+        .isEqualTo(balance)
+        .isGreaterThan(Topology.OPENING_BALANCE - 100);
+
+    scenario.faults.healAll();
+    assertThat(scenario.awaitOutcome(payment, 10)).isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  /** A leader can make a request inadmissible for a moment, which must not end its escalation. */
+  @Test
+  void escalationSurvivesAPeriodInWhichItIsInadmissible() {
+    floodWithRejections(9 * Limits.MAX_UPDATE_ENTRIES);
+    long height = scenario.world.getChain().getHeight();
+    scenario.simulation.runUntil(
+        "the next block", 2, () -> scenario.world.getChain().getHeight() > height);
+    scenario.simulation.runBlocks(0.1);
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Forward);
+    Address absent = new Address(0, stranger.getPublicKey());
+    UUID id = new UUID(6, 1);
+    Call submit =
+        new Call.Submit(
+            SignedRequest.signRequest(
+                stranger, new Request(absent, id, height + 30, new Action.Cancel())));
+    scenario
+        .world
+        .getNode(1)
+        .postInput(events -> events.onCall(new LedgerCall(0, true, submit), _ -> {}));
+    scenario.simulation.runBlocks(0.01);
+
+    floodWithRejections(Limits.MAX_UPDATE_ENTRIES);
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    assertProblem(callNode(0, submit), ProblemCode.RATIONED);
+    scenario.simulation.runBlocks(2);
+
+    assertThat(callNode(0, new Call.GetOutcome(absent.key(), id)))
+        .isInstanceOf(Answer.Outcome.class);
+  }
+
+  private void floodWithRejections(int requestCount) {
+    Address absent = scenario.wallets.getAddress(0, 78);
+    for (int count = 0; count < requestCount; count += Limits.MAX_UPDATE_ENTRIES) {
+      for (int index = 0; index < Limits.MAX_UPDATE_ENTRIES; index++) {
+        Call submit =
+            new Call.Submit(scenario.wallets.signRequest(absent, new Action.Cancel(), 30));
+        scenario
+            .world
+            .getNode(0)
+            .postInput(events -> events.onCall(new LedgerCall(0, false, submit), _ -> {}));
+      }
+      scenario.simulation.runBlocks(0.25);
+    }
   }
 }
