@@ -36,10 +36,26 @@ class WorkloadIT {
   }
 
   @Test
-  void reassignsVanishedOperatorsLedger() throws IOException {
-    assertTakeover(
-        "unresponsive",
-        runWorkload(writeWorkload("{'at_s': 3, 'action': 'kill', 'target': 'operator:0'}")));
+  void reassignsVanishedOperatorsLedgerWithoutFreeze() throws IOException {
+    JsonNode report =
+        runWorkload(
+            writeWorkload(
+                "'quorum_sizes': {'5': 1}, 'silence_blocks': 3",
+                30,
+                "{'at_s': 3, 'action': 'kill', 'target': 'operator:0'}"));
+    assertTakeover("unresponsive", report);
+    assertThat(report.at("/takeovers"))
+        .anySatisfy(
+            takeover -> {
+              assertThat(takeover.get("ledger").asInt()).isZero();
+              assertThat(takeover.get("frozen").asBoolean()).isFalse();
+              assertThat(takeover.get("successor").asInt(0)).isPositive();
+            });
+    assertThat(report.at("/leader_changes"))
+        .anyMatch(change -> change.get("ledger").asInt() == 0 && change.get("leader").asInt() != 0);
+    assertThat(report.at("/ledgers"))
+        .hasSize(7)
+        .allMatch(ledger -> ledger.get("max_wait_ms").asDouble() > 0);
   }
 
   @Test
@@ -90,7 +106,7 @@ class WorkloadIT {
             .toString();
     String shared = "--shared=" + directory.resolve("shared");
     String data = "--dir=" + directory.resolve("data");
-    String processes = "--process=chain,0,1,2,3,4,5";
+    String processes = "--process=chain,0,1,2,3,4,5,6";
     runCommand("prepare", file, shared, FAST_START_FLAG);
     try {
       runCommand("host", file, shared, data, processes);
@@ -114,7 +130,7 @@ class WorkloadIT {
         JsonNode report = runCommand("merge", reports.toString());
         assertThat(report.at("/transfers/offered").asInt()).isBetween(400, 600);
         assertThat(report.at("/offline_wallets_recovered").asInt()).isEqualTo(10);
-        assertThat(report.at("/measured_process_count").asInt()).isEqualTo(7);
+        assertThat(report.at("/measured_process_count").asInt()).isEqualTo(8);
       }
     } finally {
       runCommand("host", file, shared, data, processes, "--stop");
@@ -122,15 +138,19 @@ class WorkloadIT {
   }
 
   private Path writeWorkload(String faults) throws IOException {
+    return writeWorkload("'quorum_sizes': {'3': 1}", 10, faults);
+  }
+
+  private Path writeWorkload(String networkKeys, int durationS, String faults) throws IOException {
     return Files.writeString(
         directory.resolve("workload.json"),
         """
-        {'network': {'operators': 6, 'wallets': 600, 'quorum_sizes': {'3': 1}, 'block_interval_ms': 2000},
+        {'network': {'operators': 7, 'wallets': 600, %s, 'block_interval_ms': 2000},
          'traffic': {'reads_per_transfer': 0.5, 'duplicate_fraction': 0.05, 'overdraft_fraction': 0.05,
-           'offline_wallets': 10, 'phases': [{'duration_s': 10, 'rate': 50}]},
+           'offline_wallets': 10, 'phases': [{'duration_s': %d, 'rate': 50}]},
          'faults': [%s]}
         """
-            .formatted(faults)
+            .formatted(networkKeys, durationS, faults)
             .replace('\'', '"'));
   }
 
