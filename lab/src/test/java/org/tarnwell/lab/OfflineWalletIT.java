@@ -157,7 +157,9 @@ class OfflineWalletIT {
       assertThat(view.getBalance()).isEqualTo(1000L * receipts.size());
       assertThat(view.entries().getFirst().type()).isEqualTo(EntryType.OPEN);
       assertThat(view.entries().subList(1, view.entries().size()))
-          .extracting(entry -> entry.computeHash()).isEqualTo(receipts.stream().map(receipt -> receipt.credit().result().computeHash()).toList());
+          .extracting(entry -> entry.computeHash())
+          .isEqualTo(
+              receipts.stream().map(receipt -> receipt.credit().result().computeHash()).toList());
       receipts.forEach(receipt -> client.verifyReceipt(receipt).join());
 
       requireCompleted(wallet.sendPayment(payer, 99, "back online"));

@@ -12,13 +12,12 @@ import org.jspecify.annotations.Nullable;
 public record ChainAudit(
     long height, List<TakeoverRecord> takeovers, List<Long> handoversAtMs, long honestStakeLost) {
   /**
-   * One freeze whose report window closed, or one vacancy without a freeze.
+   * One freeze whose report window closed, one vacancy, or both if they have one cause.
    *
    * @param epoch the frozen or vacated epoch
    * @param faultAtMs when the fault that explains it began; without one, when the chain acted
-   * @param endedAtMs when the chain activated the epoch after the freeze, or the successor's; null
-   *     if it never did
-   * @param successor the operator of that epoch
+   * @param resumedAtMs when the chain activated the epoch after a freeze; null if it never did
+   * @param reassignedAtMs when it activated the successor's epoch; null if it never did
    */
   public record TakeoverRecord(
       int ledger,
@@ -26,7 +25,34 @@ public record ChainAudit(
       String verdict,
       boolean frozen,
       long faultAtMs,
-      @Nullable Long endedAtMs,
+      @Nullable Long resumedAtMs,
+      @Nullable Long reassignedAtMs,
       @Nullable Integer successor,
-      int chainTransactions) {}
+      int chainTransactions) {
+    /** Returns when the chain completed it, or null. */
+    public @Nullable Long getEndMs() {
+      return reassignedAtMs == null ? resumedAtMs : reassignedAtMs;
+    }
+
+    boolean isFreezeOf(TakeoverRecord vacancy) {
+      return frozen
+          && !vacancy.frozen
+          && ledger == vacancy.ledger
+          && epoch == vacancy.epoch
+          && verdict.equals(vacancy.verdict);
+    }
+
+    TakeoverRecord addVacancy(TakeoverRecord vacancy) {
+      return new TakeoverRecord(
+          ledger,
+          epoch,
+          verdict,
+          true,
+          faultAtMs,
+          resumedAtMs,
+          vacancy.reassignedAtMs,
+          vacancy.successor,
+          Math.max(chainTransactions, vacancy.chainTransactions));
+    }
+  }
 }

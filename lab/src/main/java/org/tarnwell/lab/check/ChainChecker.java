@@ -96,23 +96,11 @@ public final class ChainChecker {
                 .formatted(reserves, block.height(), expectedReserves));
       }
     }
-    // A vacancy that a freeze of the same epoch accompanies is part of that takeover.
-    List<TakeoverRecord> distinctTakeovers =
-        takeovers.stream()
-            .filter(
-                takeover ->
-                    takeover.frozen()
-                        || takeovers.stream().noneMatch(other -> isFreezeFor(other, takeover)))
-            .toList();
     return new ChainAudit(
-        blocks.getLast().height(), distinctTakeovers, handoversAtMs, honestStakeLost);
-  }
-
-  private static boolean isFreezeFor(TakeoverRecord freeze, TakeoverRecord vacancy) {
-    return freeze.frozen()
-        && freeze.ledger() == vacancy.ledger()
-        && freeze.epoch() == vacancy.epoch()
-        && freeze.verdict().equals(vacancy.verdict());
+        blocks.getLast().height(),
+        TakeoverFinder.joinVacancies(takeovers),
+        handoversAtMs,
+        honestStakeLost);
   }
 
   private static boolean isHandedOver(EpochRecord epoch, List<TakeoverRecord> takeovers) {

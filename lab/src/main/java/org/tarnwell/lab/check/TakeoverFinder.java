@@ -46,6 +46,20 @@ final class TakeoverFinder {
     return takeovers;
   }
 
+  /** Returns takeovers, with each vacancy that accompanies a freeze as part of that freeze. */
+  static List<TakeoverRecord> joinVacancies(List<TakeoverRecord> takeovers) {
+    return takeovers.stream()
+        .filter(takeover -> takeovers.stream().noneMatch(other -> other.isFreezeOf(takeover)))
+        .map(
+            takeover ->
+                takeovers.stream()
+                    .filter(takeover::isFreezeOf)
+                    .findFirst()
+                    .map(takeover::addVacancy)
+                    .orElse(takeover))
+        .toList();
+  }
+
   private TakeoverRecord describeFreeze(EpochRecord epoch, TakeoverOutcome outcome, Block block) {
     long frozenAtMs =
         epoch.stoppedAt() == 0 ? block.timestampMs() : getTimestampMs(epoch.stoppedAt());
@@ -116,8 +130,9 @@ final class TakeoverFinder {
         verdict,
         frozen,
         faultAtMs,
-        endedAtMs,
-        successor,
+        frozen ? endedAtMs : null,
+        frozen ? null : endedAtMs,
+        frozen ? null : successor,
         transactionCount);
   }
 

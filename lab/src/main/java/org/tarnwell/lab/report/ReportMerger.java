@@ -208,7 +208,8 @@ public final class ReportMerger {
    */
   private TakeoverReport mergeTakeover(TakeoverRecord takeover) {
     Double outageBlocks = null;
-    Long endedAtMs = takeover.endedAtMs();
+    Long activatedAtMs = takeover.resumedAtMs();
+    Long reassignedAtMs = takeover.reassignedAtMs();
     Double maxWaitMs =
         shards.stream()
             .flatMap(shard -> shard.takeoverWaits().stream())
@@ -223,7 +224,7 @@ public final class ReportMerger {
             .maxWaitMs();
     if (!takeover.frozen()) {
       outageBlocks = maxWaitMs == null ? null : roundValue(maxWaitMs / first.blockIntervalMs());
-    } else if (endedAtMs != null && !listUnavailableLedgers().contains(takeover.ledger())) {
+    } else if (activatedAtMs != null && !listUnavailableLedgers().contains(takeover.ledger())) {
       List<EpochService> laterEpochs =
           shards.stream()
               .flatMap(shard -> shard.epochs().stream())
@@ -238,12 +239,12 @@ public final class ReportMerger {
                   .map(EpochService::firstDebitAtMs)
                   .filter(Objects::nonNull)
                   .min(Long::compare)
-                  .orElse(endedAtMs),
+                  .orElse(activatedAtMs),
               laterEpochs.stream()
                   .map(EpochService::firstCreditAtMs)
                   .filter(Objects::nonNull)
                   .min(Long::compare)
-                  .orElse(endedAtMs));
+                  .orElse(activatedAtMs));
       outageBlocks =
           roundValue((double) (resumedAtMs - takeover.faultAtMs()) / first.blockIntervalMs());
     }
@@ -255,7 +256,7 @@ public final class ReportMerger {
         takeover.epoch(),
         takeover.frozen(),
         maxWaitMs,
-        endedAtMs == null ? null : (endedAtMs - first.startAtMs()) / 1000.0,
+        reassignedAtMs == null ? null : (reassignedAtMs - first.startAtMs()) / 1000.0,
         takeover.successor());
   }
 

@@ -49,11 +49,11 @@ public final class ReportText {
                   formatNumber(takeover.maxWaitMs()),
                   takeover.chainTransactions(),
                   takeover.successor() == null
-                      ? "not finished"
+                      ? "no new operator"
                       : "operator "
                           + takeover.successor()
                           + " from "
-                          + formatNumber(takeover.endedAtS())
+                          + formatNumber(takeover.reassignedAtS())
                           + " s"));
     }
     lines.add(

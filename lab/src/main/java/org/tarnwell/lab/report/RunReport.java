@@ -68,7 +68,7 @@ public record RunReport(
       int epoch,
       boolean frozen,
       @Nullable Double maxWaitMs,
-      @Nullable Double endedAtS,
+      @Nullable Double reassignedAtS,
       @Nullable Integer successor) {}
 
   /** A server process's mean CPU use over the timed phases. */

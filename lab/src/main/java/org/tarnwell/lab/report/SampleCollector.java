@@ -126,7 +126,7 @@ public final class SampleCollector {
 
   public TakeoverWait findTakeoverWait(TakeoverRecord takeover, long startAtMs) {
     long fromUs = (takeover.faultAtMs() - startAtMs) * 1000;
-    Long endedAtMs = takeover.endedAtMs();
+    Long endedAtMs = takeover.getEndMs();
     long untilUs = endedAtMs == null ? Long.MAX_VALUE : (endedAtMs - startAtMs) * 1000;
     List<LedgerWait> waits =
         findLongestWaits(
