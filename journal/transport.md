@@ -29,7 +29,8 @@ The price is that a long event, such as a snapshot, delays every socket.
 BoringSSL costs 1 to 2 ms per handshake against 6 to 7 ms for the JDK's TLS, and 17 µs per message
 against 42 µs before C2 compiles it. It refuses Ed25519 certificates. So each process makes a
 throwaway P-256 certificate, and the first frame signs both certificates' hashes with the operator
-key. A relay has different certificates on its two legs, so it cannot reuse the signature. The
+key. A relay has different certificates on its two legs, so it cannot reuse the signature; the
+recipient's key is signed too ([peer-budgets.md](peer-budgets.md)). The
 certificate is built from DER constants, which avoids loading a PKI library in every node.
 
 ## One connection per pair

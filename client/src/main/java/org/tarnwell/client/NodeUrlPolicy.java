@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which node URLs may be contacted. Operators choose their own URLs, and must not direct a
  * client's requests at its private network.
  */
-final class NodeUrlPolicy {
+public final class NodeUrlPolicy {
   private static final Pattern URL_FORM =
       Pattern.compile("https?://([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+\\])(:[0-9]{1,5})?/?");
 
@@ -37,6 +38,21 @@ final class NodeUrlPolicy {
   NodeUrlPolicy(String chainUrl, Function<String, List<InetAddress>> resolver) {
     this.chainHost = getHost(chainUrl);
     this.resolver = resolver;
+  }
+
+  /**
+   * Returns which resolved addresses may be contacted: private ones only if trustedUrl is not known
+   * to be public. Blocks while it resolves that URL's host.
+   */
+  public static Predicate<InetAddress> createAddressFilter(String trustedUrl) {
+    boolean isPublic =
+        resolveHost(getHost(trustedUrl)).stream()
+            .map(NodeUrlPolicy::getScope)
+            .distinct()
+            .toList()
+            .equals(List.of(Scope.PUBLIC));
+    return address ->
+        getScope(address) == Scope.PUBLIC || (getScope(address) == Scope.PRIVATE && !isPublic);
   }
 
   /** Returns whether {@link #findRefusal} is certain to need no name resolution. */

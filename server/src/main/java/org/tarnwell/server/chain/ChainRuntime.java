@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.NodeUrlPolicy;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -30,6 +31,7 @@ import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.DurableFiles;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Genesis;
+import org.tarnwell.settlement.GenesisOperator;
 
 /** Produces a block per interval and serves the chain's API. Confined to the core loop. */
 public final class ChainRuntime {
@@ -68,7 +70,13 @@ public final class ChainRuntime {
             loop,
             config.certificateAuthorityFile() == null
                 ? null
-                : Files.readString(configFile.resolveSibling(config.certificateAuthorityFile())));
+                : Files.readString(configFile.resolveSibling(config.certificateAuthorityFile())),
+            // Operators choose their addresses, and must not aim the chain at its private network.
+            NodeUrlPolicy.createAddressFilter(
+                genesis.operators().stream()
+                    .map(GenesisOperator::apiUrl)
+                    .findFirst()
+                    .orElse("http://127.0.0.1")));
     this.monitor = new NodeMonitor(loop, connector);
     this.api = new ChainApi(loop, log, monitor, signer);
     this.listener =

@@ -25,6 +25,7 @@ final class NodeProbe implements AutoCloseable {
   private static final int MAX_STATUS_BYTES = 64 << 10;
 
   private final CoreLoop loop;
+  private final HttpConnector connector;
   private final OperatorRecord operator;
   private final HttpClientConnection connection;
   private @Nullable NodeHealth status;
@@ -35,6 +36,7 @@ final class NodeProbe implements AutoCloseable {
 
   NodeProbe(CoreLoop loop, HttpConnector connector, OperatorRecord operator) {
     this.loop = loop;
+    this.connector = connector;
     this.operator = operator;
     this.connection = connector.createConnection(operator.apiUrl(), MAX_STATUS_BYTES);
     pollStatus();
@@ -92,9 +94,7 @@ final class NodeProbe implements AutoCloseable {
       return;
     }
     boolean[] connected = {false};
-    Sockets.openConnection(
-        loop,
-        loop.getEventLoop(),
+    connector.openSocket(
         address,
         channel -> {
           channel

@@ -7,12 +7,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.*;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
@@ -57,7 +55,7 @@ public final class HttpClientConnection implements AutoCloseable {
       FullHttpRequest request, Consumer<Response> callback, Future<?> timeout) {}
 
   private final CoreLoop loop;
-  private final Supplier<SslContext> tls;
+  private final HttpConnector connector;
   private final @Nullable Target target;
   private final int maxResponseBytes;
 
@@ -65,8 +63,8 @@ public final class HttpClientConnection implements AutoCloseable {
   private @Nullable PendingRequest pending;
 
   /** Every request fails unless {@link #isValidUrl}. */
-  HttpClientConnection(CoreLoop loop, Supplier<SslContext> tls, String url, int maxResponseBytes) {
-    this.tls = tls;
+  HttpClientConnection(CoreLoop loop, HttpConnector connector, String url, int maxResponseBytes) {
+    this.connector = connector;
     this.loop = loop;
     this.target = parseUrl(url);
     this.maxResponseBytes = maxResponseBytes;
@@ -132,8 +130,7 @@ public final class HttpClientConnection implements AutoCloseable {
       loop.writeMessage(channel, request);
       return;
     }
-    Sockets.openConnection(
-        loop, loop.getEventLoop(), target.address(), created -> initializeChannel(created, target));
+    connector.openSocket(target.address(), created -> initializeChannel(created, target));
     if (channel == null) {
       closeChannel("no file descriptor is free");
     }
@@ -154,7 +151,9 @@ public final class HttpClientConnection implements AutoCloseable {
       created
           .pipeline()
           .addLast(
-              tls.get().newHandler(created.alloc(), address.getHostString(), address.getPort()));
+              connector
+                  .getTls()
+                  .newHandler(created.alloc(), address.getHostString(), address.getPort()));
     }
     created
         .pipeline()

@@ -98,7 +98,8 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
     this.credentials = new CredentialCache(loop, settings.verifier(), verifier);
     this.loadMeter = new LoadMeter(loop);
-    HttpConnector connector = new HttpConnector(loop, settings.network().certificateAuthority());
+    HttpConnector connector =
+        new HttpConnector(loop, settings.network().certificateAuthority(), _ -> true);
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
     this.node = factory.createNode(settings, store, this);
     this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);

@@ -153,6 +153,7 @@ final class PeerLink {
         transport.getLoop(),
         transport.getSocketThreads(),
         address,
+        _ -> true,
         channel -> dialing = new PeerConnection(transport, channel, this));
     // No channel exists if the process is out of file descriptors.
     if (dialing == null) {

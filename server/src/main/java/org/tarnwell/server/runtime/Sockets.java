@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -77,12 +78,14 @@ public final class Sockets {
 
   /**
    * Connects without blocking. The initializer receives the channel within the call, before it
-   * connects; if the connection fails the channel is closed.
+   * connects; if the connection fails, or isAllowed refuses the resolved address, the channel is
+   * closed.
    */
   public static void openConnection(
       CoreLoop loop,
       EventLoopGroup group,
       InetSocketAddress address,
+      Predicate<InetAddress> isAllowed,
       Consumer<EpollSocketChannel> initializer) {
     Channel channel =
         new Bootstrap()
@@ -101,7 +104,9 @@ public final class Sockets {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.getHostString());
     if (literal != null) {
       loop.deferEvent(
-          () -> connectChannel(channel, new InetSocketAddress(literal, address.getPort())));
+          () ->
+              connectChannel(
+                  channel, new InetSocketAddress(literal, address.getPort()), isAllowed));
     } else {
       // Name resolution blocks.
       Thread.ofPlatform()
@@ -111,13 +116,18 @@ public final class Sockets {
               () -> {
                 InetSocketAddress resolved =
                     new InetSocketAddress(address.getHostString(), address.getPort());
-                loop.postEvent(() -> connectChannel(channel, resolved));
+                loop.postEvent(() -> connectChannel(channel, resolved, isAllowed));
               });
     }
   }
 
-  private static void connectChannel(Channel channel, InetSocketAddress address) {
-    channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  private static void connectChannel(
+      Channel channel, InetSocketAddress address, Predicate<InetAddress> isAllowed) {
+    if (address.isUnresolved() || !isAllowed.test(address.getAddress())) {
+      channel.close();
+    } else {
+      channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
   }
 
   /** Returns the address that limits apply to. One IPv6 host commonly controls a whole /64. */

@@ -418,6 +418,7 @@ class PeerTransportTest {
                 client.transport.getLoop(),
                 client.transport.getLoop().getEventLoop(),
                 Sockets.parseAddress("" + server.port),
+                _ -> true,
                 (Consumer<EpollSocketChannel>)
                     channel -> {
                       SslHandler tls =
