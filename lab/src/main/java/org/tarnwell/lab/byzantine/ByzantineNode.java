@@ -112,6 +112,9 @@ public final class ByzantineNode implements NodeEvents {
   }
 
   @Override
+ public void prepareStop(Runnable done) { node.prepareStop(done); }
+
+@Override
   public NodeStatus getStatus() {
     return node.getStatus();
   }
@@ -144,6 +147,9 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
+ public int getLoadPercent() { return host.getLoadPercent(); }
+
+@Override
     public long getEpochMillis() {
       return host.getEpochMillis();
     }

@@ -114,8 +114,8 @@ class AccusationScenariosTest {
     Scenario scenario = new Scenario(3, seed);
     scenario.corruptNodes(List.of(0));
     List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
-    scenario.dropMessages(
-        (_, recipient, message) -> recipient == 0 && message instanceof PeerMessage.Forward);
+    Rule censorship = ScriptedLeader.createRule(Rule.Effect.IGNORE, 0, PeerMessage.Forward.class);
+    scenario.simulation.startCoalition(List.of(0), ledger -> ledger == 0, new Strategy(true, false, 0, null, null, List.of(censorship)));
     scenario.faults.blockLinks(
         List.of(scenario.world.getNetwork().getWalletEndpoint()), List.of(0), UNTIL_HEALED);
 

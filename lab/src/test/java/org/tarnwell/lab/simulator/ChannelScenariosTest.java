@@ -68,7 +68,7 @@ class ChannelScenariosTest {
     leader.runBlocks(3);
     assertThat(unrelated.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(unrelated.getWaitMicros()).isLessThan(EventLoop.BLOCK_MICROS / 10);
-    assertThat(events).doesNotContain("accusation", "freeze", "leader_change");
+    assertThat(events).doesNotContain("accusation", "freeze", "escalation_overdue");
     assertThat(leader.branch.getState().getInboundSequence(HONEST_LEDGER))
         .as("refunds")
         .isGreaterThanOrEqualTo(Limits.MAX_CHANNEL_BACKLOG);

@@ -71,7 +71,7 @@ final class DeliveryTagScenariosTest {
     scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
     members.forEach(member -> scenario.faults.crashNode(member, 0.1));
     scenario.simulation.runBlocks(0.2);
-    scenario.freezeLedger();
+    scenario.freezeLedger(0);
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(saved.height());
     scenario.finishScenario();

@@ -33,7 +33,8 @@ class FailoverScenariosTest {
   /** Pays to and from ledger for blocks, and returns the longest wait in milliseconds. */
   private static long measureLongestWait(
       Scenario scenario, int ledger, double blocks, Runnable fault) {
-    EventLoop loop = scenario.world.getLoop();
+    scenario.world.removeLatencyTail();
+EventLoop loop = scenario.world.getLoop();
     List<SimulatedRequest> requests = new ArrayList<>();
     loop.scheduleAfterBlocks(scenario.world.getRandom().nextDouble(0.1, 0.2), fault);
     for (long elapsedMicros = 0;

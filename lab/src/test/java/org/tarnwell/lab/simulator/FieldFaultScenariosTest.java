@@ -81,12 +81,23 @@ class FieldFaultScenariosTest {
     SimulatedRequest request =
         scenario.wallets.sendPayment(scenario.getWallet(0), scenario.getWallet(1), 100, 1);
     Stream.of(1, 2, 3, 4)
-        .forEach(node -> scenario.world.getNode(node).advanceClock(Duration.ofHours(4)));
+        .forEach(node -> scenario.world.getNode(node).advanceWallClock(Duration.ofHours(4)));
 
     assertThat(scenario.awaitOutcome(request, 1)).isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(6);
     scenario.finishScenario();
     assertThat(scenario.simulation.getOutcomes()).isEmpty();
+  }
+
+  /** The nodes derive the time of day from this clock, so they refuse updates until a few blocks have corrected it. */
+  @Test
+  void monotonicClockJumpCostsNoLedgerAndNoSeat() {
+    Scenario scenario = new Scenario(5, 3);
+    Stream.of(1, 2, 3, 4).forEach(node -> scenario.world.getNode(node).advanceMonotonicClock(Duration.ofHours(4)));
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 6)).isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(6);
+    scenario.finishScenario();
+    assertThat(scenario.getEpoch().listParticipants()).containsExactly(0, 1, 2, 3, 4, 5);
   }
 
   @Test
@@ -153,7 +164,7 @@ class FieldFaultScenariosTest {
 
   @Test
   void vanishedDestinationDecidesEachTransferOnce() {
-    Scenario scenario = new Scenario(Topology.createTopology(5).withLiquidity(150), 8);
+    Scenario scenario = new Scenario(Topology.createTopology(5).withLiquidity(150), 8, world -> Scenario.preventTopUps(world, 0));
     scenario
         .simulation
         .getTriggers()

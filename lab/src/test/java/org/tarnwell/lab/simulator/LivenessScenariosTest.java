@@ -67,7 +67,7 @@ class LivenessScenariosTest {
     }
     scenario.simulation.runBlocks(2);
     scenario.world.getNode(0).crashNode();
-    scenario.freezeLedger();
+    scenario.freezeLedger(0);
 
     scenario.simulation.runUntil("a new operator", 16, () -> scenario.getEpoch().operator() != 0);
     assertThat(scenario.listOutcomes()).isNotEmpty();

@@ -89,7 +89,7 @@ class RotationScenariosTest {
 
     assertThat(attestations)
         .map(PeerMessage.Attest::attestation)
-        .filteredOn(signed -> signed.signer() != CONVICTED_OPERATOR)
+        .filteredOn(signed -> signed.signer() != CONVICTED_OPERATOR && signed.attestation().update().epoch() == 1)
         .map(signed -> signed.attestation().kind())
         .containsOnly(Attestation.Kind.PREVOTE);
     scenario.finishScenario();

@@ -49,6 +49,11 @@ final class Scenario {
   }
 
   Scenario(Topology topology, long seed) {
+    this(topology, seed, _ -> {});
+  }
+
+  /** prepare runs before any process starts. */
+  Scenario(Topology topology, long seed, Consumer<World> prepare) {
     simulation = new Simulation(topology, new SplittableRandom(seed));
     world = simulation.getWorld();
     faults = simulation.getFaults();
@@ -57,7 +62,8 @@ final class Scenario {
     if (traceLedger != null) {
       simulation.enableTrace(System.out, traceLedger);
     }
-    simulation.startSimulation();
+    prepare.accept(world);
+simulation.startSimulation();
     simulation.runBlocks(1.5);
   }
 
@@ -129,24 +135,25 @@ final class Scenario {
 
   /** Signs an accusation of the operator with the key of member, as if member had observed kind. */
   void deliverAccusation(int member, Accusation.Kind kind, List<Integer> recipients) {
-    EpochRecord epoch = getEpoch();
-    Accusation accusation =
-        new Accusation(
-            0, epoch.epoch(), member, epoch.operator(), kind, world.getChain().getHeight() + 2);
+    deliverAccusation(getEpoch(), member, kind, recipients);
+  }
+
+  private void deliverAccusation(EpochRecord epoch, int member, Accusation.Kind kind, List<Integer> recipients) {
+    Accusation accusation = new Accusation(epoch.ledger(), epoch.epoch(), member, epoch.operator(), kind, world.getChain().getHeight() + 2);
     PeerMessage message =
-        new PeerMessage.Accuse(
-            0,
+        new PeerMessage.Accuse(epoch.ledger(),
             List.of(
                 new SignedAccusation(
                     accusation, world.getNode(member).getSigner().signRecord(accusation))));
     recipients.forEach(recipient -> injectMessage(epoch.operator(), recipient, message));
   }
 
-  /** Freezes ledger 0 as if every member had observed a stall. */
-  void freezeLedger() {
-    listMembers()
-        .forEach(member -> deliverAccusation(member, Accusation.Kind.STALL, listMembers()));
+  /** Freezes ledger as if every member had observed a stall. */
+  void freezeLedger(int ledger) {
+    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    epoch.listMembers().forEach(member -> deliverAccusation(epoch, member, Accusation.Kind.STALL, epoch.listMembers()));
   }
+
 
   /** Returns the stake events of kind from now on, on any ledger. */
   List<StakeEvent> recordStakeEvents(StakeEvent.Kind kind) {
@@ -246,5 +253,10 @@ final class Scenario {
     return message instanceof PeerMessage.Attest attest
         && Set.of(Attestation.Kind.COSIGN, Attestation.Kind.PREVOTE)
             .contains(attest.attestation().attestation().kind());
+  }
+
+  /** Keeps the operator's transactions from the chain, so that its ledger gets no more liquidity. */
+  static void preventTopUps(World world, int operator) {
+    world.getNetwork().getLink(operator, world.getNetwork().getChainEndpoint()).addBlock(1);
   }
 }

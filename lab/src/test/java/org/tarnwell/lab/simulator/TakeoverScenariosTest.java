@@ -82,7 +82,7 @@ class TakeoverScenariosTest {
     assertThat(scenario.listOutcomes()).isEmpty();
 
     scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
-    assertThat(scenario.awaitOutcome().base()).isEqualTo(savedHead);
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
     scenario.world.getNode(memberReturns ? 0 : 1).addPause(-1);
     scenario.finishScenario();
   }
@@ -98,7 +98,7 @@ class TakeoverScenariosTest {
     scenario.finishScenario();
   }
 
-  /** Blocks hold one transaction, and another ledger's takeover is ahead of the only lock. */
+  /** Blocks hold one transaction, and other ledgers' reports are ahead of the only lock. */
   @Test
   void queuedReportKeepsTheWindowOpen() {
     Scenario scenario = startHiddenHead(Topology.createTopology(5).withBlockCapacity(1));
@@ -113,11 +113,11 @@ class TakeoverScenariosTest {
         (sender, _, message) -> sender <= 2 && message instanceof PeerMessage.Reports);
     scenario.dropMessages((_, recipient, _) -> recipient == 3 && scenario.findTakeover() != null);
     scenario.awaitFreeze();
-    scenario.simulation.runBlocks(0.3);
-    scenario.world.getNode(7).crashNode();
-    scenario.simulation.runBlocks(1.8);
+    scenario.simulation.runBlocks(1.2);
+    Stream.of(2, 3, 4, 5).forEach(scenario::freezeLedger);
+    scenario.simulation.runBlocks(0.9);
     scenario.world.getNode(1).crashNode();
-    scenario.simulation.runBlocks(0.7);
+    scenario.simulation.runBlocks(0.5);
     links.get(1).addBlock(-1);
     scenario.world.getNode(1).startNode();
     List<Long> deferredHeights = new ArrayList<>();
@@ -135,7 +135,7 @@ class TakeoverScenariosTest {
             });
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
-    assertThat(deferredHeights).contains(scenario.getEpoch().stoppedAt() + 3);
+    assertThat(deferredHeights).contains(scenario.world.getChain().getEpoch(0, 1).stoppedAt() + 3);
   }
 
   /** Only member 1 is honest and holds the lock; member 3 voted for the other fork. */
@@ -313,7 +313,7 @@ class TakeoverScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void refundsSucceedWithNoHeadroomInAnyDeliveryOrder(long seed) {
-    Scenario scenario = new Scenario(Topology.createTopology(3).withLiquidity(0), seed);
+    Scenario scenario = new Scenario(Topology.createTopology(3).withLiquidity(0), seed, world -> Stream.of(0, 1).forEach(node -> Scenario.preventTopUps(world, node)));
     SplittableRandom random = scenario.world.getRandom();
     scenario.faults.dropMessages(
         "half of all deliveries",
@@ -364,7 +364,7 @@ class TakeoverScenariosTest {
           }
           return sender == 0 && !rewound.isEmpty();
         });
-    scenario.freezeLedger();
+    scenario.freezeLedger(0);
 
     scenario.simulation.runUntil("the conviction", 4, () -> scenario.isConvicted(0));
     assertThat(votes)

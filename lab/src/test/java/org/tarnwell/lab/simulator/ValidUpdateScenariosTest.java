@@ -101,35 +101,34 @@ class ValidUpdateScenariosTest {
                 .map(member -> leader.signReport(member, parent, List.of(last.hash())))
                 .toList());
     Stream.of(3, 4, 5).forEach(member -> scenario.injectMessage(1, member, reports));
-    scenario.freezeLedger();
+    scenario.freezeLedger(0);
     assertThat(scenario.awaitOutcome().base()).isEqualTo(last);
     scenario.world.getNetwork().getDropFilters().remove(filter);
 
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 1))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
-    assertThat(chain.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.CANCELLED);
+    scenario.simulation.runBlocks(0.5);
+assertThat(chain.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.CANCELLED);
     assertThat(List.of(4, 5))
         .allMatch(member -> scenario.getReplica(member).headHeight() > last.height());
   }
 
   /**
-   * After a long outage the operator stamps old chain heights. The wallet signs its id again only
+   * After a long pause, which the long failover timeout permits, the operator stamps old chain heights. The wallet signs its id again only
    * after a majority's statements from the height that the new expiry requires.
    */
   @Test
   void staleChainHeightDoesNotApplyOneIdTwice() {
     ScriptedLeader leader =
         new ScriptedLeader(
-            Topology.createTopology(5).withFailoverTimeout(1000 * EventLoop.BLOCK_MICROS), 1);
+            Topology.createTopology(5).withFailoverTimeout(1000 * EventLoop.BLOCK_MICROS).withSilenceBlocks(100), 1);
     Scenario scenario = leader.scenario;
     SimulatedChain chain = scenario.world.getChain();
     Address payer = scenario.getWallet(0);
     Action action = new Action.Transfer(scenario.wallets.getAddress(0, 1), 3000, 10, "");
     SignedRequest first = scenario.wallets.signRequest(payer, action, 30);
     long staleHeight = leader.branch.getState().getChainHeight();
-    List<Integer> nodes = IntStream.range(0, 9).boxed().toList();
-    scenario.faults.blockLinks(nodes, nodes, 36);
-    scenario.simulation.runBlocks(36.3);
+    scenario.simulation.runBlocks(36);
     leader.branch.proposeUpdate(List.of(), List.of(), staleHeight, 0);
     leader.awaitCertificate();
 

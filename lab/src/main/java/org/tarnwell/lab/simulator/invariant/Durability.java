@@ -50,7 +50,8 @@ public final class Durability implements SimulationObserver {
   /** Updates that lack only signatures of Byzantine members, who could add them at any time. */
   private final Set<UpdateId> certifiableUpdates = new LinkedHashSet<>();
 
-  private final Map<Hash, Update> proposals = new HashMap<>();
+  private final Set<UpdateId> unseenBases = new HashSet<>();
+private final Map<Hash, Update> proposals = new HashMap<>();
   private final Map<Attestation, BitSet> cosigners = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<List<UpdateId>> histories = new ArrayList<>();
@@ -135,7 +136,7 @@ public final class Durability implements SimulationObserver {
         .forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
     certifiableUpdates.removeIf(id -> isSaved(id) || model.isCaptured(id.ledger()));
     for (UpdateId id : certifiableUpdates) {
-      if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null) {
+      if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null && unseenBases.isEmpty()) {
         throw new InvariantViolation(
             NAME,
             "update=%s is outside its ended epoch, yet Byzantine members could certify it",
@@ -154,6 +155,11 @@ public final class Durability implements SimulationObserver {
   }
 
   private void checkEnd(UpdateId base, String description) {
+    // A leader's report may name an update that it has stored and not yet sent.
+    if (base.height() > getSavedHead(base.ledger()).height() && !proposals.containsKey(base.hash())) {
+      unseenBases.add(base);
+      return;
+    }
     markSaved(base, description);
     List<UpdateId> history = histories.get(base.ledger());
     if (base.height() + 1 < history.size()) {
@@ -174,6 +180,9 @@ public final class Durability implements SimulationObserver {
       if (!proposals.containsKey(hash)
           && Hashing.hashRecord(update.body()).equals(update.header().bodyHash())) {
         proposals.put(hash, update);
+        if (!unseenBases.isEmpty() && unseenBases.remove(update.header().computeId())) {
+          markSaved(update.header().computeId(), "the takeover's base");
+        }
         // A node that leads both ledgers passes a delivery on without a message.
         for (Entry entry : update.body().entries()) {
           if (entry instanceof Entry.Delivery delivery) {

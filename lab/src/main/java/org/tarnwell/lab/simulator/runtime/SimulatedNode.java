@@ -51,6 +51,7 @@ public final class SimulatedNode {
   private long extraSyncMicros;
   private long diskBytesPerBlock = Long.MAX_VALUE;
   private long clockOffsetMicros;
+ private long wallOffsetMillis;
   private boolean genesisPresent = true;
   private boolean restoreMarkerPresent;
 
@@ -195,8 +196,12 @@ public final class SimulatedNode {
     diskBytesPerBlock = byteCount;
   }
 
-  public void advanceClock(Duration jump) {
+  public void advanceMonotonicClock(Duration jump) {
     clockOffsetMicros += jump.toMillis() * 1000;
+  }
+
+  public void advanceWallClock(Duration jump) {
+    wallOffsetMillis += jump.toMillis();
   }
 
   /** Switches a behavior for this process and later ones. */
@@ -337,7 +342,7 @@ public final class SimulatedNode {
 
     @Override
     public long getEpochMillis() {
-      return world.getEpochMillis() + skewMillis + clockOffsetMicros / 1000;
+      return world.getEpochMillis() + skewMillis + wallOffsetMillis;
     }
 
     @Override
