@@ -112,9 +112,11 @@ public final class ByzantineNode implements NodeEvents {
   }
 
   @Override
- public void prepareStop(Runnable done) { node.prepareStop(done); }
+  public void prepareStop(Runnable done) {
+    node.prepareStop(done);
+  }
 
-@Override
+  @Override
   public NodeStatus getStatus() {
     return node.getStatus();
   }
@@ -147,9 +149,11 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
- public int getLoadPercent() { return host.getLoadPercent(); }
+    public int getLoadPercent() {
+      return host.getLoadPercent();
+    }
 
-@Override
+    @Override
     public long getEpochMillis() {
       return host.getEpochMillis();
     }

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.coalition.Rule;
+import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
@@ -115,7 +117,10 @@ class AccusationScenariosTest {
     scenario.corruptNodes(List.of(0));
     List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
     Rule censorship = ScriptedLeader.createRule(Rule.Effect.IGNORE, 0, PeerMessage.Forward.class);
-    scenario.simulation.startCoalition(List.of(0), ledger -> ledger == 0, new Strategy(true, false, 0, null, null, List.of(censorship)));
+    scenario.simulation.startCoalition(
+        List.of(0),
+        ledger -> ledger == 0,
+        new Strategy(true, false, 0, null, null, List.of(censorship)));
     scenario.faults.blockLinks(
         List.of(scenario.world.getNetwork().getWalletEndpoint()), List.of(0), UNTIL_HEALED);
 

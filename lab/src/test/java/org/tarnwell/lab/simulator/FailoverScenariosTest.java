@@ -34,7 +34,7 @@ class FailoverScenariosTest {
   private static long measureLongestWait(
       Scenario scenario, int ledger, double blocks, Runnable fault) {
     scenario.world.removeLatencyTail();
-EventLoop loop = scenario.world.getLoop();
+    EventLoop loop = scenario.world.getLoop();
     List<SimulatedRequest> requests = new ArrayList<>();
     loop.scheduleAfterBlocks(scenario.world.getRandom().nextDouble(0.1, 0.2), fault);
     for (long elapsedMicros = 0;

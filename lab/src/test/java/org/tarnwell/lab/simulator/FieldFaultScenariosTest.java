@@ -89,12 +89,17 @@ class FieldFaultScenariosTest {
     assertThat(scenario.simulation.getOutcomes()).isEmpty();
   }
 
-  /** The nodes derive the time of day from this clock, so they refuse updates until a few blocks have corrected it. */
+  /**
+   * The nodes derive the time of day from this clock, so they refuse updates until a few blocks
+   * have corrected it.
+   */
   @Test
   void monotonicClockJumpCostsNoLedgerAndNoSeat() {
     Scenario scenario = new Scenario(5, 3);
-    Stream.of(1, 2, 3, 4).forEach(node -> scenario.world.getNode(node).advanceMonotonicClock(Duration.ofHours(4)));
-    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 6)).isEqualTo(State.COMPLETED);
+    Stream.of(1, 2, 3, 4)
+        .forEach(node -> scenario.world.getNode(node).advanceMonotonicClock(Duration.ofHours(4)));
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 6))
+        .isEqualTo(State.COMPLETED);
     scenario.simulation.runBlocks(6);
     scenario.finishScenario();
     assertThat(scenario.getEpoch().listParticipants()).containsExactly(0, 1, 2, 3, 4, 5);
@@ -164,7 +169,7 @@ class FieldFaultScenariosTest {
 
   @Test
   void vanishedDestinationDecidesEachTransferOnce() {
-    Scenario scenario = new Scenario(Topology.createTopology(5).withLiquidity(150), 8, world -> Scenario.preventTopUps(world, 0));
+    Scenario scenario = new Scenario(5, 8);
     scenario
         .simulation
         .getTriggers()
@@ -172,7 +177,12 @@ class FieldFaultScenariosTest {
             (sender, _, message) -> sender == 0 && message instanceof PeerMessage.Propose,
             scenario.faults::terminateNode);
     List<SimulatedRequest> requests =
-        List.of(scenario.sendPayment(7, 0, 100), scenario.sendPayment(7, 0, 100));
+        List.of(
+            scenario.sendPayment(7, 0, 100),
+            scenario.wallets.sendPayment(
+                scenario.getWallet(7),
+                scenario.wallets.getAddress(0, Topology.WALLETS_PER_LEDGER),
+                100));
 
     assertThat(requests)
         .map(request -> scenario.awaitOutcome(request, 8))

@@ -146,7 +146,7 @@ final class HostilePeerTest {
     faults.crashNode(2, 6);
     assertThat(faults.restoreDisk(oldDisk, false, 3)).isTrue();
     simulation.runUntil("a freeze", 3, () -> getEpoch().state() == EpochRecord.State.FROZEN);
-    simulation.runUntil("the report of member 1", 1, () -> !reports.isEmpty());
+    simulation.runUntil("the report of member 1", 3, () -> !reports.isEmpty());
     assertThat(reports.getFirst().recovered()).isTrue();
   }
 

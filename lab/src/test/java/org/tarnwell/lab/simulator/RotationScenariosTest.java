@@ -89,7 +89,9 @@ class RotationScenariosTest {
 
     assertThat(attestations)
         .map(PeerMessage.Attest::attestation)
-        .filteredOn(signed -> signed.signer() != CONVICTED_OPERATOR && signed.attestation().update().epoch() == 1)
+        .filteredOn(
+            signed ->
+                signed.signer() != CONVICTED_OPERATOR && signed.attestation().update().epoch() == 1)
         .map(signed -> signed.attestation().kind())
         .containsOnly(Attestation.Kind.PREVOTE);
     scenario.finishScenario();

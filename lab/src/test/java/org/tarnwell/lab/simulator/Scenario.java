@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
@@ -63,7 +64,7 @@ final class Scenario {
       simulation.enableTrace(System.out, traceLedger);
     }
     prepare.accept(world);
-simulation.startSimulation();
+    simulation.startSimulation();
     simulation.runBlocks(1.5);
   }
 
@@ -138,10 +139,19 @@ simulation.startSimulation();
     deliverAccusation(getEpoch(), member, kind, recipients);
   }
 
-  private void deliverAccusation(EpochRecord epoch, int member, Accusation.Kind kind, List<Integer> recipients) {
-    Accusation accusation = new Accusation(epoch.ledger(), epoch.epoch(), member, epoch.operator(), kind, world.getChain().getHeight() + 2);
+  private void deliverAccusation(
+      EpochRecord epoch, int member, Accusation.Kind kind, List<Integer> recipients) {
+    Accusation accusation =
+        new Accusation(
+            epoch.ledger(),
+            epoch.epoch(),
+            member,
+            epoch.operator(),
+            kind,
+            world.getChain().getHeight() + 2);
     PeerMessage message =
-        new PeerMessage.Accuse(epoch.ledger(),
+        new PeerMessage.Accuse(
+            epoch.ledger(),
             List.of(
                 new SignedAccusation(
                     accusation, world.getNode(member).getSigner().signRecord(accusation))));
@@ -151,9 +161,11 @@ simulation.startSimulation();
   /** Freezes ledger as if every member had observed a stall. */
   void freezeLedger(int ledger) {
     EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
-    epoch.listMembers().forEach(member -> deliverAccusation(epoch, member, Accusation.Kind.STALL, epoch.listMembers()));
+    epoch
+        .listMembers()
+        .forEach(
+            member -> deliverAccusation(epoch, member, Accusation.Kind.STALL, epoch.listMembers()));
   }
-
 
   /** Returns the stake events of kind from now on, on any ledger. */
   List<StakeEvent> recordStakeEvents(StakeEvent.Kind kind) {
@@ -255,7 +267,9 @@ simulation.startSimulation();
             .contains(attest.attestation().attestation().kind());
   }
 
-  /** Keeps the operator's transactions from the chain, so that its ledger gets no more liquidity. */
+  /**
+   * Keeps the operator's transactions from the chain, so that its ledger gets no more liquidity.
+   */
   static void preventTopUps(World world, int operator) {
     world.getNetwork().getLink(operator, world.getNetwork().getChainEndpoint()).addBlock(1);
   }

@@ -313,7 +313,11 @@ class TakeoverScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void refundsSucceedWithNoHeadroomInAnyDeliveryOrder(long seed) {
-    Scenario scenario = new Scenario(Topology.createTopology(3).withLiquidity(0), seed, world -> Stream.of(0, 1).forEach(node -> Scenario.preventTopUps(world, node)));
+    Scenario scenario =
+        new Scenario(
+            Topology.createTopology(3).withLiquidity(0),
+            seed,
+            world -> Stream.of(0, 1).forEach(node -> Scenario.preventTopUps(world, node)));
     SplittableRandom random = scenario.world.getRandom();
     scenario.faults.dropMessages(
         "half of all deliveries",

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,20 +107,24 @@ class ValidUpdateScenariosTest {
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 1))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
     scenario.simulation.runBlocks(0.5);
-assertThat(chain.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.CANCELLED);
+    assertThat(chain.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.CANCELLED);
     assertThat(List.of(4, 5))
         .allMatch(member -> scenario.getReplica(member).headHeight() > last.height());
   }
 
   /**
-   * After a long pause, which the long failover timeout permits, the operator stamps old chain heights. The wallet signs its id again only
-   * after a majority's statements from the height that the new expiry requires.
+   * After a long pause, which the long failover timeout permits, the operator stamps old chain
+   * heights. The wallet signs its id again only after a majority's statements from the height that
+   * the new expiry requires.
    */
   @Test
   void staleChainHeightDoesNotApplyOneIdTwice() {
     ScriptedLeader leader =
         new ScriptedLeader(
-            Topology.createTopology(5).withFailoverTimeout(1000 * EventLoop.BLOCK_MICROS).withSilenceBlocks(100), 1);
+            Topology.createTopology(5)
+                .withFailoverTimeout(1000 * EventLoop.BLOCK_MICROS)
+                .withSilenceBlocks(100),
+            1);
     Scenario scenario = leader.scenario;
     SimulatedChain chain = scenario.world.getChain();
     Address payer = scenario.getWallet(0);

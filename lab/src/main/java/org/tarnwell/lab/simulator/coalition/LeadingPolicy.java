@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
-import org.tarnwell.protocol.Limits;
 
 /**
  * How the coalition proposes while one of its nodes leads a ledger.
@@ -91,7 +90,7 @@ public record LeadingPolicy(
             : random.nextInt(4) == 0 ? random.nextInt(2, 80) : 1,
         random.nextInt(8) == 0 ? random.nextInt(1, 6) : 0,
         random.nextInt(8) == 0
-            ? random.nextLong(-2 * Limits.MAX_CLOCK_SKEW_MILLIS, 2 * Limits.MAX_CLOCK_SKEW_MILLIS)
+            ? (random.nextInt(4) == 0 ? -1 : 1) * Strategy.drawMicros(random, 1, 1000) / 1000
             : 0,
         random.nextInt(5) == 0 ? Audience.drawAudience(random) : Audience.EVERYONE,
         omissions,

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ public final class Durability implements SimulationObserver {
   private final Set<UpdateId> certifiableUpdates = new LinkedHashSet<>();
 
   private final Set<UpdateId> unseenBases = new HashSet<>();
-private final Map<Hash, Update> proposals = new HashMap<>();
+  private final Map<Hash, Update> proposals = new HashMap<>();
   private final Map<Attestation, BitSet> cosigners = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<List<UpdateId>> histories = new ArrayList<>();
@@ -136,7 +137,8 @@ private final Map<Hash, Update> proposals = new HashMap<>();
         .forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
     certifiableUpdates.removeIf(id -> isSaved(id) || model.isCaptured(id.ledger()));
     for (UpdateId id : certifiableUpdates) {
-      if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null && unseenBases.isEmpty()) {
+      if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null
+          && unseenBases.isEmpty()) {
         throw new InvariantViolation(
             NAME,
             "update=%s is outside its ended epoch, yet Byzantine members could certify it",
@@ -156,7 +158,8 @@ private final Map<Hash, Update> proposals = new HashMap<>();
 
   private void checkEnd(UpdateId base, String description) {
     // A leader's report may name an update that it has stored and not yet sent.
-    if (base.height() > getSavedHead(base.ledger()).height() && !proposals.containsKey(base.hash())) {
+    if (base.height() > getSavedHead(base.ledger()).height()
+        && !proposals.containsKey(base.hash())) {
       unseenBases.add(base);
       return;
     }

@@ -128,7 +128,9 @@ public final class SeatRetention implements SimulationObserver {
       return;
     }
     for (int member : seats.members) {
-      if (isNew && epoch.findSeat(member) == null && !seats.removableMembers.contains(member)
+      if (isNew
+          && epoch.findSeat(member) == null
+          && !seats.removableMembers.contains(member)
           && !seats.isRedrawDue
           && !model.isByzantine(member)) {
         throw new InvariantViolation(

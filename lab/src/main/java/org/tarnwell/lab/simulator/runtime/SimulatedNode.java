@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -30,6 +32,8 @@ import org.tarnwell.replication.message.PeerMessage;
 public final class SimulatedNode {
   private static final int MAX_BLOCKS_PER_PAGE = 64;
   private static final long MAX_SKEW_MILLIS = 2000;
+  private static final Answer CONNECTION_CLOSED =
+      Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "the connection is closed");
 
   /** The server waits this long for a node to transfer its leads. */
   private static final long STOP_TIMEOUT_MICROS = 2_000_000;
@@ -39,6 +43,7 @@ public final class SimulatedNode {
   private final Signer signer;
   private final Set<Behavior> behaviors = EnumSet.noneOf(Behavior.class);
   private final Verifier verifier;
+  private final Set<Consumer<Answer>> openCalls = new LinkedHashSet<>();
   private SimulatedDisk disk;
   private long syncCount;
   private long signatureCheckCount;
@@ -51,9 +56,10 @@ public final class SimulatedNode {
   private long extraSyncMicros;
   private long diskBytesPerBlock = Long.MAX_VALUE;
   private long clockOffsetMicros;
- private long wallOffsetMillis;
+  private long wallOffsetMillis;
   private boolean genesisPresent = true;
   private boolean restoreMarkerPresent;
+  private boolean refusesConnections;
 
   SimulatedNode(World world, int id, Signer signer) {
     this.world = world;
@@ -107,6 +113,8 @@ public final class SimulatedNode {
       return;
     }
     startCount++;
+    refusesConnections = false;
+    openCalls.clear();
     NodeProcess started = new NodeProcess();
     process = started;
     started.runTask(
@@ -143,6 +151,8 @@ public final class SimulatedNode {
       disk.syncThrough(disk.getCurrentEvent());
       crashNode();
       world.getNodes().forEach(peer -> world.getNetwork().closeConnection(id, peer.id));
+      refusesConnections = true;
+      List.copyOf(openCalls).forEach(reply -> reply.accept(CONNECTION_CLOSED));
     }
   }
 
@@ -240,13 +250,23 @@ public final class SimulatedNode {
         });
   }
 
+  /** Calls reply once, unless the machine fails. The caller sees the end of a killed process. */
   public void receiveCall(LedgerCall call, Consumer<Answer> reply) {
+    if (refusesConnections) {
+      reply.accept(CONNECTION_CLOSED);
+    }
     postInput(
         node -> {
           if (interceptor != null) {
             interceptor.onCall(id, call);
           }
-          node.onCall(call, reply);
+          openCalls.add(reply);
+          node.onCall(
+              call,
+              answer -> {
+                openCalls.remove(reply);
+                reply.accept(answer);
+              });
         });
   }
 

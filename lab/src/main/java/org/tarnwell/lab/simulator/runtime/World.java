@@ -37,7 +37,7 @@ public final class World {
   private final SimulatedNetwork network;
   private final SimulatedChain chain;
   private int fundedLedgerCount;
- private boolean hasLatencyTail = true;
+  private boolean hasLatencyTail = true;
 
   /** A spare node has the last id and a funded account, but is not an operator at genesis. */
   public World(Topology topology, SplittableRandom random, boolean hasSpareNode) {
@@ -153,13 +153,17 @@ public final class World {
   /** Returns a latency around typicalMicros, with a tail of up to ten times that. */
   long drawLatencyMicros(long typicalMicros) {
     long latencyMicros = typicalMicros / 2 + random.nextLong(typicalMicros);
-    return hasLatencyTail && random.nextInt(32) == 0 ? latencyMicros * random.nextInt(2, 8) : latencyMicros;
+    return hasLatencyTail && random.nextInt(32) == 0
+        ? latencyMicros * random.nextInt(2, 8)
+        : latencyMicros;
   }
 
   /** Keeps every latency within half of its typical value, for runs that measure waits. */
- public void removeLatencyTail() { hasLatencyTail = false; }
+  public void removeLatencyTail() {
+    hasLatencyTail = false;
+  }
 
-/** Turns off BoundedWork, whose limits assume a small network with little traffic. */
+  /** Turns off BoundedWork, whose limits assume a small network with little traffic. */
   public void removeWorkLimits() {
     loop.removeEventLimit();
     network.removeMessageLimit();

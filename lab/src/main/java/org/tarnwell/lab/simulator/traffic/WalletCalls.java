@@ -17,7 +17,6 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Action;
 
 /**
@@ -28,7 +27,7 @@ public final class WalletCalls {
   private static final long PROBE_MICROS = 150_000;
   private static final long FIRST_ESCALATION_MICROS = EventLoop.BLOCK_MICROS / 5;
   private static final long ESCALATION_MICROS = EventLoop.BLOCK_MICROS / 2;
-  private static final int MAX_REDIRECTS = 2;
+  private static final int MAX_REDIRECTS = 3;
 
   /** Returns true if the answer of node ends the call. */
   @FunctionalInterface
@@ -128,7 +127,7 @@ public final class WalletCalls {
             participants.get(
                 (participants.indexOf(getLeader(ledger)) + probeCount) % participants.size()),
             false,
-            MAX_REDIRECTS);
+            1);
         world.getLoop().scheduleTask(PROBE_MICROS, () -> probeParticipant(probeCount + 1));
       }
     }
@@ -175,20 +174,31 @@ public final class WalletCalls {
         if (!wasEscalated) {
           leadersByLedger.put(ledger, node);
         }
-      } else if (redirectCount > 0
-          && answer instanceof Answer.Problem problem
-          && problem.code() == ProblemCode.NOT_OPERATOR) {
-        world.getChain().listParticipants(ledger).stream()
-            .filter(
-                leader ->
-                    leader != node
-                        && world
-                            .getChain()
-                            .getOperator(leader)
-                            .apiUrl()
-                            .equals(problem.operatorUrl()))
-            .forEach(leader -> sendCall(leader, false, redirectCount - 1));
+      } else if (redirectCount > 0 && answer instanceof Answer.Problem problem) {
+        int next = findNextNode(node, problem);
+        if (next != node) {
+          leadersByLedger.compute(
+              ledger, (_, leader) -> leader == null || leader == node ? next : leader);
+          sendCall(next, false, redirectCount - 1);
+        }
       }
+    }
+
+    /** Returns the participant to try at once after the problem of node, or node to wait. */
+    private int findNextNode(int node, Answer.Problem problem) {
+      List<Integer> participants = world.getChain().listParticipants(ledger);
+      return switch (problem.code()) {
+        case UNAVAILABLE ->
+            participants.get((participants.indexOf(node) + 1) % participants.size());
+        case NOT_OPERATOR ->
+            participants.stream()
+                .filter(
+                    leader ->
+                        world.getChain().getOperator(leader).apiUrl().equals(problem.operatorUrl()))
+                .findFirst()
+                .orElse(node);
+        default -> node;
+      };
     }
   }
 }
