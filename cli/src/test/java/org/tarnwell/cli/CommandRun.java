@@ -67,7 +67,7 @@ record CommandRun(List<String> arguments, int exitCode, String output, String er
       String document, String heading, Path directory, Map<String, String> environment)
       throws Exception {
     Matcher script =
-        Pattern.compile("(?s)## " + heading + "\n[^#]*?```sh\n(.*?)```")
+        Pattern.compile("(?s)## " + heading + "\n(?:(?!\\n#).)*?```sh\n(.*?)```")
             .matcher(Files.readString(ROOT.resolve(document)));
     assertThat(script.find()).as("%s has a script under %s", document, heading).isTrue();
     ProcessBuilder builder =
@@ -99,7 +99,8 @@ record CommandRun(List<String> arguments, int exitCode, String output, String er
 
   /** Returns the value at a path of property names and array indexes in the JSON output. */
   Object getValue(Object... path) {
-    Object value = Json.readValue(Object.class, output);
+    // The reader has no value for null, which only numbers such as a pid can be.
+    Object value = Json.readValue(Object.class, output.replace("\":null", "\":\"null\""));
     for (Object step : path) {
       value =
           step instanceof Integer index

@@ -92,6 +92,7 @@ class MainTest {
         "operator liquidity add",
         "operator liquidity release",
         "operator address",
+        "operator separate-key",
         "operator backup",
         "operator restore",
         "operator resign"

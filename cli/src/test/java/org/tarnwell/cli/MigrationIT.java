@@ -66,11 +66,11 @@ class MigrationIT {
     sendPayment("carol", "dave", 90, 9).requireSuccess();
     // Debited, but not credited.
     cluster.runWallet("status", getKey("alice"), "--id", createId(8)).requireSuccess();
-    // Debited, but not paid out.
-    cluster
-        .runWallet("withdraw", getKey("alice"), "--amount", 700, "--id", createId(7))
-        .requireSuccess();
-    assertThat(cluster.runWallet("account", getKey("alice")).getString("balance")).isEqualTo("700");
+    // Debited, but not paid out. The ledger's nodes must submit it.
+    TestCluster.waitUntil(
+        () -> cluster.runWallet("account", getKey("alice")),
+        run -> run.getString("balance").equals("700"));
+    cluster.runWallet("status", getKey("alice"), "--id", createId(7)).requireSuccess();
   }
 
   private void requireOldOutcomes() throws Exception {

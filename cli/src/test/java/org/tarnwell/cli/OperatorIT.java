@@ -54,10 +54,13 @@ class OperatorIT {
 
   @Test
   void walkThroughRunsFromInitToResignation() throws Exception {
-    // The real block interval: the move to a new host must fit in two blocks of silence.
-    cluster = TestCluster.startCluster(directory, ClusterSpec.createSpec(JOINED_LEDGER, 3));
+    cluster =
+        TestCluster.startCluster(
+            directory, ClusterSpec.createSpec(JOINED_LEDGER, 3).withBlockIntervalMs(3000));
     createCertificate();
     assignHost("first-host");
+    Path operatorKey = directory.resolve("offline-account.key");
+    cluster.environment.put("ACCOUNT_KEY", operatorKey.toString());
     cluster.environment.putAll(
         Map.of(
             "NETWORK",
@@ -71,13 +74,13 @@ class OperatorIT {
             "BACKUP",
             directory.resolve("backup.zip").toString()));
 
-    runSection("Create the key and configuration").requireSuccess();
-    runSection("Create the key and configuration").requireFailure("never overwritten");
+    runSection("Create the keys and configuration").requireSuccess();
+    runSection("Create the keys and configuration").requireFailure("never overwritten");
     cluster
         .runJoined(List.of("operator", "status", "--dir", operatorDirectory))
         .requireFailure("the node is down");
     startNode();
-    Path operatorKey = operatorDirectory.resolve("key.json");
+
     cluster
         .runCluster(
             "fund",
@@ -99,6 +102,21 @@ class OperatorIT {
                 .requireSuccess()
                 .getString("balance"))
         .isEqualTo(Long.toString(1_000_000 - CUSTOMER_COUNT * 1000 + 500_000));
+
+    assertThat(
+            cluster
+                .runWallet("account", operatorDirectory.resolve("key.json"))
+                .getString("balance"))
+        .isEqualTo("0");
+    cluster
+        .runWallet(
+            "withdraw",
+            operatorDirectory.resolve("key.json"),
+            "--ledger",
+            JOINED_LEDGER,
+            "--amount",
+            1)
+        .requireFailure("not open");
 
     Path merchant = directory.resolve("merchant.key");
     String merchantAddress = cluster.createWallet(merchant, 0);
@@ -136,7 +154,16 @@ class OperatorIT {
     }
     Path file = Files.writeString(directory.resolve("customers.csv"), rows);
     List<Object> importCommand =
-        List.of("operator", "import", "--dir", operatorDirectory, file, "--json");
+        List.of(
+            "operator",
+            "import",
+            "--dir",
+            operatorDirectory,
+            file,
+            "--json",
+            "--account-key",
+            cluster.environment.get("ACCOUNT_KEY"));
+    cluster.runJoined(importCommand.subList(0, 6)).requireFailure("--account-key");
     cluster.runJoined(importCommand).requireFailure("the rows need 500000");
     assertThat(runSection("Import customers").requireSuccess().output())
         .contains("Would import 500 wallets", "Imported 500 wallets");
@@ -159,7 +186,7 @@ class OperatorIT {
     runSection("Restore").requireSuccess();
     Path configFile = operatorDirectory.resolve("config.json");
     String config = Files.readString(configFile);
-    for (String port : List.of("PEER_PORT", "API_PORT", "ADMIN_PORT")) {
+    for (String port : List.of("PEER_PORT", "API_PORT")) {
       config = config.replace(":" + previous.get(port), ":" + cluster.environment.get(port));
     }
     Files.writeString(configFile, config);
@@ -170,13 +197,12 @@ class OperatorIT {
 
   private void assignHost(String name) throws IOException {
     operatorDirectory = directory.resolve(name);
-    List<Integer> ports = PortReservations.reservePorts(directory, 3);
+    List<Integer> ports = PortReservations.reservePorts(directory, 2);
     cluster.environment.putAll(
         Map.of(
             "DIR", operatorDirectory.toString(),
             "PEER_PORT", ports.get(0).toString(),
-            "API_PORT", ports.get(1).toString(),
-            "ADMIN_PORT", ports.get(2).toString()));
+            "API_PORT", ports.get(1).toString()));
   }
 
   private void startNode() throws IOException {

@@ -23,8 +23,8 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Receipt;
-import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
@@ -78,26 +78,26 @@ final class PaymentLoad implements AutoCloseable {
         .extracting(payment -> payment.result().status())
         .isSubsetOf(Status.COMPLETED, Status.EXPIRED);
     for (Wallet wallet : wallets) {
-      Set<Result> expectedEntries = new HashSet<>();
+      Set<Hash> expectedEntries = new HashSet<>();
       long expectedBalance = OPENING_BALANCE;
       for (Payment payment : payments) {
         Receipt receipt = payment.result().getReceipt();
         Action.Transfer transfer = (Action.Transfer) payment.request().action();
         if (receipt != null && payment.request().wallet().equals(wallet.getAddress())) {
-          expectedEntries.add(receipt.debit().result());
+          expectedEntries.add(receipt.debit().result().computeHash());
           expectedBalance -= transfer.amount() + LedgerSpec.DEFAULT_FEE;
         }
         if (receipt != null && transfer.recipient().equals(wallet.getAddress())) {
-          expectedEntries.add(receipt.credit().result());
+          expectedEntries.add(receipt.credit().result().computeHash());
           expectedBalance += transfer.amount();
         }
       }
       // Entries 1 and 2 opened and funded the wallet.
-      Set<Result> entries = new HashSet<>();
+      Set<Hash> entries = new HashSet<>();
       WalletView page;
       do {
         page = wallet.getHistory(2 + entries.size(), Limits.MAX_HISTORY_PAGE_ENTRIES).join();
-        entries.addAll(page.entries());
+        page.entries().forEach(entry -> entries.add(entry.computeHash()));
       } while (page.hasMore());
       assertThat(entries).isNotEmpty().isEqualTo(expectedEntries);
       assertThat(page.getBalance()).isEqualTo(expectedBalance);

@@ -38,12 +38,11 @@ class RestartIT {
     }
   }
 
-  /**
-   * Uses the real block interval, because the time that a restart may take is counted in blocks.
-   */
   @Test
   void rollingRestartLosesNothingAndDeposesNobody() throws Exception {
-    try (TestCluster cluster = TestCluster.startCluster(directory, ClusterSpec.createSpec(6, 5));
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(6, 5).withBlockIntervalMs(3000));
         PaymentLoad load = new PaymentLoad(cluster)) {
       for (ManagedProcess process : cluster.processes.listProcesses()) {
         load.waitForPayments(100);

@@ -245,6 +245,26 @@ class WalletIT {
   }
 
   @Test
+  void operatorWithOneKeyMovesItsMoneyToAnAccountKey() throws Exception {
+    Path operator = cluster.processes.getNode(2).getFiles().directory();
+    Path accountKey = directory.resolve("account.key");
+    List<Object> separation =
+        List.of(
+            "operator", "separate-key", "--json", "--dir", operator, "--account-key", accountKey);
+    String account = cluster.runJoined(separation).requireSuccess().getString("account");
+    assertThat(cluster.runJoined(separation).requireSuccess().getString("moved_amount"))
+        .isEqualTo("0");
+    CommandRun status =
+        cluster.runJoined(List.of("operator", "status", "--json", "--dir", operator));
+    assertThat(status.getString("account")).isEqualTo(account);
+    assertThat(Long.parseLong(status.getString("account_balance"))).isPositive();
+    List<Object> addition =
+        List.of("operator", "liquidity", "add", "--dir", operator, "--amount", 1);
+    cluster.runJoined(addition).requireFailure("--account-key");
+    cluster.runJoined(addition, "--account-key", accountKey).requireSuccess();
+  }
+
+  @Test
   void statementSelectsDatesAndKeepsMemos() throws Exception {
     for (String memo : List.of("2027-0042", "007")) {
       cluster

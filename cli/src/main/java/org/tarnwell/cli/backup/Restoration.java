@@ -23,6 +23,8 @@ import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.config.ChainConfig;
+import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.DurableFiles;
 
@@ -48,15 +50,18 @@ public final class Restoration {
 
   /** The kinds of process. */
   public enum Kind {
-    NODE("network_file", LocalCluster.NETWORK_FILE),
-    CHAIN("genesis_file", ClusterBuilder.GENESIS_FILE);
+    NODE(NodeConfig.class, "network_file", LocalCluster.NETWORK_FILE),
+    CHAIN(ChainConfig.class, "genesis_file", ClusterBuilder.GENESIS_FILE);
+
+    private final Class<?> configType;
 
     /** The property of the configuration, and the name of its file, that only this kind has. */
     private final String property;
 
     private final String fileName;
 
-    Kind(String property, String fileName) {
+    Kind(Class<?> configType, String property, String fileName) {
+      this.configType = configType;
       this.property = property;
       this.fileName = fileName;
     }
@@ -171,8 +176,9 @@ public final class Restoration {
     Map<String, Object> config = new LinkedHashMap<>();
     Object saved =
         JsonFiles.readFile(
-            Object.class, staging.resolve(ProcessFiles.CONFIG_FILE), "a configuration");
-    ((Map<?, ?>) saved).forEach((name, value) -> config.put(name.toString(), value));
+            kind.configType, staging.resolve(ProcessFiles.CONFIG_FILE), "a configuration");
+    ((Map<?, ?>) Json.readValue(Object.class, Json.writeValue(saved)))
+        .forEach((name, value) -> config.put(name.toString(), value));
     config.put(kind.property, kind.fileName);
     config.put("key_file", ProcessFiles.KEY_FILE);
     config.put("data_directory", ProcessFiles.DATA_DIRECTORY);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -58,7 +59,7 @@ public final class CsvTable {
   private record Position(int index, String name) {}
 
   private record Header(
-      char delimiter, long recordNumber, Map<Column, Position> positions, int columnCount) {}
+      char delimiter, long recordNumber, Map<Column, Position> positions, List<String> names) {}
 
   /** One row that is not empty. Its accessors throw {@link IllegalArgumentException}. */
   public final class Row {
@@ -147,6 +148,15 @@ public final class CsvTable {
     return position == null ? "" : position.name();
   }
 
+  /** Returns the header's names that the layout lacks, which may be misspelled ones. */
+  public List<String> listIgnoredColumns() {
+    return IntStream.range(0, header.names().size())
+        .filter(
+            index -> header.positions().values().stream().noneMatch(used -> used.index() == index))
+        .mapToObj(header.names()::get)
+        .toList();
+  }
+
   /**
    * Returns every row's value, or throws {@link CommandException} with the line and cause of each
    * error.
@@ -218,12 +228,12 @@ public final class CsvTable {
           "'%s' may be one number or two cells. Write %s in minor units without a comma, or put the next cell in quotes."
               .formatted(splitNumber, getColumnName(layout.amount())));
     }
-    if (countUsedColumns(row.record) > header.columnCount()) {
+    if (countUsedColumns(row.record) > header.names().size()) {
       throw new IllegalArgumentException(
           "the row has %d columns and the header %d. Remove separators from %s, and quote other cells."
               .formatted(
                   countUsedColumns(row.record),
-                  header.columnCount(),
+                  header.names().size(),
                   getColumnName(layout.amount())));
     }
   }
@@ -250,7 +260,10 @@ public final class CsvTable {
                   positions.put(column, found.getFirst());
                 });
             return new Header(
-                delimiter, record.getRecordNumber(), positions, countUsedColumns(record));
+                delimiter,
+                record.getRecordNumber(),
+                positions,
+                record.toList().subList(0, countUsedColumns(record)));
           }
           // A row of data above the header would be dropped silently.
           if (record.getRecordNumber() > MAX_ROWS_BEFORE_HEADER

@@ -21,11 +21,14 @@ import picocli.CommandLine.Command;
 @Command(
     name = "demo",
     description =
-        "Start a network, pay across ledgers, kill an operator, show the takeover, and clean up.")
+        "Start a network, pay across ledgers, kill an operator, show the failover and the takeover, and clean up.")
 public final class DemoCommand extends BaseCommand {
   private static final int OPERATOR_COUNT = 7;
   private static final int QUORUM_SIZE = 5;
   private static final int BLOCK_INTERVAL_MS = 2000;
+
+  /** The default of 30 would make the viewer wait a minute for the reassignment. */
+  private static final int SILENCE_BLOCKS = 6;
 
   /** The demo ends before the optimizing compiler would pay off. */
   private static final List<String> JVM_FLAGS = List.of("-XX:TieredStopAtLevel=1");
@@ -72,7 +75,8 @@ public final class DemoCommand extends BaseCommand {
     LocalCluster cluster =
         new ClusterBuilder(
                 ClusterSpec.createSpec(OPERATOR_COUNT, QUORUM_SIZE)
-                    .withBlockIntervalMs(BLOCK_INTERVAL_MS))
+                    .withBlockIntervalMs(BLOCK_INTERVAL_MS)
+                    .withSilenceBlocks(SILENCE_BLOCKS))
             .setLaunchOptions(
                 new LaunchOptions(LaunchOptions.DEFAULT.nodeMainClass(), null, JVM_FLAGS))
             .buildCluster(directory);

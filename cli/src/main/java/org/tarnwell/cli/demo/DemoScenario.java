@@ -22,6 +22,7 @@ import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.VerificationException;
@@ -72,7 +73,7 @@ final class DemoScenario {
       receipt =
           Objects.requireNonNull(
               requireCompleted(
-                      payer.sendPayment(payee.getAddress(), FIRST_AMOUNT, "before the takeover"))
+                      payer.sendPayment(payee.getAddress(), FIRST_AMOUNT, "before the failure"))
                   .getReceipt());
       narrator.accept(
           "Paid across ledgers in %d ms.\n%s"
@@ -89,13 +90,24 @@ final class DemoScenario {
       throws IOException, InterruptedException {
     EpochRecord previous =
         ChainQueries.getCurrentEpoch(client.getChain().getRoute(PAYEE_LEDGER).join());
-    cluster.getNode(previous.operator()).killProcess();
     long startNs = System.nanoTime();
+    cluster.getNode(previous.operator()).killProcess();
     narrator.accept(
-        "Killed operator %d, which ran the payee's ledger, with SIGKILL. Paying %d more meanwhile."
+        "Killed operator %d, which ran the payee's ledger, with SIGKILL. Paying %d more."
             .formatted(previous.operator(), SECOND_AMOUNT));
-    CompletableFuture<RequestResult> payment =
-        payer.sendPayment(payee, SECOND_AMOUNT, "during the takeover");
+    Receipt receipt =
+        Objects.requireNonNull(
+            requireCompleted(payer.sendPayment(payee, SECOND_AMOUNT, "after the failure"))
+                .getReceipt());
+    int outageMs = computeElapsedMs(startNs);
+    narrator.accept(
+        "The payment completed %d ms after the kill: a member took over the lead, without the chain.\n%s"
+            .formatted(outageMs, ReceiptCommand.describeReceipt(receipt)));
+    narrator.accept(
+        "Payments go on. After %d blocks of silence the members vacate the ledger and hold a lottery."
+            .formatted(
+                Objects.requireNonNull(client.getChain().getSummary().join().parameters())
+                    .silenceBlocks()));
     EpochRecord next =
         ChainQueries.waitForEpoch(
             client.getChain(),
@@ -103,16 +115,18 @@ final class DemoScenario {
             TIMEOUT,
             "another operator takes over",
             epoch -> epoch.operator() != previous.operator());
+    StakeRecord stake =
+        client.getChain().getAccount(previous.operatorKey()).join().stakes().getFirst();
+    VerificationException.requireEqual(
+        "the stake's status", StakeRecord.Status.SEIZED, stake.status());
     narrator.accept(
-        "Members %s froze the ledger, and operator %d won their lottery.\nIt runs epoch %d, with members %s."
-            .formatted(previous.listMembers(), next.operator(), next.epoch(), next.listMembers()));
-    Receipt receipt = Objects.requireNonNull(requireCompleted(payment).getReceipt());
-    int outageMs = computeElapsedMs(startNs);
-    narrator.accept(
-        "The payment in flight completed %.1f blocks after the kill.\n%s"
+        "Operator %d's stake of %d is seized. Operator %d won the lottery and runs epoch %d, with members %s."
             .formatted(
-                (double) outageMs / cluster.getNetwork().blockIntervalMs(),
-                ReceiptCommand.describeReceipt(receipt)));
+                previous.operator(),
+                stake.amount(),
+                next.operator(),
+                next.epoch(),
+                next.listMembers()));
     return new TakeoverSummary(
         PAYEE_LEDGER, previous.operator(), next.operator(), next.epoch(), outageMs);
   }

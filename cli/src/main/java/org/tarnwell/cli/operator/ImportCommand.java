@@ -28,6 +28,7 @@ final class ImportCommand extends NetworkSubcommand {
   @Option(names = "--dry-run", description = "Check the file and the funds, and change nothing.")
   private boolean dryRun;
 
+  @Mixin private AccountKeyOption accountKey;
   @Mixin private LedgerOption ledgerOption;
 
   /**
@@ -52,7 +53,7 @@ final class ImportCommand extends NetworkSubcommand {
                 .formatted(file, customer.line(), customer.ledger(), ledger));
       }
     }
-    Wallet wallet = client.getWallet(ledger, signer);
+    Wallet wallet = client.getWallet(ledger, accountKey.loadSigner(operator, client, signer));
     CustomerImport importer =
         new CustomerImport(client, wallet, file.toString(), this::printDiagnostic);
     List<CustomerImport.Enrollment> missing = importer.listMissing(customers);
@@ -69,7 +70,7 @@ final class ImportCommand extends NetworkSubcommand {
                   total,
                   balance,
                   operator.getNetworkFile(),
-                  operator.getKeyFile(),
+                  accountKey.selectFile(operator),
                   ledger,
                   total.subtract(BigInteger.valueOf(balance))));
     }

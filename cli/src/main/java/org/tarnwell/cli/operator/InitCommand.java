@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.operator.OperatorDirectory.Registration;
+import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.encoding.Json;
@@ -20,8 +22,8 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Creates an operator's key and configuration. It contacts nobody. */
-@Command(name = "init", description = "Create an operator's key and node configuration.")
+/** Creates an operator's keys and configuration. It contacts nobody. */
+@Command(name = "init", description = "Create an operator's keys and node configuration.")
 final class InitCommand extends OperatorSubcommand {
   @Option(
       names = "--network",
@@ -93,7 +95,9 @@ final class InitCommand extends OperatorSubcommand {
   @Override
   public Integer call() throws IOException {
     NetworkDescriptor network = JsonFiles.readNetwork(networkFile);
-    Registration registration = new Registration(Registration.VERSION, peerAddress, apiUrl);
+    KeyFile accountKey = KeyFile.generateKey(null);
+    Registration registration =
+        new Registration(Registration.VERSION, peerAddress, apiUrl, accountKey.getPublicKey());
     NodeConfig config = createConfig();
     ProcessFiles files = new ProcessFiles(directory);
     for (Path file :
@@ -104,6 +108,8 @@ final class InitCommand extends OperatorSubcommand {
     }
     Files.createDirectories(directory);
     OperatorDirectory operator = new OperatorDirectory(files, config);
+    Path accountKeyFile = directory.resolve(ProcessFiles.ACCOUNT_KEY_FILE);
+    Passphrases.writeKeyFile(accountKeyFile, accountKey);
     KeyFiles.createKeyFile(files.getKeyFile(), null);
     if (adminListen != null) {
       files.createAdminToken();
@@ -118,18 +124,19 @@ final class InitCommand extends OperatorSubcommand {
     }
     DurableFiles.syncParent(directory);
 
-    String account = new AccountAddress(operator.createSigner().getPublicKey()).toString();
+    String account = new AccountAddress(accountKey.getPublicKey()).toString();
     return printResult(
         new Created(account, files.getConfigFile().toString()),
         """
-        Created operator key %s.
-        Copy %s to offline storage: nothing can replace it.
+        Created the operator with account %s.
+        %s holds its money: keep that key off this host. Copy it and %s to offline storage.
         Next:
-          1. Fund that key's chain account with the stake and your liquidity.
+          1. Fund the account with the stake, the fees and your liquidity.
           2. tarnwell node --config %s
-          3. tarnwell operator join --dir %s --liquidity AMOUNT\
+          3. tarnwell operator join --dir %s --account-key FILE --liquidity AMOUNT\
         """
-            .formatted(account, files.getKeyFile(), files.getConfigFile(), directory));
+            .formatted(
+                account, accountKeyFile, files.getKeyFile(), files.getConfigFile(), directory));
   }
 
   private static String getPortSuffix(String address) {

@@ -23,6 +23,7 @@ final class LiquidityCommand {
       name = "add",
       description = "Move funds from the operator's chain account into the ledger's vault.")
   static final class AddCommand extends NetworkSubcommand {
+    @Mixin private AccountKeyOption accountKey;
     @Mixin private LedgerOption ledgerOption;
     @Mixin private AmountOption amount;
 
@@ -32,7 +33,8 @@ final class LiquidityCommand {
         UUID id, RequestResult.Status status, int ledger, long amount, JsonNumber chainHeight) {}
 
     @Override
-    int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer) {
+    int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
+        throws IOException {
       int ledger = ledgerOption.selectOperatedLedger(client, signer);
       return printOrderResult(
           id.getId(),
@@ -40,7 +42,7 @@ final class LiquidityCommand {
               .getChain()
               .sendOrder(
                   id.getId(),
-                  signer,
+                  accountKey.loadSigner(operator, client, signer),
                   new AccountOrder.AddLiquidity(ledger, amount.getAmount()),
                   timeout),
           chainHeight ->
@@ -61,6 +63,7 @@ final class LiquidityCommand {
       description =
           "Repay liquidity that the operator posted into its wallet on the ledger, also after a takeover.")
   static final class ReleaseCommand extends NetworkSubcommand {
+    @Mixin private AccountKeyOption accountKey;
     @Mixin private LedgerOption ledgerOption;
     @Mixin private AmountOption amount;
 
@@ -69,7 +72,12 @@ final class LiquidityCommand {
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
-      Wallet wallet = client.getWallet(ledgerOption.selectLedger(client, signer), signer);
+      Wallet wallet =
+          client.getWallet(
+              ledgerOption.selectLedger(client, signer),
+              accountKey.isChosen()
+                  ? accountKey.loadAnySigner(operator, signer)
+                  : accountKey.loadSigner(operator, client, signer));
       RequestResult result =
           waitForRequest(
               id.getId(),

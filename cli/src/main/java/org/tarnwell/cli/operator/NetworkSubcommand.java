@@ -19,6 +19,7 @@ abstract class NetworkSubcommand extends OperatorSubcommand {
       description = "How long to wait for each step. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  /** signer has the node's key. */
   abstract int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
       throws IOException, InterruptedException;
 

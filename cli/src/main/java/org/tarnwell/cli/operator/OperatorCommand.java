@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
   ImportCommand.class,
   LiquidityCommand.class,
   RegistryCommands.AddressCommand.class,
+  RegistryCommands.SeparateKeyCommand.class,
   BackupCommand.class,
   RestoreCommand.class,
   ResignCommand.class

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.cli.common.CommandException;
@@ -11,6 +12,7 @@ import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.OperatorAddresses;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.config.NodeConfig;
@@ -23,8 +25,10 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
   /** The public addresses that {@code operator join} registers. */
   static final String REGISTRATION_FILE = "registration.json";
 
-  /** The content of {@link #REGISTRATION_FILE}. */
-  record Registration(int version, String peerAddress, String apiUrl) {
+  /**
+   * The content of {@link #REGISTRATION_FILE}. account is null if the node's key holds the money.
+   */
+  record Registration(int version, String peerAddress, String apiUrl, @Nullable PublicKey account) {
     static final int VERSION = 1;
 
     Registration {

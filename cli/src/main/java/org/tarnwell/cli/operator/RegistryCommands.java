@@ -1,22 +1,33 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.operator.OperatorDirectory.Registration;
 import org.tarnwell.client.ChainClient;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.protocol.chain.NodeConsent;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.settlement.SeatDraw;
 import picocli.CommandLine.Command;
@@ -40,24 +51,37 @@ final class RegistryCommands {
 
     /** Makes the chain show the addresses, and returns the registry row. */
     OperatorRecord registerAddresses(
-        OperatorDirectory operator, NetworkClient client, Signer signer, Duration timeout)
+        OperatorDirectory operator,
+        NetworkClient client,
+        Signer signer,
+        Signer account,
+        Duration timeout)
         throws IOException {
       ChainClient chain = client.getChain();
       OperatorRecord row = chain.getAccount(signer.getPublicKey()).join().operator();
       Registration current =
           row == null
               ? operator.readRegistration()
-              : new Registration(Registration.VERSION, row.peerAddress(), row.apiUrl());
+              : new Registration(
+                  Registration.VERSION, row.peerAddress(), row.apiUrl(), row.account());
+      boolean isSeparate = !account.getPublicKey().equals(signer.getPublicKey());
       Registration next =
           new Registration(
               Registration.VERSION,
               Objects.requireNonNullElse(peerAddress, current.peerAddress()),
-              Objects.requireNonNullElse(apiUrl, current.apiUrl()));
+              Objects.requireNonNullElse(apiUrl, current.apiUrl()),
+              isSeparate ? account.getPublicKey() : null);
       if (row == null || !next.equals(current)) {
         chain
             .sendOrder(
-                signer,
-                new AccountOrder.RegisterOperator(next.peerAddress(), next.apiUrl()),
+                account,
+                isSeparate
+                    ? new AccountOrder.RegisterNode(
+                        signer.getPublicKey(),
+                        signer.signRecord(new NodeConsent(account.getPublicKey())),
+                        next.peerAddress(),
+                        next.apiUrl())
+                    : new AccountOrder.RegisterOperator(next.peerAddress(), next.apiUrl()),
                 timeout)
             .join();
         operator.writeRegistration(next);
@@ -73,16 +97,78 @@ final class RegistryCommands {
       description =
           "Change the addresses that the chain publishes. The listeners are in config.json.")
   static final class AddressCommand extends NetworkSubcommand {
+    @Mixin private AccountKeyOption accountKey;
     @Mixin private AddressOptions addresses;
 
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
-      OperatorRecord row = addresses.registerAddresses(operator, client, signer, timeout);
+      OperatorRecord row =
+          addresses.registerAddresses(
+              operator, client, signer, accountKey.loadSigner(operator, client, signer), timeout);
       return printResult(
           row,
           "Operator %d has peer address %s and API URL %s."
               .formatted(row.id(), row.peerAddress(), row.apiUrl()));
+    }
+  }
+
+  @Command(
+      name = "separate-key",
+      description =
+          "Give an operator whose node key holds its money an account key, and move the chain account's balance to it. Safe to repeat.")
+  static final class SeparateKeyCommand extends NetworkSubcommand {
+    @Option(
+        names = "--account-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The account's key file. It is created if it does not exist.")
+    private Path accountKeyFile;
+
+    record Separated(String account, long movedAmount) {}
+
+    @Override
+    int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
+        throws IOException {
+      ChainClient chain = client.getChain();
+      ChainFact.Account before = chain.getAccount(signer.getPublicKey()).join();
+      OperatorRecord row = before.operator();
+      if (row == null) {
+        throw new CommandException(
+            "the operator is not registered. Run operator init in a new directory.");
+      }
+      if (row.account() != null
+          && !(Files.exists(accountKeyFile)
+              && KeyFiles.readPublicPart(accountKeyFile).publicKey().equals(row.account()))) {
+        throw new CommandException(
+            "the operator has account=" + new AccountAddress(row.account()) + " already");
+      }
+      Signer account = loadOrCreateKey().createSigner(signer.getNetworkId());
+      long movedAmount = moveBalance(chain, signer, account.getPublicKey());
+      new AddressOptions().registerAddresses(operator, client, signer, account, timeout);
+      String address = new AccountAddress(account.getPublicKey()).toString();
+      return printResult(
+          new Separated(address, movedAmount),
+          "Moved %d to account %s, which receives the fees from the next epoch on.\nWallets of %s and the liquidity that it posted stay with that key: pay them out with wallet pay and operator liquidity release."
+              .formatted(movedAmount, address, operator.getKeyFile()));
+    }
+
+    private KeyFile loadOrCreateKey() throws IOException {
+      if (Files.exists(accountKeyFile)) {
+        return Passphrases.readKeyFile(accountKeyFile);
+      }
+      KeyFile key = KeyFile.generateKey(null);
+      Passphrases.writeKeyFile(accountKeyFile, key);
+      return key;
+    }
+
+    /** It precedes the registration, because the chain takes orders only from known accounts. */
+    private long moveBalance(ChainClient chain, Signer node, PublicKey account) {
+      long balance = chain.getAccount(node.getPublicKey()).join().balance();
+      if (balance > 0) {
+        chain.sendOrder(node, new AccountOrder.Pay(account, balance), timeout).join();
+      }
+      return balance;
     }
   }
 
@@ -116,6 +202,7 @@ final class RegistryCommands {
     @Option(names = "--quorum-size", paramLabel = "N", description = "3, 5 or 7. Default: 5.")
     private int quorumSize = 5;
 
+    @Mixin private AccountKeyOption accountKey;
     @Mixin private AddressOptions addresses;
 
     record Joined(int operator, int ledger, List<Integer> members, Address wallet) {}
@@ -127,18 +214,22 @@ final class RegistryCommands {
         throw new CommandException(
             "--quorum-size must be 3, 5 or 7, and --minimum-headroom at most --liquidity");
       }
-      // A ledger whose node is down is frozen, and its stake seized, within a few blocks.
+      Signer account = accountKey.loadSigner(operator, client, signer);
+      // A ledger whose node stays down is reassigned, and its stake seized.
       operator.waitForNode();
+      // In this order: an opening that applies between the two reads shows as a ledger.
+      UUID openingId = findOpeningId(client.getChain(), account.getPublicKey());
       List<Integer> ledgers = listOperatedLedgers(client, signer);
       if (ledgers.isEmpty()) {
-        requireFunds(client.getChain(), signer.getPublicKey());
+        requireFunds(client.getChain(), account.getPublicKey());
         printDiagnostic("Registering the operator on the chain.");
-        addresses.registerAddresses(operator, client, signer, timeout);
+        addresses.registerAddresses(operator, client, signer, account, timeout);
         printDiagnostic("Posting the stake and the liquidity.");
         client
             .getChain()
             .sendOrder(
-                signer,
+                openingId,
+                account,
                 new AccountOrder.OpenLedger(fee, minimumHeadroom, quorumSize, liquidity),
                 timeout)
             .join();
@@ -156,21 +247,43 @@ final class RegistryCommands {
               timeout,
               "every drawn member accepts its seat",
               current -> current.state() == EpochRecord.State.ACTIVE);
-      Address wallet = new Address(ledger, signer.getPublicKey());
-      client.getWallet(ledger, signer).getBalance().join();
+      Address wallet = new Address(ledger, account.getPublicKey());
+      client.getWallet(ledger, account).getBalance().join();
       return printResult(
           new Joined(epoch.operator(), ledger, epoch.listMembers(), wallet),
           "Operator %d runs ledger %d with members %s.\nIts wallet is %s"
               .formatted(epoch.operator(), ledger, epoch.listMembers(), wallet));
     }
 
+    /**
+     * Returns the account's first opening id that has not applied, so that a repeat while an order
+     * is still queued opens no second ledger.
+     */
+    private static UUID findOpeningId(ChainClient chain, PublicKey account) {
+      for (int attempt = 0; ; attempt++) {
+        UUID id =
+            UUID.nameUUIDFromBytes(("open-ledger/" + attempt).getBytes(StandardCharsets.UTF_8));
+        if (chain.getOrderStatus(account, id).join().appliedAt() == 0) {
+          return id;
+        }
+      }
+    }
+
     private void requireFunds(ChainClient chain, PublicKey key) {
-      long stakeAmount = chain.getSummary().join().stakeAmount();
-      long balance = chain.getAccount(key).join().balance();
-      if (balance - stakeAmount < liquidity) {
+      ChainFact.Summary summary = chain.getSummary().join();
+      ChainFact.Account account = chain.getAccount(key).join();
+      NetworkParameters parameters = Objects.requireNonNull(summary.parameters());
+      long fees =
+          parameters.openingFee() + (account.operator() == null ? parameters.registrationFee() : 0);
+      if (account.balance() - summary.stakeAmount() - fees < liquidity) {
         throw new CommandException(
-            "account=%s has balance=%d, less than stake=%d plus liquidity=%d. Fund it first."
-                .formatted(key, balance, stakeAmount, liquidity));
+            "account=%s has balance=%d, less than stake=%d plus fees=%d plus liquidity=%d. Fund it first."
+                .formatted(
+                    new AccountAddress(key),
+                    account.balance(),
+                    summary.stakeAmount(),
+                    fees,
+                    liquidity));
       }
     }
   }

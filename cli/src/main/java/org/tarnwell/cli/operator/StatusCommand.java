@@ -1,9 +1,11 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AdminClient;
@@ -27,9 +29,11 @@ import picocli.CommandLine.Command;
     description =
         "Show the operator's account, stakes and replicas. Exits with 1 if anything needs the operator.")
 final class StatusCommand extends NetworkSubcommand {
-  /** accountBalance is absent if the chain does not answer, and node if the node does not. */
+  /**
+   * account and its balance are absent if the chain does not answer, and node if the node does not.
+   */
   record Status(
-      String account,
+      @Nullable String account,
       @Nullable Long accountBalance,
       @Nullable OperatorRecord registration,
       List<Stake> stakes,
@@ -50,14 +54,16 @@ final class StatusCommand extends NetworkSubcommand {
     AdminStatus node = admin == null ? null : admin.getStatus();
     List<String> problems =
         new ArrayList<>(node == null ? List.of(operator.describeDownNode()) : listProblems(node));
+    PublicKey key = signer.getPublicKey();
+    if (Files.exists(operator.resolvePath(OperatorDirectory.REGISTRATION_FILE))) {
+      key = Objects.requireNonNullElse(operator.readRegistration().account(), key);
+    }
     Status status;
     try {
-      status = readStatus(client, signer.getPublicKey(), node);
+      status = readStatus(client, key, node);
     } catch (CompletionException unreachable) {
       problems.add(Errors.describeError(unreachable));
-      status =
-          new Status(
-              new AccountAddress(signer.getPublicKey()).toString(), null, null, List.of(), node);
+      status = new Status(null, null, null, List.of(), node);
     }
     for (Stake stake : status.stakes()) {
       if (stake.status() == StakeRecord.Status.SEIZED) {
@@ -118,7 +124,7 @@ final class StatusCommand extends NetworkSubcommand {
 
   private static String formatText(Status status) {
     TextTable summary =
-        new TextTable("account", status.account())
+        new TextTable("account", Objects.toString(status.account(), "-"))
             .addRow("account balance", status.accountBalance());
     OperatorRecord row = status.registration();
     summary.addRow("operator", row == null ? null : row.id());

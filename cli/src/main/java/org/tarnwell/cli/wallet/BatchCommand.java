@@ -87,7 +87,11 @@ final class BatchCommand extends WalletSubcommand {
 
   @Override
   int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-    BatchFile batch = BatchFile.parseBatch(CsvTable.readTable(file, BatchFile.LAYOUT));
+    CsvTable table = CsvTable.readTable(file, BatchFile.LAYOUT);
+    BatchFile batch = BatchFile.parseBatch(table);
+    if (!table.listIgnoredColumns().isEmpty()) {
+      printDiagnostic("Ignoring the columns " + table.listIgnoredColumns() + ".");
+    }
     BatchResults output = new BatchResults(getResultFile(), getReceiptDirectory());
     UUID storedId = output.findBatchId();
     if (storedId != null && chosenId != null && !storedId.equals(chosenId)) {

@@ -2,6 +2,7 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.UUID;
 import org.tarnwell.cli.common.Arguments;
@@ -29,11 +30,13 @@ record BatchFile(List<BatchFile.Row> rows) {
 
   private static Row parseRow(CsvTable.Row row) {
     String id = row.getText(PAYMENT_ID);
+    // Saving a file may change how its accents are composed, which must not make it another batch.
+    String memo = Normalizer.normalize(row.getText(MEMO), Normalizer.Form.NFC);
     Payment payment =
         new Payment(
             Address.parseAddress(row.getText(RECIPIENT)),
             row.getAmount(1),
-            row.getText(MEMO),
+            memo,
             id.isEmpty() ? null : Arguments.parseId(id));
     // Applies the ledger's limits now, so that the error is reported with the others.
     var _ = new Action.Transfer(payment.recipient(), payment.amount(), 0, payment.memo());
