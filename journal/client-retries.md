@@ -1,4 +1,4 @@
-# Client batching, retries and repeated ids
+# Client batching and retries
 
 The choices below are reasoned. None has been benchmarked against its alternative.
 
@@ -22,11 +22,3 @@ and 500 ms makes the backlog send 200,000 retries a second. The cap therefore gr
 retrying on the ledger, and a new epoch in the route wakes them all.
 
 `OVERLOADED` delays escalation to one block and does not suppress it, or a censor would answer it forever.
-
-## Repeated ids
-
-The first `pay(id)` signed and submitted at once, relying on the node to return the saved outcome. The replicated state
-forgets an id at its expiry, so a dishonest operator could return the old outcome, keep the new signature, and apply it
-later. `pay(id)` now scans the verified history first. One case remains: a second signature made while the first is
-still pending. Resending the persisted bytes avoids it. Keeping ids in the replicated state for 60 blocks past their
-expiry would close it, at two to three times the replay window's memory.
