@@ -40,7 +40,13 @@ try {
     const label = index < ids.length ? `batch ${index + 1}` : "batch 1 again";
     console.log(`| ${label} | ${seconds.toFixed(1)} | ${((user + system) / 1e6).toFixed(1)} |`);
   }
-  const expectedCost = BigInt(ids.length * rowCount) * (100n + (await wallet.getFee()));
+  const startedAtMs = performance.now();
+  const singleRows = rows.slice(0, 1000);
+  await Promise.all(singleRows.map((row) => wallet.sendPayment(row)));
+  const seconds = (performance.now() - startedAtMs) / 1000;
+  console.log(`| ${singleRows.length} concurrent sendPayment calls | ${seconds.toFixed(1)} | |`);
+  const expectedCost =
+    BigInt(ids.length * rowCount + singleRows.length) * (100n + (await wallet.getFee()));
   assert.equal(await wallet.getBalance(), funds - expectedCost);
 } finally {
   await cluster.deleteCluster();

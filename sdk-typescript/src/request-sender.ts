@@ -123,30 +123,35 @@ export class RequestSender {
   }
 
   /** Returns undefined once the members prove that the request expired without effect. */
-  #submitUntilExpired(
+  async #submitUntilExpired(
     signed: SignedRequest,
     parent: AbortSignal,
     endsOnRationed: boolean,
   ): Promise<Answer_Outcome | undefined> {
     const { id, expiry } = signed.request;
     const { chain, dispatcher } = this.client;
+    const waitForExpiry = (signal: AbortSignal) =>
+      this.outcomes.findOutcome(id, expiry + 1n, signal);
+    await dispatcher.waitForRoute(parseAddress(this.#address).ledger, parent);
+    if (chain.verifiedHeight > expiry) return waitForExpiry(parent);
     const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
         let isCheckStarted = false;
+        const startExpiryCheck = () => {
+          if (!isCheckStarted) waitForExpiry(signal).then(resolve, reject);
+          isCheckStarted = true;
+        };
         const onFailure = (error: unknown) => {
           if (endsOnRationed && hasProblemCode(error, "rationed")) reject(error);
-          if (
-            isCheckStarted ||
-            !(hasProblemCode(error, "expired") || chain.verifiedHeight > expiry)
-          )
-            return;
-          isCheckStarted = true;
-          this.outcomes.findOutcome(id, expiry + 1n, signal).then(resolve, reject);
+          if (hasProblemCode(error, "expired") || chain.verifiedHeight > expiry) startExpiryCheck();
         };
+        // The request of a replaced key can only expire. The check fails if this key has no access either.
         dispatcher
           .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)
-          .then(resolve, reject);
+          .then(resolve, (error) =>
+            hasProblemCode(error, "unauthorized") ? startExpiryCheck() : reject(error),
+          );
       });
     });
   }

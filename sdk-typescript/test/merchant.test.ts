@@ -233,3 +233,17 @@ test("the listing has each ledger's fee, health and headroom", async () => {
     assert.ok(headroom > 0n);
   }
 });
+
+test("a batch pays each row once while its ledger's leader is killed", async () => {
+  const { wallet: payer } = await cluster.createWallet(client, 0, 100_000n);
+  const { wallet: payee } = await cluster.createWallet(client, 1);
+  const leader = (await client.listLedgers())[0]?.leader ?? assert.fail("ledger=0 has no leader");
+  let resultCount = 0;
+  const results = await payer.sendBatch(
+    { id: createRequestId(), rows: Array(4000).fill({ to: payee.address, amount: 3n }) },
+    { onResult: () => ++resultCount === 100 && cluster.signalNode(leader, "SIGKILL") },
+  );
+  assert.deepEqual(new Set(results.map(({ status }) => status)), new Set(["completed"]));
+  assert.equal(await payee.getBalance(), 12_000n);
+  assert.equal(await payer.getBalance(), 100_000n - 4000n * 4n);
+});

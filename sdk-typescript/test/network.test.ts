@@ -16,6 +16,7 @@ import {
   formatAccountAddress,
   formatKeyFile,
   getKeyAddress,
+  getKeyInfo,
   NetworkClient,
   parseJson,
   parseKeyFile,
@@ -285,6 +286,20 @@ test("9,000 expired requests are resolved without reading the history", async ()
   );
   assert.deepEqual([...new Set(results.map(({ status }) => status))], ["expired"]);
   assert.equal(readCount, 0);
+});
+
+test("a rationed wallet opens with an id that carries work", async () => {
+  const key = createKey(0);
+  const wallet = getKeyInfo(key).publicKey;
+  const floodedClient = cluster.createClient({
+    async fetch(url, init) {
+      const id = /"kind":"submit".*?"id":"([^"]+)"/.exec(`${init?.body}`)?.[1];
+      const lacksWork = id && !hashRecord("RequestKey", { wallet, id }).startsWith("0000");
+      return lacksWork ? createProblemResponse("rationed") : fetch(url, init);
+    },
+  });
+  await new Wallet(floodedClient, key).openWallet();
+  assert.equal(await new Wallet(client, key).getBalance(), 0n);
 });
 
 test("a timeout gives the status unknown, and the same bytes complete later", async () => {

@@ -9,7 +9,7 @@ const DEFINITIONS = {
   quorum:
     "The other operators that keep a copy of the ledger. They are its members, and a majority of them must sign every change.",
   health:
-    "Serving: payments complete. Degraded: they complete, but a node is missing. Stalled: they wait.",
+    "Serving: payments complete. Degraded: they complete, but a member is not voting. Stalled: they wait.",
   epoch: "A period with the same operator and members. The number rises when either changes.",
   block: "The chain is the shared record of who runs each ledger. It grows by one block at a time.",
   queue: "Transactions that wait for room in a block. Payments between wallets need none.",
@@ -19,7 +19,8 @@ const DEFINITIONS = {
   certificate: "The members' signatures on a change to the ledger. This browser has checked them.",
   reserves: "All money that backs the ledger: its vault, plus what other ledgers owe it.",
   balances: "The sum of all wallets on the ledger.",
-  outbound: "Money that has left a wallet here and has not yet arrived on the other ledger.",
+  outbound:
+    "Money that has left a wallet here for another ledger, until that ledger acknowledges it.",
   headroom: "Reserves that no balance needs. The ledger can receive payments up to this amount.",
   pool: "What other ledgers owe this one, or if negative what it owes them, until they settle on the chain.",
   takeover:

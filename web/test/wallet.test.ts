@@ -140,6 +140,23 @@ test("each attempt has its own status, and a rejection survives a reload", async
   assert.equal(await payer.locator("#attempts li").count(), 2);
 });
 
+test("an unusual fee must be accepted", async () => {
+  await payer.route("**/v1/overview", async (route) =>
+    route.fulfill({
+      body: (await (await route.fetch()).text()).replaceAll('"fee":"1"', '"fee":"900000"'),
+    }),
+  );
+  await payer.locator("#pay h2", { hasText: "900,000" }).waitFor();
+  await reviewPayment(payer, shopWallet.address, "1");
+  const payButton = payer.getByRole("button", { name: "Pay 900,001" });
+  assert.equal(await payButton.isDisabled(), true);
+  await payer.getByLabel("The fee is unusually high").check();
+  assert.equal(await payButton.isDisabled(), false);
+  await clickButton(payer, "Back");
+  await payer.unrouteAll({ behavior: "wait" });
+  await payer.locator("#pay h2", { hasText: /fee 1$/ }).waitFor();
+});
+
 test("offline, the balance shows its age, and a payment applies once after a reload", async () => {
   await payer.context().setOffline(true);
   await submitPayment(payer, shopWallet.address, "300", "sent offline");
@@ -283,11 +300,18 @@ test("a view key shows the wallet until the wallet key is replaced, and a recove
   const replacePanel = payer.locator("#replace-key");
   await replacePanel.locator("summary").click();
   await replacePanel.getByLabel("Passphrase").fill(PASSPHRASE);
+  // The rotation is interrupted by a reload, and completes at the next unlock.
+  await payer.route("**/v1/batch", (route) => route.abort());
   const newKey = await readKeyFile(
     await saveDownload(replacePanel, "Replace key", directory),
     PASSPHRASE,
   );
-  assert.equal(newKey.ledger, 1);
+  await payer.goto("about:blank");
+  await payer.unrouteAll();
+  await payer.goto(`${chainUrl}/#wallet`);
+  await unlockWallet(payer);
+  const client = NetworkClient.parseNetworkFile(cluster.readNetworkFile());
+  assert.equal(await new Wallet(client, newKey).getBalance(), 3460n);
   await viewer.getByText("This key no longer has access").waitFor();
   await viewer.close();
   await payer.locator("#view-keys summary", { hasText: "0 active" }).waitFor();

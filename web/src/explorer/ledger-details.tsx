@@ -52,7 +52,7 @@ export function LedgerDetails({
   }, [client, ledger.id]);
   const { id, health, leader, members } = ledger;
   const totals = head?.header.totals;
-  const route = client.chain.getCachedRoute(id);
+  const route = client.chain.getCachedRoute(id, HEAD_POLL_INTERVAL_MS);
   const isKnown = health !== "unknown";
   return (
     <>
@@ -62,7 +62,8 @@ export function LedgerDetails({
           <Term name="health">{health}</Term>
         </span>
       </h2>
-      {route &&
+      {isKnown &&
+        route?.ledger.currentEpoch === ledger.epoch &&
         describeChanges(route).map((sentence) => (
           <p key={sentence} class="notice">
             {sentence}

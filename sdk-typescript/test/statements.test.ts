@@ -1,4 +1,4 @@
-// Certificates of frozen and ended epochs, with the receipt of the test vectors and a mock network.
+// Members' statements, and certificates of frozen and ended epochs, with the receipt of the test vectors and a mock network.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
@@ -6,14 +6,18 @@ import { hashRecord, hashVariant } from "../src/hashing.js";
 import {
   type ChainFact,
   type ChainFact_Route,
+  createKey,
+  createRequestId,
   decodeJson,
   type EpochRecord,
   formatJson,
+  getKeyAddress,
   NetworkClient,
   parseJson,
   type Statement,
+  type Statement_Absence,
   type Transaction,
-  type UpdateId,
+  Wallet,
 } from "../src/index.js";
 import { derivePublicKey, signHash } from "../src/signatures.js";
 import { getProvenHeader } from "../src/verification.js";
@@ -78,9 +82,21 @@ function createRoute(
   };
 }
 
+const currentRoute = createRoute({
+  ...signingEpoch,
+  epoch: epoch + 1,
+  state: "active",
+  end: undefined,
+  members: CURRENT_MEMBERS.map((operator) => ({
+    operator,
+    key: derivePublicKey(getSeed(operator)),
+    commitment: "11".repeat(32),
+  })),
+});
+
 function createClient(
   getFact: (path: string) => ChainFact,
-  getCommit?: (member: number) => UpdateId,
+  getStatement?: (member: number) => Statement,
 ) {
   const transactions: Transaction[] = [];
   const chainKey = derivePublicKey(getSeed(CHAIN_ID));
@@ -93,9 +109,9 @@ function createClient(
           transactions.push(parseJson("Transaction", `${init?.body}`));
           return new Response("{}");
         }
-        if (pathname === "/v1/batch" && getCommit) {
+        if (pathname === "/v1/batch" && getStatement) {
           const signer = Number(/\d/.exec(hostname)?.[0]);
-          const statement: Statement = { kind: "commit", update: getCommit(signer) };
+          const statement = getStatement(signer);
           const signature = signHash(
             getSeed(signer),
             networkId,
@@ -139,18 +155,6 @@ test("a proof of a long-ended epoch needs a majority of the current members", as
   const header = getProvenHeader(receipt.debit.header);
   const update = { ledger, epoch, height: header.height, hash: hashRecord("Header", header) };
   const otherUpdate = { ...update, hash: "11".repeat(32) };
-  const members = CURRENT_MEMBERS.map((operator) => ({
-    operator,
-    key: derivePublicKey(getSeed(operator)),
-    commitment: otherUpdate.hash,
-  }));
-  const route = createRoute({
-    ...signingEpoch,
-    epoch: epoch + 1,
-    state: "active",
-    end: undefined,
-    members,
-  });
   const verifyDebit = (stoppedAt: bigint, confirmingCount: number) => {
     const end = { ...otherUpdate, height: height + 5n };
     const ended: ChainFact = {
@@ -159,8 +163,8 @@ test("a proof of a long-ended epoch needs a majority of the current members", as
       epoch: { ...signingEpoch, state: "ended", stoppedAt, end },
     };
     const { client } = createClient(
-      (path) => (path.includes("/epochs/") ? ended : route),
-      (member) => (member <= confirmingCount ? update : otherUpdate),
+      (path) => (path.includes("/epochs/") ? ended : currentRoute),
+      (member) => ({ kind: "commit", update: member <= confirmingCount ? update : otherUpdate }),
     );
     return client.verifier.verifyResult(ledger, receipt.debit);
   };
@@ -170,4 +174,36 @@ test("a proof of a long-ended epoch needs a majority of the current members", as
     name: "VerificationError",
     message: /another update/,
   });
+});
+
+test("an id is signed only after a majority states its absence at a recent chain height", async () => {
+  const key = createKey(ledger);
+  const [wallet, id] = [getKeyAddress(key), createRequestId()];
+  const isSignedAfter = async (
+    getAbsence: (member: number) => Partial<Statement_Absence>,
+    timeoutMs: number,
+  ) => {
+    const { client } = createClient(
+      () => currentRoute,
+      (member) => ({
+        kind: "absence",
+        wallet,
+        ids: [id],
+        chainHeight: 1000n,
+        ...getAbsence(member),
+      }),
+    );
+    const stopPayment = new AbortController();
+    await new Wallet(client, key).sendPayment(
+      { id, to: wallet, amount: 1n },
+      { timeoutMs, signal: stopPayment.signal, onSigned: () => stopPayment.abort() },
+    );
+    return stopPayment.signal.aborted;
+  };
+  // The new expiry is at least 1030, and the members would forget an id saved at 969 before then.
+  const faults = [{ chainHeight: 969n }, { ids: [] }, { wallet: getKeyAddress(createKey(ledger)) }];
+  for (const fault of faults) {
+    assert.equal(await isSignedAfter((member) => (member === 1 ? fault : {}), 60_000), true);
+    assert.equal(await isSignedAfter((member) => (member === 1 ? {} : fault), 1000), false);
+  }
 });
