@@ -43,7 +43,14 @@ public final class TimeBounds {
     return header.chainHeight() >= floor.chainHeight() - MAX_STALE_BLOCKS
         && header.timeMillis()
             >= Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS
-        && header.timeMillis()
-            <= UpdateTimes.getMaxSignedMillis(update.body(), parentMillis, nowMillis);
+        && !isAhead(update, parentMillis, nowMillis);
+  }
+
+  /**
+   * A ledger's time never decreases, so such an update must not become even a frozen epoch's base.
+   */
+  public static boolean isAhead(Update update, long parentMillis, long nowMillis) {
+    return update.header().timeMillis()
+        > UpdateTimes.getMaxSignedMillis(update.body(), parentMillis, nowMillis);
   }
 }

@@ -1,8 +1,8 @@
 package org.tarnwell.replication.context;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.replication.host.NodeHost;
@@ -12,12 +12,15 @@ import org.tarnwell.replication.host.NodeHost;
  * machines with a wrong clock still agree, and the machine's clock until there are any.
  */
 public final class NetworkClock {
-  /** A block may arrive late but never early, so the largest recent offset is the most exact. */
+  /** The median of this many blocks ignores one that arrived late or has a wrong timestamp. */
   private static final int SAMPLE_COUNT = 3;
 
+  /** What to add to each of the machine's two clocks. */
+  private record Offsets(long monotonicMillis, long wallMillis) {}
+
   private final NodeHost host;
-  private final Deque<Long> offsetsMillis = new ArrayDeque<>();
-  private long offsetMillis;
+  private final Deque<Offsets> samples = new ArrayDeque<>();
+  private @Nullable Offsets offsets;
   private boolean hasReadTip;
 
   public NetworkClock(NodeHost host) {
@@ -32,21 +35,30 @@ public final class NetworkClock {
    * Records a page from the chain that ends at its tip. The first one's blocks may be of any age.
    */
   public void onTipRead(@Nullable Block newBlock) {
-    boolean isFirst = !hasReadTip;
+    if (hasReadTip && newBlock != null) {
+      samples.addLast(
+          new Offsets(
+              newBlock.timestampMs() - host.getTimeMicros() / 1000,
+              newBlock.timestampMs() - host.getEpochMillis()));
+      if (samples.size() > SAMPLE_COUNT) {
+        samples.removeFirst();
+      }
+      offsets =
+          new Offsets(computeMedian(Offsets::monotonicMillis), computeMedian(Offsets::wallMillis));
+    }
     hasReadTip = true;
-    if (isFirst || newBlock == null) {
-      return;
-    }
-    offsetsMillis.addLast(newBlock.timestampMs() - host.getTimeMicros() / 1000);
-    if (offsetsMillis.size() > SAMPLE_COUNT) {
-      offsetsMillis.removeFirst();
-    }
-    offsetMillis = Collections.max(offsetsMillis);
   }
 
+  private long computeMedian(ToLongFunction<Offsets> getOffset) {
+    return samples.stream().mapToLong(getOffset).sorted().toArray()[(samples.size() - 1) / 2];
+  }
+
+  /** Returns the lesser of both clocks' estimates, because a ledger's time cannot be set back. */
   public long getEpochMillis() {
-    return offsetsMillis.isEmpty()
+    return offsets == null
         ? host.getEpochMillis()
-        : offsetMillis + host.getTimeMicros() / 1000;
+        : Math.min(
+            offsets.monotonicMillis() + host.getTimeMicros() / 1000,
+            offsets.wallMillis() + host.getEpochMillis());
   }
 }

@@ -93,7 +93,18 @@ public final class Failover {
 
   public void onHeartbeat() {
     if (canLead() && policy.shouldRequestLead()) {
-      requestView(policy.getNextViewOf(context.self()));
+      int view = policy.getNextViewOf(context.self());
+      long deadlineMicros =
+          context.getTimeMicros() + context.settings().failoverTimeoutMicros() / 2;
+      // An operator whose disk is slow would lose the lead again at once.
+      context
+          .host()
+          .syncStore(
+              () -> {
+                if (context.getTimeMicros() <= deadlineMicros) {
+                  requestView(view);
+                }
+              });
     }
   }
 

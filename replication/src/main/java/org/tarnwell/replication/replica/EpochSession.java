@@ -21,6 +21,7 @@ import org.tarnwell.replication.consensus.Handshake;
 import org.tarnwell.replication.consensus.Ready;
 import org.tarnwell.replication.consensus.SignatureCollector;
 import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.FraudMonitor;
@@ -210,11 +211,11 @@ final class EpochSession
           : UpdateJudge.Permission.DROP;
     }
     Header head = log.findHeader(log.getHeight());
-    if (!rules.isFrozen()
-        && !parts
-            .timeBounds()
-            .isTimely(
-                update, head == null ? 0 : head.timeMillis(), context.clock().getEpochMillis())) {
+    long parentMillis = head == null ? 0 : head.timeMillis();
+    long nowMillis = context.clock().getEpochMillis();
+    if (rules.isFrozen()
+        ? TimeBounds.isAhead(update, parentMillis, nowMillis)
+        : !parts.timeBounds().isTimely(update, parentMillis, nowMillis)) {
       return UpdateJudge.Permission.HOLD;
     }
     // This bounds what a dishonest leader can make this node store, also over epochs that commit

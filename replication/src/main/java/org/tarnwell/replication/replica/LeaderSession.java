@@ -2,9 +2,10 @@ package org.tarnwell.replication.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.EntryChecks;
@@ -58,8 +59,10 @@ final class LeaderSession {
   private final Pacer pacer;
   private final Deque<Long> fullUpdateHeights = new ArrayDeque<>();
 
-  /** The members' tags for each proposal that waits for its sync. */
-  private final Map<Long, Map<Integer, Bytes>> unsentTags = new HashMap<>();
+  /** A proposal that waits for its sync, and the members' tags for it. */
+  private record Unsent(long signedAtMicros, Map<Integer, Bytes> tags) {}
+
+  private final NavigableMap<Long, Unsent> unsent = new TreeMap<>();
 
   private long chainHeight;
   private long scheduledAtMicros = Long.MAX_VALUE;
@@ -123,7 +126,16 @@ final class LeaderSession {
 
   /** isReady is whether this node holds the state that the epoch needs. */
   void onPoll(boolean isReady) {
-    if (isReady && isCurrent() && !hasProposedSincePoll && !isYielding.getAsBoolean()) {
+    // A leader whose disk hangs must look as silent as its proposals are.
+    boolean isDiskSlow =
+        !unsent.isEmpty()
+            && context.getTimeMicros() - unsent.firstEntry().getValue().signedAtMicros()
+                > context.settings().failoverTimeoutMicros() / 2;
+    if (isReady
+        && !isDiskSlow
+        && isCurrent()
+        && !hasProposedSincePoll
+        && !isYielding.getAsBoolean()) {
       context.broadcastMessage(
           rules.listParticipants(), new PeerMessage.Beacon(log.getLedgerId(), epoch, view));
     }
@@ -242,7 +254,9 @@ final class LeaderSession {
       requestLock(height);
     }
     Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
-    unsentTags.put(height, parts.inboundTags().takeMemberTags(update, members));
+    unsent.put(
+        height,
+        new Unsent(context.getTimeMicros(), parts.inboundTags().takeMemberTags(update, members)));
     pacer.onProposed(height);
     parts
         .writer()
@@ -255,8 +269,8 @@ final class LeaderSession {
   /** Sends a proposal of this view, which is now durable. */
   void sendProposal(Update update) {
     long height = update.header().height();
-    Map<Integer, Bytes> tags = unsentTags.remove(height);
-    if (tags == null) {
+    Unsent proposal = unsent.remove(height);
+    if (proposal == null) {
       return;
     }
     hasProposedSincePoll = true;
@@ -265,10 +279,12 @@ final class LeaderSession {
           .host()
           .scheduleTask(pacer.getUnanimityTimeoutMicros(), () -> onUnanimityTimeout(height));
     }
-    tags.forEach(
-        (member, own) ->
-            context.broadcastMessage(
-                List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
+    proposal
+        .tags()
+        .forEach(
+            (member, own) ->
+                context.broadcastMessage(
+                    List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
     int stride = update.body().entries().size() < LARGE_UPDATE_ENTRIES ? CERTIFICATE_STRIDE : 1;
     context.broadcastMessage(
         log.getEpochs().listParticipants(),
