@@ -41,6 +41,8 @@ public final class CallHandler {
   /** A call is held for at most this many failover timeouts. */
   private static final int HOLD_TIMEOUTS = 2;
 
+  private static final long INDEXING_PAUSE_MICROS = 5000;
+
   private record HeldCall(LedgerCall call, Consumer<Answer> reply, long deadlineMicros) {}
 
   private record Submission(SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
@@ -58,6 +60,7 @@ public final class CallHandler {
   private final Deque<HeldCall> heldCalls = new ArrayDeque<>();
 
   private boolean wasLeading;
+  private boolean isIndexing;
   private List<Submission> unverified = new ArrayList<>();
   private int verifyingCount;
 
@@ -110,10 +113,7 @@ public final class CallHandler {
           pendingCalls.addWatch(watch, reply);
         }
       }
-      case Call.GetIncoming get ->
-          reply.accept(
-              createNotFound(
-                  "this node holds no committed " + get.type() + " with id=" + get.id()));
+      case Call.GetIncoming get -> reply.accept(getIncoming(get));
       case Call.GetHead _, Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
           reply.accept(createUnavailable("this node holds no certificate yet"));
     }
@@ -328,6 +328,26 @@ public final class CallHandler {
       pendingCalls.awaitRequest(key, reply);
     } else {
       reply.accept(createNotFound("this node holds no result for id=" + key.id()));
+    }
+  }
+
+  private Answer getIncoming(Call.GetIncoming get) {
+    if (!isIndexing) {
+      indexOldCredits();
+    }
+    if (isIndexing) {
+      return createUnavailable("this node is indexing the history of ledger=" + log.getLedgerId());
+    }
+    Answer saved = findSavedAnswer(get);
+    return saved != null
+        ? saved
+        : createNotFound("this node holds no committed " + get.type() + " with id=" + get.id());
+  }
+
+  private void indexOldCredits() {
+    isIndexing = !log.isClosed() && !log.getStorage().indexOldCredits();
+    if (isIndexing) {
+      context.host().scheduleTask(INDEXING_PAUSE_MICROS, this::indexOldCredits);
     }
   }
 

@@ -2,6 +2,7 @@ package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -37,6 +38,9 @@ public final class LedgerLog {
   /** A header and its operator's signature. */
   public record SignedHeader(Header header, Signature signature) {}
 
+  /** In results and updates. It takes a few milliseconds. */
+  private static final int MAX_INDEXING_WORK = 1024;
+
   private final Store store;
   private final Rows rows;
   private final int ledger;
@@ -69,6 +73,30 @@ public final class LedgerLog {
       }
     }
     return index;
+  }
+
+  /**
+   * Adds a bounded part of the credits and refunds that format 1 stored without an index by id.
+   * Returns whether none remains.
+   */
+  public boolean indexOldCredits() {
+    byte[] cursorKey = Table.INCOMING_INDEX.createKey(ledger);
+    long height = Objects.requireNonNullElse(rows.findRow(Long.class, cursorKey), 1L);
+    if (height == Long.MAX_VALUE) {
+      return true;
+    }
+    for (int work = 0; work < MAX_INDEXING_WORK; height++) {
+      SignedHeader signed = findHeader(height);
+      if (height > state.headHeight() || (signed != null && signed.header().timeMillis() > 0)) {
+        height = Long.MAX_VALUE;
+        break;
+      }
+      List<Result> stored = results.listResults(height);
+      index.addRequests(height, stored);
+      work += 1 + stored.size();
+    }
+    rows.putRow(Long.class, cursorKey, height);
+    return height == Long.MAX_VALUE;
   }
 
   public ResultStore getResults() {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -56,6 +57,40 @@ final class LedgerLogTest {
       checkSamples();
     }
     checkEverything();
+  }
+
+  @Test
+  void indexesTheCreditsOfFormatOneAcrossRestartsAndDropsRolledBackOnes() {
+    for (int step = 0; step < 30; step++) {
+      appendUpdate(createUpdate());
+    }
+    List<HistoryRow> stored =
+        histories.values().stream()
+            .flatMap(List::stream)
+            .filter(row -> row.entry().type() == EntryType.CREDIT)
+            .toList();
+    store
+        .scanRange(
+            Table.INCOMING_INDEX.createKey(0), Table.INCOMING_INDEX.createKey(1), Integer.MAX_VALUE)
+        .forEach(row -> store.deleteKey(row.key().getArray()));
+    assertThat(stored).isNotEmpty().allMatch(row -> findIncoming(row) == null);
+
+    int restartCount = 0;
+    for (; !log.indexOldCredits(); restartCount++) {
+      log = new LedgerLog(store, 0);
+    }
+    assertThat(restartCount).isPositive();
+    assertThat(stored).allMatch(row -> row.location().equals(findIncoming(row)));
+
+    rollBack(15);
+    assertThat(stored)
+        .allMatch(row -> (findIncoming(row) == null) == (row.location().height() > 15));
+  }
+
+  private Location findIncoming(HistoryRow row) {
+    return log.getIndex()
+        .findIncoming(
+            new Call.GetIncoming(row.entry().wallet(), row.entry().id(), EntryType.CREDIT, null));
   }
 
   @Test
