@@ -32,9 +32,6 @@ public final class Limits {
   public static final int MAX_TRANSACTION_BYTES = 32 * 1024;
   public static final int MAX_PEER_FRAME_BYTES = 32 * 1024 * 1024;
 
-  /** Blocks without a fresh proposal after which members accuse the operator. */
-  public static final int SILENCE_BLOCKS = 2;
-
   /** How long the chain accepts the certificates and verdicts of an epoch after its end. */
   public static final int ENDED_EPOCH_BLOCKS = 30;
 

@@ -109,7 +109,16 @@ final class Orders {
     }
     signatures.requireValid(epoch.operatorKey(), topUp, transaction.signature());
     PublicKey account = state.getAccountKey(epoch.operator());
-    long amount = Math.min(topUp.amount(), state.getAccount(account).balance());
+    long balance = state.getAccount(account).balance();
+    if (balance == 0) {
+      throw new RefusedException(
+          "ledger="
+              + ledger.id
+              + " lacks liquidity="
+              + topUp.amount()
+              + ", but its operator's account has balance=0");
+    }
+    long amount = Math.min(topUp.amount(), balance);
     Runnable inflow =
         prepareVaultInflow(
             account,

@@ -15,7 +15,7 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param hashes the header hashes after proof, up to its head
  * @param handover its head's header, if that is a handover
  * @param invalidUpdate the proposal that it found invalid, with verdict FRAUD
- * @param notVoting the members that it observed not to vote
+ * @param notVoting the members that it observed not to vote; the chain of format 2 ignores it
  * @param recovered whether it lost its disk in this epoch
  */
 @Domain(12)

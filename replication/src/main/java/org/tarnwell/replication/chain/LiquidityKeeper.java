@@ -17,6 +17,9 @@ public final class LiquidityKeeper {
   /** A top-up exceeds the requirement by 1/n, so that slow growth takes few transactions. */
   private static final int MARGIN_DIVISOR = 4;
 
+  /** A shortfall that lasts this long means an empty account, so retries slow to this interval. */
+  static final int RETRY_INTERVAL_BLOCKS = 10;
+
   private final Signer signer;
   private final NodeHost host;
   private final ChainView chain;
@@ -24,6 +27,11 @@ public final class LiquidityKeeper {
   private final int self;
   private long submittedAt;
   private long submittedShortfall;
+
+  /** The last chain height at which the operator's liquidity sufficed or changed. */
+  private long progressAt;
+
+  private long liquidity = -1;
 
   public LiquidityKeeper(
       NodeSettings settings, NodeHost host, ChainView chain, int ledgerId, int self) {
@@ -45,10 +53,17 @@ public final class LiquidityKeeper {
       return;
     }
     long required = ledger.getRequiredHeadroom(chain);
-    long shortfall =
-        required
-            - ledger.getLiquidity(Objects.requireNonNull(chain.findOperator(self)).getAccountKey());
-    if (shortfall > (submittedAt == height ? submittedShortfall : 0)) {
+    long posted =
+        ledger.getLiquidity(Objects.requireNonNull(chain.findOperator(self)).getAccountKey());
+    long shortfall = required - posted;
+    if (shortfall <= 0 || posted != liquidity) {
+      progressAt = height;
+      liquidity = posted;
+    }
+    boolean isDue =
+        height < progressAt + RETRY_INTERVAL_BLOCKS
+            || height >= submittedAt + RETRY_INTERVAL_BLOCKS;
+    if (isDue && shortfall > (submittedAt == height ? submittedShortfall : 0)) {
       submittedAt = height;
       submittedShortfall = shortfall;
       long amount = shortfall + Math.min(required / MARGIN_DIVISOR, Long.MAX_VALUE - shortfall);

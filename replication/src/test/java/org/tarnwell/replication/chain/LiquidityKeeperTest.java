@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.AccountOrder;
@@ -16,16 +17,24 @@ import org.tarnwell.protocol.wallet.Address;
 class LiquidityKeeperTest {
   private final ChainFixture fixture = new ChainFixture();
   private final Ledger ledger = Ledger.createEmpty(0);
+  private final List<LiquidityKeeper> keepers =
+      IntStream.range(0, ChainFixture.OPERATOR_COUNT)
+          .mapToObj(
+              id ->
+                  new LiquidityKeeper(
+                      fixture.createSettings(id), fixture.host, fixture.view, 0, id))
+          .toList();
 
   private void depositFunds(long amount) {
+    submitOrder(7, new AccountOrder.Deposit(new Address(0, fixture.getKey(7)), amount));
+  }
+
+  private void submitOrder(int account, AccountOrder.Instruction instruction) {
+    long height = fixture.view.getHeight();
     OrderRequest order =
-        new OrderRequest(
-            fixture.getKey(7),
-            new UUID(0, amount),
-            fixture.view.getHeight() + 1,
-            new AccountOrder.Deposit(new Address(0, fixture.getKey(7)), amount));
+        new OrderRequest(fixture.getKey(account), new UUID(0, height), height + 1, instruction);
     fixture.submitValid(
-        new Transaction.SubmitOrder(order, fixture.signers.get(7).signRecord(order)));
+        new Transaction.SubmitOrder(order, fixture.signers.get(account).signRecord(order)));
   }
 
   /** Each node also has a tick before the ledger has booked the new block. */
@@ -42,10 +51,7 @@ class LiquidityKeeperTest {
   }
 
   private void runTick() {
-    for (int id = 0; id < ChainFixture.OPERATOR_COUNT; id++) {
-      new LiquidityKeeper(fixture.createSettings(id), fixture.host, fixture.view, 0, id)
-          .topUpLiquidity(ledger);
-    }
+    keepers.forEach(keeper -> keeper.topUpLiquidity(ledger));
   }
 
   @Test
@@ -57,6 +63,19 @@ class LiquidityKeeperTest {
     runBlocks(5);
     assertThat(ledger.getTotals().getHeadroom()).isEqualTo(2500);
     assertThat(fixture.getBalance(0)).isEqualTo(ChainFixture.ACCOUNT_BALANCE - 2000);
+  }
+
+  @Test
+  void retriesSlowlyWhileTheAccountIsEmpty() {
+    submitOrder(0, new AccountOrder.Pay(fixture.getKey(7), ChainFixture.ACCOUNT_BALANCE));
+    depositFunds(40_000);
+    runBlocks(LiquidityKeeper.RETRY_INTERVAL_BLOCKS);
+    fixture.submitted.clear();
+    runBlocks(3 * LiquidityKeeper.RETRY_INTERVAL_BLOCKS);
+    assertThat(fixture.submitted).hasSize(3);
+    submitOrder(7, new AccountOrder.Pay(fixture.getKey(0), 5000));
+    runBlocks(LiquidityKeeper.RETRY_INTERVAL_BLOCKS + 1);
+    assertThat(ledger.getTotals().getHeadroom()).isEqualTo(2500);
   }
 
   @Test
