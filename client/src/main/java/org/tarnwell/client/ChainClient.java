@@ -106,6 +106,7 @@ public final class ChainClient {
   /** Returns every ledger's summary, which is NOT verified. */
   CompletableFuture<List<LedgerSummary>> listLedgers() {
     return sendRequest(
+        network.chainUrl(),
         "/v1/overview",
         WireFormat.JSON,
         null,
@@ -125,8 +126,14 @@ public final class ChainClient {
    * @param waitForBlock whether the chain may hold the query until block fromHeight exists
    */
   public CompletableFuture<BlockPage> getBlocks(long fromHeight, boolean waitForBlock) {
+    return getBlocks(network.chainUrl(), fromHeight, waitForBlock);
+  }
+
+  /** Reads blocks from the chain or a node at baseUrl. */
+  CompletableFuture<BlockPage> getBlocks(String baseUrl, long fromHeight, boolean waitForBlock) {
     String path = "/v1/blocks?from=" + fromHeight + (waitForBlock ? "&wait=true" : "");
     return sendRequest(
+        baseUrl,
         path,
         format,
         null,
@@ -145,6 +152,7 @@ public final class ChainClient {
   /** Completes when the chain has queued transaction, which does not prove that it will apply. */
   public CompletableFuture<Transaction> submitTransaction(Transaction transaction) {
     return sendRequest(
+        network.chainUrl(),
         "/v1/transactions",
         format,
         format.encodeValue(Transaction.class, transaction),
@@ -274,6 +282,7 @@ public final class ChainClient {
   private <T extends Record & ChainFact> CompletableFuture<T> getFact(
       String path, Class<T> type, Predicate<T> isRequested) {
     return sendRequest(
+        network.chainUrl(),
         path,
         format,
         null,
@@ -300,12 +309,13 @@ public final class ChainClient {
   }
 
   private <T> CompletableFuture<T> sendRequest(
+      String baseUrl,
       String path,
       WireFormat format,
       byte @Nullable [] requestBody,
       Function<ResponseBuffer, T> parser) {
     CompletableFuture<T> future = scheduler.createFuture();
-    URI uri = NodeBatcher.resolveUri(network.chainUrl(), path);
+    URI uri = NodeBatcher.resolveUri(baseUrl, path);
     transport.sendExchange(
         new Transport.Exchange(
             uri, format.getMediaType(), requestBody, timing.getExchangeTimeout()),

@@ -183,7 +183,7 @@ final class LedgerCaller {
     return directory != null
         ? directory
         : directories.computeIfAbsent(
-            ledger, id -> new LedgerDirectory(id, chain, scheduler, timing));
+            ledger, id -> new LedgerDirectory(id, chain, scheduler, timing, urlPolicy));
   }
 
   MemberPoller getMemberPoller() {

@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ChainFact;
@@ -24,6 +25,7 @@ final class LedgerDirectory {
 
   private final int ledger;
   private final ChainClient chain;
+  private final RouteRelay relay;
   private final Scheduler scheduler;
   private final Timing timing;
   private final Map<Integer, ChainFact.Epoch> epochs = new ConcurrentHashMap<>();
@@ -47,7 +49,9 @@ final class LedgerDirectory {
   private int escalationCount;
   private QuorumProof.@Nullable Certificate submittedCertificate;
 
-  LedgerDirectory(int ledger, ChainClient chain, Scheduler scheduler, Timing timing) {
+  LedgerDirectory(
+      int ledger, ChainClient chain, Scheduler scheduler, Timing timing, NodeUrlPolicy urlPolicy) {
+    this.relay = new RouteRelay(chain, scheduler, urlPolicy);
     this.ledger = ledger;
     this.chain = chain;
     this.scheduler = scheduler;
@@ -243,7 +247,8 @@ final class LedgerDirectory {
   }
 
   private void queryRoute(CompletableFuture<LedgerRoute> query) {
-    (route == null ? fetchFirstRoute() : chain.getRoute(ledger))
+    LedgerRoute cached = route;
+    (cached == null ? fetchFirstRoute() : fetchNextRoute(cached))
         .thenApply(this::storeRoute)
         .whenComplete(
             (newRoute, failure) -> {
@@ -257,6 +262,56 @@ final class LedgerDirectory {
               if (retryingCount.get() > 0) {
                 refreshRoute();
               }
+            });
+  }
+
+  /** Also asks the participants, if calls are retrying and the chain fails or is slow. */
+  private CompletableFuture<ChainFact.Route> fetchNextRoute(LedgerRoute cached) {
+    CompletableFuture<ChainFact.Route> result = scheduler.createFuture();
+    chain
+        .getRoute(ledger)
+        .whenComplete(
+            (fact, failure) -> {
+              if (failure == null) {
+                result.complete(fact);
+              } else if (retryingCount.get() == 0) {
+                result.completeExceptionally(failure);
+              } else {
+                // A silent participant must not delay the next query.
+                relayRoute(cached, result)
+                    .orTimeout(timing.getEscalationDelayNs(), TimeUnit.NANOSECONDS)
+                    .whenComplete((_, _) -> result.completeExceptionally(failure));
+              }
+            });
+    relayWhileUnanswered(cached, result);
+    return result;
+  }
+
+  private void relayWhileUnanswered(LedgerRoute cached, CompletableFuture<ChainFact.Route> result) {
+    scheduler.scheduleTask(
+        timing.getPollIntervalNs(),
+        () -> {
+          if (!result.isDone()) {
+            if (retryingCount.get() > 0) {
+              relayRoute(cached, result);
+            }
+            relayWhileUnanswered(cached, result);
+          }
+        });
+  }
+
+  private CompletableFuture<?> relayRoute(
+      LedgerRoute cached, CompletableFuture<ChainFact.Route> result) {
+    return relay
+        .advanceRoute(cached)
+        .thenAccept(
+            update -> {
+              update
+                  .closedEpochs()
+                  .forEach(
+                      epoch ->
+                          storeEpoch(new ChainFact.Epoch(update.route().chainHeight(), epoch)));
+              result.complete(update.route());
             });
   }
 

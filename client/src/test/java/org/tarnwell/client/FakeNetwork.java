@@ -23,15 +23,18 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.crypto.Hash;
@@ -62,6 +65,8 @@ final class FakeNetwork implements AutoCloseable {
   final Queue<Transaction> receivedTransactions = new ConcurrentLinkedQueue<>();
   final AtomicInteger batchCount = new AtomicInteger();
   final AtomicInteger routeQueryCount = new AtomicInteger();
+  final AtomicInteger blockQueryCount = new AtomicInteger();
+  volatile boolean chainSilent;
   volatile Signer factSigner = CHAIN;
   volatile boolean chainDown;
 
@@ -83,7 +88,15 @@ final class FakeNetwork implements AutoCloseable {
     server = startServer(this::serveChain);
     for (int index = 0; index < 6; index++) {
       int node = index;
-      nodeServers.add(startServer(exchange -> serveBatch(node, exchange)));
+      nodeServers.add(
+          startServer(
+              exchange -> {
+                if (exchange.getRequestURI().getPath().equals("/v1/blocks")) {
+                  serveBlock(exchange);
+                } else {
+                  serveBatch(node, exchange);
+                }
+              }));
     }
   }
 
@@ -215,6 +228,40 @@ final class FakeNetwork implements AutoCloseable {
     }
   }
 
+  /** Serves one block at the requested height, with the current records of ledger 0. */
+  private void serveBlock(HttpExchange exchange) throws IOException {
+    long height = Long.parseLong(exchange.getRequestURI().getQuery().substring("from=".length()));
+    FakeLedger ledger = ledgers.getFirst();
+    ChainFact.Route route = createRoute(ledger);
+    Block block =
+        new Block(
+            height,
+            Hash.ZERO,
+            0,
+            List.of(),
+            route.operators(),
+            List.of(route.ledger()),
+            List.copyOf(ledger.epochs.values()),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of());
+    blockQueryCount.incrementAndGet();
+    byte[] body =
+        getFormat(exchange)
+            .encodeValue(
+                BlockPage.class,
+                new BlockPage(
+                    ledger.chainHeight,
+                    height > ledger.chainHeight
+                        ? List.of()
+                        : List.of(new SignedBlock(block, factSigner.signRecord(block)))));
+    exchange.sendResponseHeaders(200, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
+  }
+
   static byte[] encodeItem(WireFormat format, Batch.Item item) {
     byte[] bytes = format.encodeValue(Batch.Item.class, item);
     return format == WireFormat.BINARY
@@ -227,7 +274,9 @@ final class FakeNetwork implements AutoCloseable {
     String[] path = exchange.getRequestURI().getPath().split("/");
     int status = 200;
     byte[] body;
-    if (chainDown) {
+    if (chainSilent) {
+      return;
+    } else if (chainDown) {
       status = 502;
       body = "Bad Gateway".getBytes(StandardCharsets.UTF_8);
     } else if (path[2].equals("transactions")) {
@@ -264,9 +313,13 @@ final class FakeNetwork implements AutoCloseable {
       return epoch == null ? null : new ChainFact.Epoch(height, epoch);
     }
     routeQueryCount.incrementAndGet();
+    return createRoute(ledger);
+  }
+
+  private ChainFact.Route createRoute(FakeLedger ledger) {
     int epoch = ledger.currentEpoch;
     return new ChainFact.Route(
-        height,
+        ledgers.getFirst().chainHeight,
         new LedgerRecord(
             ledger.id, ledger.fee, 0, 3, 1, epoch, 0, epoch + 1, 0, new Vault(0, 0, 0, 0, 0), null),
         List.of(ledger.epochs.get(epoch)),

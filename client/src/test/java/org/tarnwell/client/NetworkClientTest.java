@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -184,6 +185,27 @@ class NetworkClientTest extends NetworkFixture {
     long pollCount =
         (System.nanoTime() - startNs) / Duration.ofMillis(SHORT_BLOCK_MS / 20).toNanos();
     assertThat((long) network.routeQueryCount.get()).isLessThanOrEqualTo(2 * (pollCount + 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsAHandoverFromSignedBlocksWhileTheChainIsDown(boolean isChainSilent) {
+    client.prefetchRoutes().join();
+    RequestResult earlier = wallet.sendPayment(RECIPIENT, 5, "").join();
+    network.chainDown = true;
+    network.chainSilent = isChainSilent;
+    network.factSigner = SENDER;
+    network.stopNode(0);
+    network.leaders.put(0, 5);
+    source.startEpoch(5, List.of(1, 3, 4));
+    source.chainHeight = 101;
+
+    CompletableFuture<RequestResult> payment = wallet.sendPayment(RECIPIENT, 5, "");
+    waitUntil(() -> network.blockQueryCount.get() > 3);
+    assertThat(payment).as("a forged block is ignored").isNotDone();
+    network.factSigner = FakeNetwork.CHAIN;
+    assertThat(payment.join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.getStatus(earlier.id()).join()).isEqualTo(earlier);
   }
 
   @Test
