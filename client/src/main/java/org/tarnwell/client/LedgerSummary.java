@@ -40,7 +40,8 @@ public record LedgerSummary(
   }
 
   private static Object getField(Object object, String name) {
-    if (object instanceof Map<?, ?> fields && fields.get(name) instanceof Object value) {
+    Object value = object instanceof Map<?, ?> fields ? fields.get(name) : null;
+    if (value != null) {
       return value;
     }
     throw new MalformedException("the overview lacks field=" + name);

@@ -350,7 +350,12 @@ public final class NetworkClient implements AutoCloseable {
                   : new UnknownEpochException(header.ledger(), header.epoch());
             }
           }
-          OutcomeChecks.verifyReceipt(proofs, receipt);
+          try {
+            OutcomeChecks.verifyReceipt(proofs, receipt);
+          } catch (VerificationException exception) {
+            // The message may quote a stranger's memo.
+            throw new VerificationException(Texts.escapeControls("" + exception.getMessage()));
+          }
           List<HeaderProof> headers = List.of(receipt.debit().header(), receipt.credit().header());
           chain.retryQuery(
               () ->

@@ -101,7 +101,7 @@ final class PaymentWatcher {
       isFollowing = System.nanoTime() - deadlineNs < 0;
     }
     return new RequestResult(
-        request.id(), Status.UNKNOWN, null, null, "no payment has arrived yet", true);
+        request.id(), Status.UNKNOWN, null, null, "no payment was seen before the timeout", true);
   }
 
   /** Returns a ledger time before the request's creation, even if this machine's clock is wrong. */

@@ -1,5 +1,11 @@
 package org.tarnwell.client.transport;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -13,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** The default transport: HTTP/1.1 keep-alive connections of the JDK's client. */
 public final class JdkTransport implements Transport {
   private final HttpClient client;
+  private final Resolver resolver;
+
+  @FunctionalInterface
+  interface Resolver {
+    InetAddress resolveHost(String host) throws UnknownHostException;
+  }
 
   public JdkTransport() {
     this(createClient(null));
@@ -28,17 +40,52 @@ public final class JdkTransport implements Transport {
 
   /** Takes ownership of a client with, for example, a proxy or a private certificate authority. */
   public JdkTransport(HttpClient client) {
+    this(client, InetAddress::getByName);
+  }
+
+  JdkTransport(HttpClient client, Resolver resolver) {
     this.client = client;
+    this.resolver = resolver;
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored")
   public void sendExchange(Exchange exchange, ResponseHandler handler) {
+    if (exchange.uri().getHost() == null && "http".equals(exchange.uri().getScheme())) {
+      Thread.startVirtualThread(() -> sendToAddress(exchange, handler));
+    } else {
+      sendToUri(exchange.uri(), exchange, handler);
+    }
+  }
+
+  /** The JDK's client refuses the underscores that container and service names have. */
+  private void sendToAddress(Exchange exchange, ResponseHandler handler) {
+    URI uri;
+    try {
+      URL url = exchange.uri().toURL();
+      String address = resolver.resolveHost(url.getHost()).getHostAddress();
+      uri =
+          new URI(
+              "http",
+              null,
+              address,
+              url.getPort(),
+              exchange.uri().getPath(),
+              exchange.uri().getQuery(),
+              null);
+    } catch (IOException | URISyntaxException | RuntimeException exception) {
+      handler.onFailure(exception);
+      return;
+    }
+    sendToUri(uri, exchange, handler);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendToUri(URI uri, Exchange exchange, ResponseHandler handler) {
     ResponseSubscriber subscriber = new ResponseSubscriber(handler);
     CompletableFuture<?> response;
     try {
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(exchange.uri()).header("Accept", exchange.mediaType());
+          HttpRequest.newBuilder(uri).header("Accept", exchange.mediaType());
       byte[] body = exchange.body();
       if (body != null) {
         request
