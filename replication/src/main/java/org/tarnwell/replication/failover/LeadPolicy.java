@@ -203,11 +203,11 @@ public final class LeadPolicy {
     return context.self() == getOperator()
         && !wasOperatorLeading
         && !isBarred(context.self())
-        && log.getEpochs().getRecord().vacancy() == null
         && log.getHeight() >= log.getProvenHeight()
         // However loaded it is, it must lead before the members take it for silent.
         && (now - operatorChangedAtMicros > getSilenceMicros() / 2
-            || (getLoadPercent() <= SPARE_CAPACITY_PERCENT
+            || (log.getEpochs().getRecord().vacancy() == null
+                && getLoadPercent() <= SPARE_CAPACITY_PERCENT
                 && now - context.startedAtMicros()
                     >= WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros()));
   }

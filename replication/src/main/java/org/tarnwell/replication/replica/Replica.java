@@ -283,13 +283,16 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   public void addCertificate(Certificate certificate) {
     Header header = certificate.header();
     boolean isNew = header.height() > log.getCertifiedHeight();
-    boolean isHeld = header.equals(log.findHeader(header.height()));
+    Header own = log.findHeader(header.height());
+    boolean isHeld = header.equals(own);
+    // A header below a snapshot is missing, which shows no fork.
+    boolean showsFork = isNew && own != null && !isHeld && header.epoch() >= log.getId().epoch();
     if (isNew && isHeld) {
       List<Execution> committed = log.applyCertificate(certificate, isLeading());
       outbound.onCertified();
       pendingCalls.onCertified(committed);
       snapshotter.commitIfSaved();
-    } else if (isNew) {
+    } else if (header.height() > log.getHeight() || showsFork) {
       log.getCertificatesAhead().addCertificate(certificate);
       ingest.markCommitted(Hashing.hashRecord(header));
     }
@@ -297,7 +300,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     if (session != null) {
       session.onProof(certificate);
     }
-    if (isNew && !isHeld && header.height() <= log.getHeight()) {
+    if (showsFork) {
       abandonFork(header.height());
       context.host().scheduleTask(0, synchronizer::fetchIfBehindChain);
     }

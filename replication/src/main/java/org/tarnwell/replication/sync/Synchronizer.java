@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.channel.InboundTags;
@@ -167,18 +168,25 @@ public final class Synchronizer {
     if (response.certificate() != null) {
       writer.offerProof(response.certificate());
     }
-    boolean[] saved = new boolean[updates.size()];
+    boolean[] committed = new boolean[updates.size()];
     for (int index = updates.size() - 1; index >= 0; index--) {
       UpdateId id = updates.get(index).header().computeId();
-      saved[index] =
+      committed[index] =
           log.getCertificatesAhead().isCertified(id)
-              || (index + 1 < saved.length
-                  && saved[index + 1]
+              || (index + 1 < committed.length
+                  && committed[index + 1]
                   && updates.get(index + 1).header().parent().equals(id.hash()));
     }
     long heightBefore = log.getHeight();
+    if (!updates.isEmpty()
+        && isUnlinked(updates.getFirst().header())
+        && (committed[0] || isHeadShortOfEnd())) {
+      writer.abandonFork(heightBefore + 1);
+      // Responses to earlier requests would seem unlinked too.
+      requestedPeers.clear();
+    }
     for (int index = 0; index < updates.size(); index++) {
-      ingest.offerUpdate(updates.get(index), -1, saved[index], Bytes.EMPTY);
+      ingest.offerUpdate(updates.get(index), -1, committed[index], Bytes.EMPTY);
     }
     if (peer == awaitedPeer && (log.getHeight() != heightBefore || ingest.isBusy())) {
       awaitedPeer = NO_PEER;
@@ -194,5 +202,18 @@ public final class Synchronizer {
       continuationPeer = NO_PEER;
       fetchUpdates(peer);
     }
+  }
+
+  private boolean isUnlinked(Header header) {
+    return header.height() == log.getHeight() + 1 && !header.parent().equals(log.getId().hash());
+  }
+
+  /**
+   * A head that has reached its epoch's decided end is never dropped, so the base keeps a holder.
+   */
+  private boolean isHeadShortOfEnd() {
+    EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
+    UpdateId end = epoch == null ? null : log.getEpochs().findFinalUpdate(epoch);
+    return end != null && log.getHeight() < end.height();
   }
 }

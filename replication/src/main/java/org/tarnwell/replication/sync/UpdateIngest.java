@@ -118,12 +118,9 @@ public final class UpdateIngest {
       return true;
     }
     UpdateId id = header.computeId();
-    boolean isUnlinked =
-        header.height() == log.getHeight() + 1 && !header.parent().equals(log.getId().hash());
+
     Candidate rival = byParent.get(header.parent());
-    if (isUnlinked && (isCommitted || isHeadShortOfEnd())) {
-      writer.abandonFork(header.height());
-    }
+
     if (rival != null && rival.getId().equals(id)) {
       rival.stage = isCommitted ? Stage.COMMITTED : rival.stage;
       drainCandidates();
@@ -161,15 +158,6 @@ public final class UpdateIngest {
     }
     Collections.rotate(participants, -Math.max(0, participants.indexOf(lastProposer)));
     return participants;
-  }
-
-  /**
-   * A head that has reached its epoch's decided end is never dropped, so the base keeps a holder.
-   */
-  private boolean isHeadShortOfEnd() {
-    EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
-    UpdateId end = epoch == null ? null : log.getEpochs().findFinalUpdate(epoch);
-    return end != null && log.getHeight() < end.height();
   }
 
   private UpdateJudge.Permission getPermission(Candidate candidate) {
