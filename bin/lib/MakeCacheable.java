@@ -37,6 +37,7 @@ ClassFile createContext(FileSystem archive) {
             }
           });
   return ClassFile.of(
+      ClassFile.StackMapsOption.GENERATE_STACK_MAPS,
       ClassFile.ClassHierarchyResolverOption.of(
           ClassHierarchyResolver.defaultResolver().orElse(inArchive)));
 }

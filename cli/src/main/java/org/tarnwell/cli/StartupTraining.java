@@ -1,5 +1,6 @@
 package org.tarnwell.cli;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -22,10 +24,11 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Address;
+import picocli.CommandLine;
 
 /**
  * The run from which the launcher records the JVM's ahead-of-time cache (journal/launchers.md). It
- * uses a temporary key, and contacts only its own loopback server, which refuses every request.
+ * uses a temporary key, and contacts only its own loopback server, whose answers are all invalid.
  */
 public final class StartupTraining {
   private static final String CLASS_SUFFIX = ".class";
@@ -36,13 +39,17 @@ public final class StartupTraining {
     WarmUp.startThreads();
     loadClassesBeside(NetworkDescriptor.class);
     loadClassesBeside(NetworkClient.class);
+    loadClassesBeside(CommandLine.class);
+    loadClassesBeside(AmazonCorrettoCryptoProvider.class);
     NetworkTrust.createContext(null).createSSLEngine();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    AtomicInteger requestCount = new AtomicInteger();
     server.createContext(
         "/",
         exchange -> {
-          exchange.sendResponseHeaders(503, 1);
+          // Alternates between a chunked body and one of fixed length.
+          exchange.sendResponseHeaders(200, requestCount.getAndIncrement() % 2);
           exchange.getResponseBody().write(0);
           exchange.close();
         });
@@ -66,7 +73,7 @@ public final class StartupTraining {
                 new NetworkDescriptor(
                     NetworkDescriptor.VERSION, Hash.ZERO, address.key(), chainUrl, 1000)));
     List<String> options =
-        List.of("--network=" + networkFile, "--key=" + keyFile, "--timeout=100ms", "--json");
+        List.of("--network=" + networkFile, "--key=" + keyFile, "--timeout=500ms", "--json");
     PrintWriter discarded = new PrintWriter(Writer.nullWriter());
     for (String command :
         List.of(
@@ -87,8 +94,9 @@ public final class StartupTraining {
     Path path = Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
     try (JarFile jar = new JarFile(path.toFile())) {
       for (String name : jar.stream().map(JarEntry::getName).toList()) {
-        if (name.endsWith(CLASS_SUFFIX)) {
-          Class.forName(name.replace(CLASS_SUFFIX, "").replace('/', '.'));
+        if (name.endsWith(CLASS_SUFFIX) && !name.contains("-")) {
+          Class.forName(
+              name.replace(CLASS_SUFFIX, "").replace('/', '.'), false, type.getClassLoader());
         }
       }
     }

@@ -65,7 +65,9 @@ class GenesisIT {
     startProcess("chain", newHost);
     runWallet("withdraw", payee, "--amount", 1).requireSuccess();
     assertThat(runWallet("account", payee).requireSuccess().getString("balance")).isEqualTo("151");
-    CommandRun.runMain("audit", "--network", network).requireSuccess();
+    CommandRun.runMain(
+            "audit", "--network", network, "--key", genesis.resolve("secrets/auditor.key"))
+        .requireSuccess();
   }
 
   private Path writeGenesis() throws IOException {

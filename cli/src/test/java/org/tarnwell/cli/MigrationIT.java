@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -13,10 +14,15 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.protocol.encoding.Json;
 
 /**
  * Starts this build on a network that commit 0acc51e wrote and then killed. WriteFixture.java,
@@ -44,6 +50,7 @@ class MigrationIT {
     try (FileChannel channel = FileChannel.open(PORT_LOCK, CREATE, WRITE);
         FileLock _ = channel.lock();
         TestCluster _ = cluster) {
+      nameAuditor();
       cluster.runCluster("up").requireSuccess();
       finishRequests();
       requireOldOutcomes();
@@ -59,6 +66,19 @@ class MigrationIT {
             .noneMatch(operator -> operator.convicted());
       }
     }
+  }
+
+  /** The upgrade step after which the audit can replay the ledgers again. */
+  private void nameAuditor() throws IOException {
+    KeyFile auditor = KeyFiles.createKeyFile(directory.resolve("cluster/auditor.key"), null);
+    NetworkParameters parameters =
+        NetworkParameters.createDefaults(ClusterSpec.DEFAULT_STAKE_AMOUNT)
+            .withAuditors(List.of(auditor.getPublicKey()));
+    Path genesis = directory.resolve("cluster/chain/genesis.json");
+    Files.writeString(
+        genesis,
+        Files.readString(genesis)
+            .replaceFirst("\\{", "{\"parameters\":" + Json.writeString(parameters) + ","));
   }
 
   private void finishRequests() throws Exception {

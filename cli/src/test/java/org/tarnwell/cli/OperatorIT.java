@@ -54,10 +54,14 @@ class OperatorIT {
 
   @Test
   void walkThroughRunsFromInitToResignation() throws Exception {
+    Map<String, String> tls = createCertificate();
+    // The trust store stands for a public authority, which the chain's probes trust too.
     cluster =
         TestCluster.startCluster(
-            directory, ClusterSpec.createSpec(JOINED_LEDGER, 3).withBlockIntervalMs(3000));
-    createCertificate();
+            directory,
+            ClusterSpec.createSpec(JOINED_LEDGER, 3).withBlockIntervalMs(3000),
+            tls.get("TARNWELL_JAVA_OPTS").split(" "));
+    cluster.environment.putAll(tls);
     assignHost("first-host");
     Path operatorKey = directory.resolve("offline-account.key");
     cluster.environment.put("ACCOUNT_KEY", operatorKey.toString());
@@ -192,6 +196,9 @@ class OperatorIT {
     Files.writeString(configFile, config);
     node.stopProcess();
     startNode();
+    TestCluster.waitUntil(
+        () -> cluster.runJoined(List.of("operator", "status", "--dir", operatorDirectory)),
+        run -> run.errors().contains("cannot reach api_url"));
     runSection("Change the address").requireSuccess();
   }
 
@@ -228,16 +235,20 @@ class OperatorIT {
 
   private void requireMetricsAndRunbookOfAlerts() throws IOException {
     String rules = Files.readString(CommandRun.ROOT.resolve("deploy/alerts.yml"));
-    try (InputStream metrics =
-        URI.create(cluster.processes.getNode(0).getUrl() + "/metrics").toURL().openStream()) {
-      assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
-          .contains(
-              Pattern.compile("tarnwell_\\w+")
-                  .matcher(rules)
-                  .results()
-                  .map(name -> "\n" + name.group())
-                  .toList());
+    StringBuilder metrics = new StringBuilder();
+    for (ManagedProcess process :
+        List.of(cluster.processes.getNode(0), cluster.processes.getChain())) {
+      try (InputStream page = URI.create(process.getUrl() + "/metrics").toURL().openStream()) {
+        metrics.append(new String(page.readAllBytes(), StandardCharsets.UTF_8));
+      }
     }
+    assertThat(metrics)
+        .contains(
+            Pattern.compile("tarnwell_\\w+")
+                .matcher(rules)
+                .results()
+                .map(name -> "\n" + name.group())
+                .toList());
     assertThat(Files.readString(CommandRun.ROOT.resolve("docs/operating.md")))
         .contains(
             Pattern.compile("alert: (\\w+)")
@@ -254,7 +265,7 @@ class OperatorIT {
     return matcher.group(1);
   }
 
-  private void createCertificate() throws Exception {
+  private Map<String, String> createCertificate() throws Exception {
     Path store = directory.resolve("tls.p12");
     CommandRun.runProcess(
             new ProcessBuilder(
@@ -274,16 +285,13 @@ class OperatorIT {
                 PASSWORD))
         .requireSuccess();
     KeyStore keys = KeyStore.getInstance(store.toFile(), PASSWORD.toCharArray());
-    cluster.environment.putAll(
-        Map.of(
-            "CERTIFICATE", writePem("CERTIFICATE", keys.getCertificate("node").getEncoded()),
-            "TLS_KEY",
-                writePem("PRIVATE KEY", keys.getKey("node", PASSWORD.toCharArray()).getEncoded()),
-            "TARNWELL_JAVA_OPTS",
-                "-Djavax.net.ssl.trustStore="
-                    + store
-                    + " -Djavax.net.ssl.trustStorePassword="
-                    + PASSWORD));
+    return Map.of(
+        "CERTIFICATE",
+        writePem("CERTIFICATE", keys.getCertificate("node").getEncoded()),
+        "TLS_KEY",
+        writePem("PRIVATE KEY", keys.getKey("node", PASSWORD.toCharArray()).getEncoded()),
+        "TARNWELL_JAVA_OPTS",
+        "-Djavax.net.ssl.trustStore=" + store + " -Djavax.net.ssl.trustStorePassword=" + PASSWORD);
   }
 
   private String writePem(String label, byte[] content) throws IOException {

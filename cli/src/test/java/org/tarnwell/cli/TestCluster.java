@@ -125,7 +125,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   void requireCleanAudit() throws Exception {
-    runJoined(List.of("audit", "--network", processes.getNetworkFile())).requireSuccess();
+    CommandRun audit =
+        runJoined(List.of("audit", "--json", "--network", processes.getNetworkFile()));
+    assertThat(audit.requireSuccess().getValue("replayed")).isEqualTo(true);
   }
 
   NetworkClient openClient() throws IOException {

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.ClientOptions;
-import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Texts;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
@@ -54,7 +54,7 @@ public final class AuditCommand extends BaseCommand {
     Signer auditor =
         keyFile == null && !Files.exists(file)
             ? null
-            : KeyFiles.readKeyFile(file).createSigner(network.networkId());
+            : Passphrases.readKeyFile(file).createSigner(network.networkId());
     AuditReport report;
     try (NetworkClient client = new NetworkClient(network, ClientOptions.DEFAULTS)) {
       Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());

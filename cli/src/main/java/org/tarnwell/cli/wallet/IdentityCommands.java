@@ -2,7 +2,7 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.NetworkOptions;
@@ -83,10 +83,12 @@ final class IdentityCommands {
 
   @Command(name = "address", description = "Print the wallet's address. Contacts nobody.")
   static final class AddressCommand extends BaseCommand {
-    /** Accepted like the other wallet commands' option, and not needed. */
-    @Option(names = "--network", paramLabel = "FILE", hidden = true)
+    /** Scripts pass these to every wallet command. */
+    @Option(
+        names = {"--network", "--timeout"},
+        hidden = true)
     @SuppressWarnings("UnusedVariable")
-    private @Nullable Path networkFile;
+    private List<String> unusedOptions;
 
     @Mixin private KeyOptions key;
 
