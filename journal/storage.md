@@ -72,3 +72,17 @@ instead of collecting. A node now checks every 5 to 10 minutes, and collects onc
 
 A checkpoint ran on the writer thread, so syncs waited up to 1.6 s for 6,000 hard links. It now has its own thread. Blob files are
 still not merged. Blob garbage collection would rewrite history only in the rare compactions that touch old keys, so it bounds no count.
+
+## The path of a sync
+
+Median time to sync 8 rows (2 KiB), with the process on one core of a machine that was otherwise busy, in two runs:
+
+| Path | µs |
+| --- | --- |
+| `fdatasync` of a pre-written file | 574, 689 |
+| RocksDB, called directly | 848, 965 |
+| Through the writer thread, to the callback | 816, 1,252 |
+| The same while the core thread is half busy | 1,614, 1,642 |
+
+RocksDB adds about 0.3 ms and the hand-off up to 0.3 ms. The rest is the core thread's other work, which a vote mostly needs anyway, so
+reordering it was not tried. The path is unchanged.
