@@ -234,7 +234,7 @@ class NodeServerTest {
   }
 
   @Test
-  void servesHttps() throws Exception {
+  void servesHttpsAndReportsACertificateNearItsExpiry() throws Exception {
     Path keyStoreFile = directory.resolve("tls.p12");
     assertThat(
             new ProcessBuilder(
@@ -242,6 +242,8 @@ class NodeServerTest {
                     "-genkeypair",
                     "-keyalg",
                     "EC",
+                    "-validity",
+                    "5",
                     "-dname",
                     "CN=test",
                     "-ext",
@@ -264,10 +266,10 @@ class NodeServerTest {
     context.init(null, trust.getTrustManagers(), null);
     try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
       HttpRequest request =
-          HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + fixture.apiPort + "/health"))
+          HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + fixture.apiPort + "/v1/status"))
               .build();
-      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
-          .isEqualTo(200);
+      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("renew it");
     }
   }
 
