@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Times `wallet pay` and a `wallet pay-batch` of 20,000 rows on a new local cluster of 8 operators.
+# Usage: benchmarks/commands.sh [TARNWELL]. With an older build's launcher it skips the batch.
+set -euo pipefail
+tarnwell=$(readlink -f "${1:-$(dirname "$0")/../bin/tarnwell}")
+readonly PAYMENT_COUNT=21 BATCH_COUNT=3 ROW_COUNT=20000
+directory=$(mktemp -d)
+trap '"$tarnwell" cluster down --dir "$directory/net" >/dev/null; rm -rf "$directory"' EXIT
+cd "$directory"
+
+run_wallet() {
+  "$tarnwell" wallet "$1" --network net/network.json --key "$2" "${@:3}"
+}
+
+measure_ms() {
+  local start_us=${EPOCHREALTIME/./}
+  "$@" >output 2>&1 || { cat output >&2 && return 1; }
+  echo $(((${EPOCHREALTIME/./} - start_us) / 1000))
+}
+
+"$tarnwell" cluster up --dir net >/dev/null
+for ledger in {0..7}; do
+  run_wallet create "$ledger.key" --ledger "$ledger"
+done >addresses
+payer=$(run_wallet create payer.key --ledger 0)
+"$tarnwell" cluster fund --dir net --to "$payer" --amount 1000000000 >/dev/null
+# The start-up cache is recorded in the background.
+sleep 15
+
+for _ in $(seq "$PAYMENT_COUNT"); do
+  measure_ms run_wallet pay payer.key --to "$(sed -n 2p addresses)" --amount 1
+done | sort -n >pay_ms
+echo "pay_ms: $(xargs <pay_ms)"
+
+if "$tarnwell" wallet --help | grep pay-batch >/dev/null; then
+  for batch in $(seq "$BATCH_COUNT"); do
+    awk -v batch="$batch" -v rows="$ROW_COUNT" '{ address[NR - 1] = $0 } END {
+      print "address,amount,memo"
+      for (row = 0; row < rows; row++) print address[row % NR] "," 1 + row % 97 ",salary " batch "/" row
+    }' addresses >"$batch.csv"
+    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv")
+    echo "batch_ms: $batch_ms"
+  done
+fi
+echo "median_pay_ms=$(sed -n "$((PAYMENT_COUNT / 2 + 1))p" pay_ms)"
