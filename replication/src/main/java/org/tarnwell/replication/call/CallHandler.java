@@ -370,11 +370,10 @@ public final class CallHandler {
   }
 
   private void readWallet(Ledger ledger, Call.Read read, Consumer<Answer> reply) {
-    if (!requireWallet(ledger, read.wallet(), reply)) {
-      return;
-    }
     if (read.nonce() == null) {
-      pendingCalls.readAtHead(read, reply, null);
+      if (requireWallet(ledger, read.wallet(), reply)) {
+        pendingCalls.readAtHead(read, reply, null);
+      }
       return;
     }
     ReadNonce nonce = new ReadNonce(read.nonce());
@@ -392,8 +391,7 @@ public final class CallHandler {
       reply.accept(
           !leadership.isReady()
               ? createUnavailable("this node is syncing ledger=" + log.getLedgerId())
-              : Answer.Problem.createProblem(
-                  ProblemCode.NOT_FOUND, "the wallet is not open on ledger=" + log.getLedgerId()));
+              : pendingCalls.createWalletNotFound());
       return false;
     }
     return true;

@@ -149,7 +149,12 @@ public final class PendingCalls {
     List<ReadNonce> included = execution.body().nonces();
     for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
       for (Waiter<Call.Read> waiter : nonces.takeWaiters(included.get(index))) {
-        readAtHead(waiter.value(), waiter.reply(), execution.readsTree().getPath(index));
+        // Only an update that is newer than the read shows that this node does not merely lag.
+        if (Objects.requireNonNull(log.findLedger()).findWallet(waiter.value().wallet()) == null) {
+          waiter.reply().accept(createWalletNotFound());
+        } else {
+          readAtHead(waiter.value(), waiter.reply(), execution.readsTree().getPath(index));
+        }
       }
     }
     if (watches.getCount() > 0) {
@@ -159,6 +164,11 @@ public final class PendingCalls {
         }
       }
     }
+  }
+
+  Answer.Problem createWalletNotFound() {
+    return Answer.Problem.createProblem(
+        ProblemCode.NOT_FOUND, "the wallet is not open on ledger=" + log.getLedgerId());
   }
 
   public void onCertified(List<Execution> saved) {

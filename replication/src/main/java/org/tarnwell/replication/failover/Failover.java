@@ -70,7 +70,8 @@ public final class Failover {
   /** Asks for the next view if this member has a reason to. */
   public void checkLeader() {
     String reason = leaderMonitor.findSuspicion();
-    if (policy.isBarred(rules.getLeader())) {
+    if (policy.isBarred(rules.getLeader())
+        && !rules.listParticipants().stream().allMatch(policy::isBarred)) {
       reason = "barred";
     } else if (operatorMonitor.isNeglectedBy(rules.getLeader())) {
       reason = "overdue";
