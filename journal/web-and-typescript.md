@@ -11,7 +11,8 @@ format and the memo limit of 128 bytes (the guess was 256). `client.md` now has 
 - **Signatures.** `@noble/curves` verifies with the cofactored equation even with `zip215: false`, so it accepts crafted
   signatures that replicas refuse. The SDK evaluates the documented equation with the library's point operations.
 - **Ids.** `sendPayment` takes no id. With one, a caller could sign it twice, and safety would need a scan of the whole history
-  before each payment. `preparePayment` and `sendRequest` give idempotence without that.
+  before each payment. `preparePayment` and `sendRequest` give idempotence without that. This was a mistake:
+  JavaScript callers passed an id anyway, it was ignored, and they paid twice. See [typescript-defects.md](typescript-defects.md).
 - **Event stream.** It uses `Read` and `Watch` calls instead of server-sent events. An idle stream proves nothing, so a
   periodic linearizable read is needed anyway, and that read already follows takeovers and escalates.
 
