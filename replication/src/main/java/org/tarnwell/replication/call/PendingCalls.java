@@ -35,6 +35,12 @@ import org.tarnwell.replication.storage.Location;
 public final class PendingCalls {
   private static final int WATCH_PAGE_ENTRIES = 100;
 
+  /**
+   * A repeated read starts again at the newest head, so with the usual timeout of one block no read
+   * would finish on a ledger whose commits take longer.
+   */
+  private static final int CAPTURED_READ_BLOCKS = 4;
+
   /** Costs are in history entries. A slice takes a few milliseconds at most. */
   private static final int PAGE_BASE_COST = 8;
 
@@ -140,7 +146,12 @@ public final class PendingCalls {
     if (height <= log.getCertifiedHeight()) {
       reply.accept(createPage(height, capture));
     } else {
-      captured.addWaiter(height, createWaiter(capture, reply));
+      captured.addWaiter(
+          height,
+          new Waiter<>(
+              capture,
+              reply,
+              context.getTimeMicros() + CAPTURED_READ_BLOCKS * context.getBlockMicros()));
     }
   }
 
@@ -317,8 +328,7 @@ public final class PendingCalls {
   public void expireWaiters() {
     if (getCount() > 0) {
       Answer.Problem problem =
-          Answer.Problem.createProblem(
-              ProblemCode.TIMEOUT, "no result was saved within one block interval");
+          Answer.Problem.createProblem(ProblemCode.TIMEOUT, "no result was committed in time");
       failCalls(context.getTimeMicros(), problem);
     }
   }
