@@ -194,9 +194,10 @@ final class Freezes {
 
   private void recordContestedStall(LedgerState ledger) {
     // Anyone can claim a lost disk, so that explains only one stall per period.
-    if (ledger.reports.stream().anyMatch(Report::recovered) && !isInPeriod(ledger.recoveredAt)) {
+    if (ledger.reports.stream().anyMatch(Report::recovered)
+        && !isInPeriod(ledger, ledger.recoveredAt)) {
       ledger.recoveredAt = state.getNextHeight();
-    } else if (isInPeriod(ledger.contestedAt)) {
+    } else if (isInPeriod(ledger, ledger.contestedAt)) {
       ledger.contestedAt = 0;
       seats.redrawQuorum(ledger);
     } else {
@@ -204,7 +205,8 @@ final class Freezes {
     }
   }
 
-  private boolean isInPeriod(long height) {
-    return height != 0 && state.getNextHeight() <= height + CONTESTED_PERIOD_BLOCKS;
+  /** The period ends at the freeze, so that a long dispute cannot carry a stall past it. */
+  private static boolean isInPeriod(LedgerState ledger, long height) {
+    return height != 0 && ledger.getCurrentEpoch().stoppedAt() <= height + CONTESTED_PERIOD_BLOCKS;
   }
 }

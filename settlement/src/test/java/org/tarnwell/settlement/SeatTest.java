@@ -16,6 +16,7 @@ import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
 
 class SeatTest {
   private final TestNetwork network = new TestNetwork(40, 5, 50, 1);
@@ -111,6 +112,19 @@ class SeatTest {
     }
     assertThat(redrawnAtStall).isEqualTo(expectedStallCount);
     assertThat(network.follower.blocks).allMatch(block -> block.stakeEvents().isEmpty());
+  }
+
+  @Test
+  void countsASecondStallWhoseDisputeOutlastsThePeriod() {
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    network.createBlocks(90);
+    List<Header> votes = List.of(network.createHeader(0, 1));
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(
+                0, 4, report -> report.withVotes(report.getMember() == 1 ? votes : List.of()))));
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(30);
+    assertThat(network.listMembers(0)).filteredOn(member -> member <= 5).hasSizeLessThan(3);
   }
 
   @Test
