@@ -2,6 +2,7 @@ package org.tarnwell.protocol.verification;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -20,6 +21,7 @@ public final class ProofVerifier {
 
   private final EpochLookup epochs;
   private final Verifier verifier;
+  private final Object[] locks = Stream.generate(Object::new).limit(256).toArray();
 
   /**
    * The signature checks of recent valid certificates, direct-mapped by digest. Only signatures are
@@ -51,14 +53,20 @@ public final class ProofVerifier {
     if (checks.equals(validChecks.get(slot))) {
       return;
     }
-    for (SignatureCheck check : checks) {
-      if (!verifier.verifySignature(check)) {
-        throw new VerificationException(
-            "certificate at height=%d of ledger=%d has an invalid signature of key=%s"
-                .formatted(header.height(), ledger, check.key()));
+    // The answers of one update arrive together, on several threads. One of them verifies.
+    synchronized (locks[slot % locks.length]) {
+      if (checks.equals(validChecks.get(slot))) {
+        return;
       }
+      for (SignatureCheck check : checks) {
+        if (!verifier.verifySignature(check)) {
+          throw new VerificationException(
+              "certificate at height=%d of ledger=%d has an invalid signature of key=%s"
+                  .formatted(header.height(), ledger, check.key()));
+        }
+      }
+      validChecks.set(slot, checks);
     }
-    validChecks.set(slot, checks);
   }
 
   /** Throws {@link VerificationException} unless the proven header is saved on ledger. */
