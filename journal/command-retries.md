@@ -16,7 +16,29 @@ id with a later expiry, a dishonest operator can apply both signatures. An impor
 
 The file is stored before the lookup. In the other order, a concurrent command could finish and delete its file between
 the lookup and the store, and a second signature would be sent. The remaining gap is a retry from another machine within
-the expiry window; docs/cli.md states it.
+the expiry window.
+
+Format 2 closed that gap with the members' signed statements of absence, and the mechanism moved into the SDK.
+
+## Batches
+
+The SDK derives each row's id from a batch id, the recipient and the row's rank among that recipient's rows. The command
+must therefore find the same batch id on a repeat, without the user having chosen one.
+
+| source of the batch id | fails when |
+| --- | --- |
+| Random, kept in the result file | The result file is lost, or the repeat runs on another machine: every row is paid again. |
+| The file's bytes | One address is corrected after a partial run, or a spreadsheet saves the file again: every row is paid again. |
+| The file's name or path | The file was downloaded twice as `payroll (1).csv`. |
+| The result file if it exists, else the sorted rows | Chosen. It pays twice only if the rows are edited and the result file is lost. |
+
+The price is that an identical payroll next month pays nothing until it gets an `--id`; the command says so. Generated
+variants of a sample showed one more way to get a new id: a memo whose accents an editor had decomposed. Memos are now NFC.
+
+`KEY,1,250` under a header of three columns is either 1 with a note or 1,250. The reader refuses it unless the next cell is
+quoted, or the whole column is numeric and some row cannot be read as one number. That also refuses a real amount of 30 with
+the memo 007 in a mixed column, which is accepted as the cheaper error. The earlier reader missed this because it counted
+cells, and its tests had two columns only.
 
 ## Import
 

@@ -131,21 +131,6 @@ class BusinessIT {
   }
 
   @Test
-  void documentedJobsRun() throws Exception {
-    Files.createSymbolicLink(directory.resolve("net"), cluster.processes.getDirectory());
-    Files.copy(payer, directory.resolve("alice.key"));
-    Files.copy(payee, directory.resolve("bob.key"));
-    for (String heading :
-        List.of("Run a payroll", "Take a payment and refund it", "Recover from a stolen key")) {
-      CommandRun.runDocumentedScript("docs/cli.md", heading, directory, Map.of("BOB", payeeAddress))
-          .requireSuccess();
-    }
-    assertThat(cluster.getBalance(payee)).isEqualTo("1499");
-    assertThat(cluster.getBalance(directory.resolve("alice-2.key")))
-        .isEqualTo(Long.toString(OPENING_BALANCE - 1503));
-  }
-
-  @Test
   void batchWithABadRowSendsNothing() throws Exception {
     String header = "address,amount\n" + payeeAddress + ",5\n";
     Path file = directory.resolve("batch.csv");

@@ -2,9 +2,11 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -118,14 +120,26 @@ class OutageIT {
   }
 
   @Test
-  void seizedStakeShowsItsDeadlineWhilePaymentsGoOn() throws Exception {
+  void documentedJobsRunWhileTheOperatorIsDeadAndItsStakeIsSeized() throws Exception {
     int operator = (Integer) cluster.runCluster("status").getValue("ledgers", 1, "operator");
     assertThat(runOperator(operator, "status").requireSuccess().getString("stakes", 0, "status"))
         .isEqualTo("posted");
-    String address = cluster.createWallet(directory.resolve("payee.key"), 1);
+    cluster.createFundedWallet(directory.resolve("alice.key"), 1, 10_000);
+    String address = cluster.createWallet(directory.resolve("bob.key"), 3);
+    Files.createSymbolicLink(directory.resolve("net"), cluster.processes.getDirectory());
     cluster.processes.getNode(operator).killProcess();
-    cluster.runWallet("pay", payer, "--to", address, "--amount", 1).requireSuccess();
+    cluster
+        .runWallet("pay", directory.resolve("alice.key"), "--to", address, "--amount", 1)
+        .requireSuccess();
     assertThat(cluster.runCluster("status").getValue("ledgers", 1, "operator")).isEqualTo(operator);
+    for (String heading :
+        List.of("Run a payroll", "Take a payment and refund it", "Recover from a stolen key")) {
+      CommandRun.runDocumentedScript("docs/cli.md", heading, directory, Map.of("BOB", address))
+          .requireSuccess();
+    }
+    assertThat(cluster.getBalance(directory.resolve("bob.key"))).isEqualTo("1500");
+    assertThat(cluster.getBalance(directory.resolve("alice-2.key"))).isEqualTo("8495");
+
     CommandRun status =
         TestCluster.waitUntil(
             () -> runOperator(operator, "status"),
@@ -133,7 +147,9 @@ class OutageIT {
     status.requireFailure("run the node before block " + status.getValue("stakes", 0, "deadline"));
     assertThat(status.getString("stakes", 0, "amount"))
         .isEqualTo(Long.toString(ClusterSpec.DEFAULT_STAKE_AMOUNT));
-    cluster.runWallet("pay", payer, "--to", address, "--amount", 1).requireSuccess();
+    cluster
+        .runWallet("pay", directory.resolve("alice-2.key"), "--to", address, "--amount", 1)
+        .requireSuccess();
     cluster.runCluster("up").requireSuccess();
     TestCluster.waitUntil(
         () -> runOperator(operator, "status"), run -> run.output().contains("\"redeemed\""));
