@@ -28,7 +28,7 @@ public record EpochState(
     @Since(2) @Nullable ViewCertificate view) {
   public static final EpochState INITIAL = new EpochState(false, false, null, null, null, 0, null);
 
-  /** What the member had observed when it froze. */
+  /** What the member had observed when it froze. Only format 1 filled notVoting. */
   public record Freeze(
       Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
 

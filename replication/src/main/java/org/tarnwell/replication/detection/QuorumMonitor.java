@@ -2,21 +2,16 @@ package org.tarnwell.replication.detection;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.replication.consensus.SignatureCollector;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -33,7 +28,7 @@ public final class QuorumMonitor {
   /** A new epoch's newcomers get this many blocks to sync before a stall is declared. */
   private static final int NEW_EPOCH_STALL_BLOCKS = 3;
 
-  private static final int MAX_STALL_DOUBLINGS = 4;
+  private static final int MAX_STALL_DOUBLINGS = 3;
 
   /** A stall leaves time for this many failover timeouts, however short the blocks are. */
   private static final int MIN_STALL_TIMEOUTS = 4;
@@ -53,7 +48,7 @@ public final class QuorumMonitor {
   private final LedgerHead log;
   private final SigningRules rules;
   private final HeartbeatTracker heartbeats;
-  private final SignatureCollector collector;
+
   private final List<Integer> members;
   private final Map<Integer, Long> unheardMicros = new TreeMap<>();
   private final Deque<Long> recentHeights = new ArrayDeque<>();
@@ -65,16 +60,12 @@ public final class QuorumMonitor {
   private boolean hasCommitted;
 
   public QuorumMonitor(
-      NodeContext context,
-      LedgerHead log,
-      SigningRules rules,
-      HeartbeatTracker heartbeats,
-      SignatureCollector collector) {
+      NodeContext context, LedgerHead log, SigningRules rules, HeartbeatTracker heartbeats) {
     this.context = context;
     this.log = log;
     this.rules = rules;
     this.heartbeats = heartbeats;
-    this.collector = collector;
+
     members = rules.getRecord().listMembers();
     chainHeightAtProgress = context.chain().getHeight();
   }
@@ -167,19 +158,25 @@ public final class QuorumMonitor {
   }
 
   /**
-   * A freeze makes a syncing newcomer's peers change, so while one syncs, the timeout doubles with
-   * each preceding epoch that committed nothing.
+   * A second stall would redraw the quorum and restart every download, so while a newcomer syncs,
+   * the timeout doubles with each preceding epoch that committed nothing.
    */
   private int computeStallBlocks() {
     if (hasCommitted) {
       return 1;
     }
     Certificate certificate = log.findCertificate();
-    if (certificate == null || members.stream().noneMatch(this::isSyncing)) {
+    EpochRecord committed =
+        certificate == null ? null : log.getEpochs().findEpoch(certificate.header().epoch());
+    // Any member can claim to be syncing, but only a newcomer has a reason to.
+    if (committed == null
+        || members.stream()
+            .noneMatch(
+                member -> !LedgerEpochs.isParticipant(committed, member) && isSyncing(member))) {
       return NEW_EPOCH_STALL_BLOCKS;
     }
     long emptyEpochCount =
-        IntStream.range(certificate.header().epoch() + 1, rules.getRecord().epoch())
+        IntStream.range(committed.epoch() + 1, rules.getRecord().epoch())
             .mapToObj(log.getEpochs()::findEpoch)
             .filter(epoch -> epoch != null && epoch.state() != EpochRecord.State.CANCELLED)
             .limit(MAX_STALL_DOUBLINGS)
@@ -232,34 +229,5 @@ public final class QuorumMonitor {
     return recentHeights.size() < SLACK_TICKS
         ? 0
         : Math.min(recentHeights.getFirst(), log.getHeight());
-  }
-
-  /**
-   * Returns the members to name in a report: those that are unheard, or have sent no valid vote on
-   * an overdue update. A live member is never named for lacking a vote on a committed update, which
-   * this node may simply have missed.
-   */
-  public List<Integer> listNotVoting() {
-    Set<Integer> voters = new HashSet<>();
-    long overdueHeight = getOverdueHeight();
-    for (long height = log.getHeight();
-        overdueHeight > rules.getCertifiedHeight() && height >= overdueHeight;
-        height--) {
-      for (SignedAttestation signed :
-          collector.listAttestations(Objects.requireNonNull(log.findId(height)))) {
-        if (signed.attestation().kind() == Attestation.Kind.VOTE
-            && !voters.contains(signed.signer())
-            && context.verifyAttestation(signed)) {
-          voters.add(signed.signer());
-        }
-      }
-    }
-    // What kept this node from voting, such as unanswered handshakes, may hold for the others too.
-    return members.stream()
-        .filter(
-            member ->
-                unheardMicros.containsKey(member)
-                    || (voters.contains(context.self()) && !voters.contains(member)))
-        .toList();
   }
 }

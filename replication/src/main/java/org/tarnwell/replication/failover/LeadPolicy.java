@@ -136,7 +136,7 @@ public final class LeadPolicy {
         .min(
             Comparator.<Integer, Boolean>comparing(
                     participant -> !getStatus(participant).hasHistory())
-                .thenComparing(participant -> getStatus(participant).loadPercent()))
+                .thenComparingInt(participant -> getStatus(participant).loadPercent()))
         .orElse(null);
   }
 
@@ -181,7 +181,7 @@ public final class LeadPolicy {
     boolean hasJustYielded =
         yieldCount > 0
             && context.getTimeMicros() - yieldedAtMicros
-                < (YIELD_BLOCKS * context.getBlockMicros() << (yieldCount - 1));
+                < ((YIELD_BLOCKS * context.getBlockMicros()) << (yieldCount - 1));
     return hasJustYielded || isDistant(false) ? 100 : context.host().getLoadPercent();
   }
 
@@ -240,7 +240,7 @@ public final class LeadPolicy {
         || (isNear
             && now - enteredAtMicros >= 2 * timeoutMicros
             && absentMicros
-                >= Math.min(2 * timeoutMicros << operatorLossCount, getSilenceMicros() / 4));
+                >= Math.min((2 * timeoutMicros) << operatorLossCount, getSilenceMicros() / 4));
   }
 
   private boolean exceedsRoundTrip(long actualMicros, long usualMicros) {

@@ -92,9 +92,9 @@ final class EpochSession
     }
     heartbeats = new HeartbeatTracker(context, log, record, stored.proof());
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
-    quorum = new QuorumMonitor(context, log, rules, heartbeats, collector);
+    quorum = new QuorumMonitor(context, log, rules, heartbeats);
     fraud = new FraudMonitor(context, log, record, collector, parts.inboundTags(), this);
-    takeover = new TakeoverCoordinator(context, log, rules, heartbeats, quorum, this);
+    takeover = new TakeoverCoordinator(context, log, rules, heartbeats, this);
     leaderMonitor = new LeaderMonitor(context, log, rules, heartbeats);
     leadPolicy = new LeadPolicy(context, log, rules, heartbeats);
     viewChanger =
@@ -376,7 +376,7 @@ final class EpochSession
       }
       parts.outbound().tags.addTags(signed, attest.tags());
       collectAttestation(signed, false);
-      // A member that is stuck will soon name those that have not voted, so they vote at once.
+      // A member that is stuck needs the votes of the others.
       // A convicted one could keep the ledger on the locked path until its seat is redrawn.
       if (signed.attestation().kind() == Attestation.Kind.VOTE
           && !rules.needsVote(update.height())

@@ -24,7 +24,6 @@ import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.HeartbeatTracker;
-import org.tarnwell.replication.detection.QuorumMonitor;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.ReportChecks;
@@ -52,7 +51,7 @@ public final class TakeoverCoordinator {
   private final LedgerHead log;
   private final SigningRules rules;
   private final HeartbeatTracker heartbeats;
-  private final QuorumMonitor quorum;
+
   private final Listener listener;
   private final Thresholds thresholds;
   private final AccusationPool accusations;
@@ -69,13 +68,12 @@ public final class TakeoverCoordinator {
       LedgerHead log,
       SigningRules rules,
       HeartbeatTracker heartbeats,
-      QuorumMonitor quorum,
       Listener listener) {
     this.context = context;
     this.log = log;
     this.rules = rules;
     this.heartbeats = heartbeats;
-    this.quorum = quorum;
+
     this.listener = listener;
     thresholds = rules.getRecord().getThresholds();
     accusations = new AccusationPool(context, log.getEpochs(), rules.getRecord());
@@ -127,7 +125,7 @@ public final class TakeoverCoordinator {
 
   public void freezeEpoch(Verdict verdict, @Nullable UpdateId invalidUpdate) {
     boolean wasFrozen = rules.getState().freeze() != null;
-    rules.freezeEpoch(new EpochState.Freeze(verdict, invalidUpdate, quorum.listNotVoting()));
+    rules.freezeEpoch(new EpochState.Freeze(verdict, invalidUpdate, List.of()));
     if (!wasFrozen) {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
       repeatStallAccusations();
