@@ -41,7 +41,10 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   /** The longest report window, and the removals that it may wait for. */
   private static final int FREEZE_BLOCKS = 40;
 
-  /** The reveals, a turn for every rank, and the longest wait for a handover. */
+  /** A member that says that it is syncing can make a new epoch wait 48 blocks for its first commit. */
+ private static final int EMPTY_EPOCH_BLOCKS = 52;
+
+/** The reveals, a turn for every rank, and the longest wait for a handover. */
   private static final int VACANCY_BLOCKS = 30;
 
   private static final class Obligation {
@@ -73,6 +76,8 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
   private final int[] frozenBlockCounts;
   private final int[] epochs;
+ private final int[] committedEpochs;
+ private final int[] emptyBlockCounts;
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
   public Progress(World world, FaultModel model, BooleanSupplier networkHealthy) {
@@ -81,6 +86,8 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
     this.networkHealthy = networkHealthy;
     frozenBlockCounts = new int[world.getNodes().size()];
     epochs = new int[world.getNodes().size()];
+ committedEpochs = new int[epochs.length];
+ emptyBlockCounts = new int[epochs.length];
   }
 
   /**
@@ -129,7 +136,8 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
                         + update.header().height()));
       }
     }
-    long paidToPool = update.header().totals().paidToPool();
+    committedEpochs[ledger] = update.header().epoch();
+long paidToPool = update.header().totals().paidToPool();
     Totals previous = totalsByLedger.put(ledger, update.header().totals());
     if (previous != null && paidToPool > previous.paidToPool()) {
       obligations.add(
@@ -153,7 +161,12 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
       boolean isFrozen =
           world.getChain().getCurrentEpoch(ledger).state() != EpochRecord.State.ACTIVE;
       epochs[ledger] = record.currentEpoch();
-      interruptedLedgers.set(ledger, isFrozen || isNewEpoch);
+      boolean hasCommitted = committedEpochs[ledger] >= record.currentEpoch();
+      interruptedLedgers.set(ledger, isFrozen || isNewEpoch || !hasCommitted);
+      emptyBlockCounts[ledger] = !isFrozen && !hasCommitted && isHealthy && !isNewEpoch ? emptyBlockCounts[ledger] + 1 : 0;
+      if (emptyBlockCounts[ledger] > EMPTY_EPOCH_BLOCKS && !model.isCaptured(ledger)) {
+        throw new InvariantViolation("StallsEnd", "after %d blocks epoch=%d of ledger=%d has no update", EMPTY_EPOCH_BLOCKS, record.currentEpoch(), ledger);
+      }
       frozenBlockCounts[ledger] =
           isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;
       Vacancy vacancy = record.vacancy();

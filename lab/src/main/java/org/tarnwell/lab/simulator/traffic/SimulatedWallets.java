@@ -85,6 +85,17 @@ public final class SimulatedWallets {
         signRequest(sender, new Action.Transfer(recipient, amount, MAX_FEE, ""), expiryBlocks));
   }
 
+  /** Pays each recipient under one signature. */
+  void sendBatch(Address sender, List<Address> recipients, long amount) {
+    long expiry = world.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2;
+    List<Request> requests = recipients.stream().map(recipient -> new Request(sender, createId(), expiry, new Action.Transfer(recipient, amount, MAX_FEE, ""))).toList();
+    SignedRequest.signRequests(Objects.requireNonNull(signers.get(sender)), requests).forEach(this::submitRequest);
+  }
+
+  boolean hasEntries(Address wallet) {
+    return !invariants.getLinearHistory().listEntries(wallet).isEmpty();
+  }
+
   public SimulatedRequest withdrawFunds(Address wallet, long amount) {
     return submitRequest(
         signRequest(
@@ -288,6 +299,10 @@ public final class SimulatedWallets {
         wallet.ledger(),
         read,
         (node, answer) -> {
+          // With a Byzantine minority, one honest denial is the majority that the SDKs believe.
+          if (answer instanceof Answer.Problem problem && problem.code() == ProblemCode.NOT_FOUND && !model.isByzantine(node)) {
+            throw new InvariantViolation("HonestAnswersVerify", "node=%d denied the open wallet=%s", node, wallet);
+          }
           if (!(answer instanceof Answer.WalletPage page)
               || !acceptAnswer(
                   node,
