@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import java.util.stream.Stream;
 import java.util.SplittableRandom;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
