@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Plants each weakened rule of check_commit_rule.py in the Java code and runs the simulator on it.
+"""Plants known defects in the Java code, one at a time, and runs random seeds on each.
 
 Each mutant is compiled into a temporary directory that precedes the real classes on the class path,
-so the checkout does not change. Exits 0 only if random seeds catch every mutant with a safety
-invariant, and the same seed passes on the real code.
+so the checkout does not change. A seed catches a mutant if it fails there and passes on the real
+code. Exits 0 only if every selected mutant is caught.
 """
 import argparse
 import json
@@ -17,57 +17,104 @@ from typing import Optional
 
 ROOT = Path(__file__).resolve().parent.parent
 CLASS_PATH = f"{ROOT}/build/lab/*:{ROOT}/build/lib/*"
-SAFETY_INVARIANTS = {"Durability", "NoConflictingCertificates"}
-THRESHOLDS = "protocol/src/main/java/org/tarnwell/protocol/update/Thresholds.java"
-BASE_SELECTION = "settlement/src/main/java/org/tarnwell/settlement/BaseSelection.java"
-FREEZER = "replication/src/main/java/org/tarnwell/replication/replica/Freezer.java"
 
 
 @dataclass(frozen=True)
-class Mutant:
-    name: str
-    source_file: str
+class Edit:
+    """Replaces the one occurrence of original, in which any run of whitespace matches any other."""
+
+    class_name: str
     original: str
     replacement: str
 
 
-MUTANTS = (
-    Mutant(
-        "co-sign after a bare majority of votes",
-        THRESHOLDS,
-        "maxFaulty + 1, voteThreshold,",
-        "maxFaulty + 1, maxFaulty + 1,",
-    ),
-    Mutant(
-        "co-sign without a durable lock",
-        FREEZER,
-        "List<Hash> hashes = new ArrayList<>();",
-        """if (state.proof() instanceof QuorumProof.Lock) {
-          QuorumProof saved = replica.head.findCertificate();
-          state = state.withProof(saved == null || saved.header().epoch() != session.epoch ? null : saved);
-          session.setState(state);
-        }
-        List<Hash> hashes = new ArrayList<>();""",
-    ),
-    Mutant(
-        "base ignores voted heads",
-        BASE_SELECTION,
-        "return extendByMajority(epoch, highestProof, chains);",
-        "return highestProof;",
-    ),
-    Mutant(
-        "close on any majority of reports",
-        BASE_SELECTION,
-        "return agreeing.size() == reports.size() ? UNANIMOUS_WINDOW_BLOCKS : DISAGREEMENT_WINDOW_BLOCKS;",
-        "return 0;",
-    ),
-    Mutant(
-        "close on a bare majority of agreeing reports",
-        THRESHOLDS,
-        "memberCount + maxFaulty + 1 - voteThreshold",
-        "maxFaulty + 1",
-    ),
-)
+MUTANTS = {
+    # The weakened rules of the models.
+    "co-sign after a bare majority of votes": [
+        Edit("Thresholds", "maxFaulty + 1, voteThreshold,", "maxFaulty + 1, maxFaulty + 1,"),
+    ],
+    "report without the lock": [
+        Edit(
+            "SigningRules",
+            "private SignedReport signReport(EpochState.Freeze freeze) {",
+            """private SignedReport signReport(EpochState.Freeze freeze) {
+            if (state.proof() instanceof QuorumProof.Lock) {
+              Certificate held = log.findCertificate();
+              state = state.withProof(held != null && held.header().epoch() == record.epoch() ? held : null);
+            }""",
+        ),
+    ],
+    "base ignores voted heads": [Edit("BaseSelection", "return path.getLast();", "return path.getFirst();")],
+    "close on any majority of reports": [
+        Edit("Freezes", "case CONSISTENT -> CONSISTENT_WINDOW_BLOCKS;", "case CONSISTENT -> 0;"),
+        Edit("Freezes", "case DISPUTED -> state.getNetworkParameters().disputeBlocks();", "case DISPUTED -> 0;"),
+        Edit("Freezes", "|| isAwaitingRemovals(ledger))", ")"),
+    ],
+    "sign again at a dropped height": [
+        Edit("SigningRules", "Math.max(state.maxSignedHeight(), explainedHeight))", "0)"),
+    ],
+    # Signing rules that no test once covered.
+    "vote with signatures unchecked": [
+        Edit("SigningRules", "Math.min(voteHeight, log.getCheckedHeight())", "voteHeight"),
+    ],
+    "report with signatures unchecked": [
+        Edit("SigningRules", "needsChecks = log.getCheckedHeight() < log.getId().height();", ""),
+    ],
+    "send signatures before their sync": [
+        Edit("EpochSession", "syncStore(() -> sendSignatures(ready))", "scheduleTask(0, () -> sendSignatures(ready))"),
+    ],
+    # Defects that reviews found in the first release.
+    "a majority removes a member that is present": [
+        Edit("Removals", "ledgers.forEach(id -> state.ledgers.get(id).removals.remove(operator.id()));", ""),
+    ],
+    "invalid updates restart the signature checks": [
+        Edit("UpdateIngest", "invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));", ""),
+        Edit("Replica", "public void reloadState() {", "public void reloadState() { log.resetChecks();"),
+    ],
+    "members keep no certificate of an executed delivery": [
+        Edit("InboundChannels", "{ sourceCertificates.addCertificate(delivery); } } }", "{} } }"),
+    ],
+    "each commit resets the stall timer": [
+        Edit("QuorumMonitor", "uncommitted.isEmpty() ? committedAtMicros :", "true ? committedAtMicros :"),
+    ],
+    "each anchor resets the members' timer": [
+        Edit("CertificateSubmitter", "private int dueBlockCount;", "private int dueBlockCount; private long lastHeight;"),
+        Edit(
+            "CertificateSubmitter",
+            "dueHeight <= vault.anchoredHeight()) {",
+            "lastHeight != (lastHeight = vault.anchoredHeight())) {",
+        ),
+    ],
+    "members sign without limit past a certificate": [
+        Edit("SigningRules", "CERTIFICATE = 2 * Limits.MAX_UNCERTIFIED_UPDATES;", "CERTIFICATE = 1 << 30;"),
+    ],
+    "escalations are timed only while the operator is heard": [
+        Edit("OperatorMonitor", "isConnected && quorum.isCommitting()", "isConnected && heartbeats.isAlive(leader) && quorum.isCommitting()"),
+    ],
+    "a history page does not count results": [
+        Edit("Archive", "byteCount += Encoding.encodeValue(ExecutedUpdate.class, executed).length;", ""),
+    ],
+    "an update of a later epoch blocks its rival": [
+        Edit("UpdateIngest", "&& !log.getEpochs().isVoid(held.getId())", ""),
+        Edit("UpdateIngest", "(log.isNextIn(getEpoch(held)) && !log.isNextIn(getEpoch(offered)))", "held.getId().epoch() > offered.getId().epoch()"),
+        Edit("UpdateIngest", "if (log.getEpochs().isVoid(candidate.getId())) {", "if (false) {"),
+    ],
+    "the handshake omits a proposal after a handover": [
+        Edit(
+            "HeartbeatTracker",
+            "SignedAttestation newest = getPeer(signer).newestAttestation;",
+            """SignedAttestation newest = getPeer(signer).newestAttestation;
+            if (signer == record.operator() && log.getId().epoch() != record.epoch()) { return null; }""",
+        ),
+    ],
+    "a syncing member denies a wallet": [Edit("CallHandler", "!leadership.isReady() ? createUnavailable(\"this node is syncing", "false ? createUnavailable(\"")],
+    "refunds count towards a channel's backlog": [
+        Edit("RequestRules", ".getCreditCount()", ".getBacklog()"),
+    ],
+    "a delivery may fill an update": [
+        Edit("EntryChecks", "static boolean isBounded(Entry.Delivery delivery) {", "static boolean isBounded(Entry.Delivery delivery) { if (true) { return true; }"),
+    ],
+}
 
 
 def find_jdk() -> Path:
@@ -75,52 +122,64 @@ def find_jdk() -> Path:
     return Path(subprocess.check_output(["bash", "-c", script, ROOT], text=True).strip())
 
 
-def compile_mutant(jdk: Path, mutant: Mutant, output_directory: Path) -> None:
-    pattern = r"\s+".join(map(re.escape, mutant.original.split()))
-    source, match_count = re.subn(pattern, mutant.replacement, (ROOT / mutant.source_file).read_text())
-    if match_count != 1:
-        sys.exit(f"{mutant.source_file} has {match_count} matches of {mutant.original!r}; expected 1")
-    source_file = output_directory / Path(mutant.source_file).name
-    source_file.write_text(source)
-    command = [jdk / "bin/javac", "-parameters", "-cp", CLASS_PATH, "-d", output_directory, source_file]
-    subprocess.run(command, check=True)
+def compile_mutant(jdk: Path, edits: list[Edit], output_directory: Path) -> None:
+    for edit in edits:
+        source_file = output_directory / f"{edit.class_name}.java"
+        if not source_file.exists():
+            modules = ("protocol", "ledger", "settlement", "replication")
+            (original_file,) = (path for module in modules for path in (ROOT / module / "src/main").rglob(source_file.name))
+            source_file.write_text(original_file.read_text())
+        pattern = r"\s+".join(map(re.escape, edit.original.split()))
+        source, match_count = re.subn(pattern, edit.replacement, source_file.read_text())
+        if match_count != 1:
+            sys.exit(f"{source_file.name} has {match_count} matches of {edit.original!r}; expected 1")
+        source_file.write_text(source)
+    command = [jdk / "bin/javac", "-parameters", "-cp", CLASS_PATH, "-d", output_directory]
+    subprocess.run([*command, *output_directory.glob("*.java")], check=True)
 
 
-def run_seeds(jdk: Path, class_path: str, options: list[str]) -> list[dict]:
-    """Returns the failures."""
+def run_seeds(jdk: Path, class_path: str, options: list[str]) -> dict:
     command = [jdk / "bin/java", "--enable-native-access=ALL-UNNAMED", "-XX:+UseParallelGC"]
     command += ["-cp", class_path, "org.tarnwell.lab.Main", "simulate", "--json", *options]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     if not result.stdout:
         sys.exit(f"the simulator exited with status {result.returncode}: {result.stderr}")
-    return json.loads(result.stdout)["failures"]
+    return json.loads(result.stdout)
 
 
-def find_catching_seed(jdk: Path, mutant: Mutant, options: list[str]) -> Optional[dict]:
-    with tempfile.TemporaryDirectory() as output_directory:
-        compile_mutant(jdk, mutant, Path(output_directory))
-        failures = run_seeds(jdk, f"{output_directory}:{CLASS_PATH}", [*options, "--max-failures", "3"])
-    for failure in sorted(failures, key=lambda failure: int(failure["seed"])):
-        if failure["invariant"] in SAFETY_INVARIANTS:
-            if not run_seeds(jdk, CLASS_PATH, ["--seed", str(failure["seed"])]):
+def find_catching_seed(jdk: Path, class_path: str, seed_count: int, thread_options: list[str]) -> Optional[dict]:
+    """Returns the first failure whose seed passes on the real code."""
+    first_seed = 1
+    while first_seed <= seed_count:
+        options = ["--seed", str(first_seed), "--count", str(seed_count - first_seed + 1), "--max-failures", "1"]
+        summary = run_seeds(jdk, class_path, options + thread_options)
+        for failure in sorted(summary["failures"], key=lambda failure: int(failure["seed"])):
+            if not run_seeds(jdk, CLASS_PATH, ["--seed", str(failure["seed"])])["failures"]:
                 return failure
+        first_seed += int(summary["seed_count"])
     return None
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--count", default="3000", help="the most seeds to run per mutant")
+    parser.add_argument("--count", type=int, default=10_000, help="the most seeds per mutant; 0 only compiles them")
     parser.add_argument("--threads", help="default: one per core")
+    parser.add_argument("--only", default="", help="a regular expression that selects mutants by name")
     arguments = parser.parse_args()
-    options = ["--count", arguments.count] + (["--threads", arguments.threads] if arguments.threads else [])
+    thread_options = ["--threads", arguments.threads] if arguments.threads else []
     subprocess.run([ROOT / "bin/build"], check=True, stdout=subprocess.DEVNULL)
     jdk = find_jdk()
     missed_count = 0
-    for mutant in MUTANTS:
-        failure = find_catching_seed(jdk, mutant, options)
-        missed_count += failure is None
-        verdict = f"caught by {failure['invariant']} at seed {failure['seed']}" if failure else "NOT DETECTED"
-        print(f"{mutant.name}: {verdict}", flush=True)
+    for name, edits in MUTANTS.items():
+        if not re.search(arguments.only, name):
+            continue
+        with tempfile.TemporaryDirectory() as output_directory:
+            compile_mutant(jdk, edits, Path(output_directory))
+            failure = find_catching_seed(jdk, f"{output_directory}:{CLASS_PATH}", arguments.count, thread_options)
+        if arguments.count > 0:
+            missed_count += failure is None
+            verdict = f"caught by {failure['invariant']} at seed {failure['seed']}" if failure else "NOT DETECTED"
+            print(f"{name}: {verdict}", flush=True)
     return 1 if missed_count else 0
 
 
