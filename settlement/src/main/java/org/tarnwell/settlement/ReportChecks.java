@@ -8,7 +8,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedReport;
-import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -16,7 +15,10 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 
-/** The one rule for whether a report is valid for an epoch. */
+/**
+ * The one rule for whether a report is valid for an epoch. It ignores the secret, because a member
+ * could invalidate a report that its peers hold by committing to another secret later.
+ */
 public final class ReportChecks {
   private ReportChecks() {}
 
@@ -29,7 +31,7 @@ public final class ReportChecks {
   public static @Nullable List<SignatureCheck> listChecks(SignedReport signed, EpochRecord epoch) {
     Report report = signed.report();
     Seat seat = epoch.findSeat(report.member());
-    if (seat == null || !isWellFormed(report, seat, epoch)) {
+    if (seat == null || !isWellFormed(report, epoch)) {
       return null;
     }
     List<SignatureCheck> checks = new ArrayList<>();
@@ -44,15 +46,14 @@ public final class ReportChecks {
     return checks;
   }
 
-  private static boolean isWellFormed(Report report, Seat seat, EpochRecord epoch) {
-    Hash secret = report.secret();
+  private static boolean isWellFormed(Report report, EpochRecord epoch) {
+
     UpdateId invalid = report.invalidUpdate();
     Header handover = report.handover();
     return report.ledger() == epoch.ledger()
         && report.epoch() == epoch.epoch()
         && report.hashes().size() <= Limits.MAX_UNCERTIFIED_UPDATES
         && report.notVoting().size() <= epoch.members().size()
-        && (secret == null || !seat.hasCommitment() || Lottery.isCommitted(seat, secret))
         && (invalid == null
             || (invalid.ledger() == epoch.ledger() && invalid.epoch() == epoch.epoch()))
         && (handover == null || (handover.handoverEpoch() != 0 && isHead(handover, report)));

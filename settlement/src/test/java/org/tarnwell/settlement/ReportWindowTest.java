@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -144,6 +145,15 @@ class ReportWindowTest {
   }
 
   @Test
+  void countsAReportWithAWrongSecretButRanksItsMemberAsAWithholder() {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    List<SignedReport> reports = new ArrayList<>(network.createReports(0, 4, Verdict.FRAUD));
+    reports.add(network.beginReport(0, 5).withSecret(Hash.ZERO).signReport());
+    network.commitTransactions(new Transaction.Freeze(reports));
+    assertThat(network.getVacancy(0).ranking()).containsExactlyInAnyOrder(1, 2, 3, 4);
+  }
+
+  @Test
   void refusesInvalidFreezes() {
     TestNetwork network = TestNetwork.createNetwork(5);
     List<SignedReport> valid = network.createReports(0, 2, Verdict.FRAUD);
@@ -153,7 +163,6 @@ class ReportWindowTest {
             valid.getFirst(),
             network.beginReport(0, 9).signReport(),
             network.beginReport(1, 3).signReport(),
-            network.beginReport(0, 3).withSecret(Hash.ZERO).signReport(),
             network.beginReport(0, 3).withVotes(Collections.nCopies(33, header)).signReport(),
             network
                 .beginReport(0, 3)

@@ -283,16 +283,16 @@ class FailoverScenariosTest {
   @Test
   void operatorThatFailsAgainAndAgainDoesNotFlapTheLead() {
     Scenario scenario = new Scenario(TOPOLOGY, 1);
-    int failureCount = 0;
+    int lossCount = 0;
     for (int step = 0; step < 200; step++) {
       if (scenario.getReplica(1).leader() == 0) {
-        failureCount++;
         scenario.faults.pauseNode(0, 0.15);
-        scenario.simulation.runBlocks(0.15);
+        scenario.simulation.runBlocks(0.16);
+        lossCount += scenario.getReplica(1).leader() == 0 ? 0 : 1;
       }
       scenario.simulation.runBlocks(0.1);
     }
-    assertThat(failureCount).isBetween(2, 8);
+    assertThat(lossCount).isBetween(2, 8);
     assertThat(scenario.getEpoch().operator()).isZero();
   }
 }

@@ -3,9 +3,11 @@ package org.tarnwell.lab.simulator.fault;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -30,6 +32,9 @@ public final class FaultModel implements SimulationObserver {
   /** Below this, so few staked operators are honest that redraws end a stall only by luck. */
   private static final double MIN_LIVE_DRAW_PROBABILITY = 0.2;
 
+  /** After this many quorums in a row that can block commits, a run ends the ledger's promises. */
+  private static final int MAX_BLOCKED_DRAWS = 3;
+
   private record EpochKey(int ledger, int epoch) {}
 
   private record Rollback(int node, long fromMicros, long toMicros) {}
@@ -46,6 +51,7 @@ public final class FaultModel implements SimulationObserver {
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
+  private final Map<Integer, Set<List<Integer>>> blockedQuorumsByLedger = new HashMap<>();
   private final BitSet capturedLedgers = new BitSet();
   private final BitSet exposedNodes = new BitSet();
   private final BitSet terminatedNodes = new BitSet();
@@ -219,7 +225,15 @@ public final class FaultModel implements SimulationObserver {
     }
     for (TakeoverOutcome outcome : block.outcomes()) {
       EpochRecord next = world.getChain().getCurrentEpoch(outcome.base().ledger());
-      if (canBlockCommits(next) && computeLiveDrawProbability(next) < MIN_LIVE_DRAW_PROBABILITY) {
+      Set<List<Integer>> blockedQuorums =
+          blockedQuorumsByLedger.computeIfAbsent(next.ledger(), _ -> new HashSet<>());
+      if (!canBlockCommits(next)) {
+        blockedQuorums.clear();
+        continue;
+      }
+      blockedQuorums.add(next.listMembers());
+      if (blockedQuorums.size() > MAX_BLOCKED_DRAWS
+          || computeLiveDrawProbability(next) < MIN_LIVE_DRAW_PROBABILITY) {
         recordCapture(next);
       }
     }

@@ -183,14 +183,18 @@ public final class HonestNodeSafety implements SimulationObserver {
   }
 
   private void recordSignature(int signer, UpdateId id, boolean isProposal) {
-    checkHandshake(signer, id);
     signatures.remove(
         new Position(signer, id.ledger(), id.epoch(), id.height() - REMEMBERED_HEIGHTS));
     Signed first =
         signatures.putIfAbsent(
             new Position(signer, id.ledger(), id.epoch(), id.height()),
             new Signed(id.hash(), world.getLoop().getTimeMicros()));
-    if (first == null || first.hash().equals(id.hash())) {
+    // Relaying an earlier signature needs no handshake.
+    if (first != null && first.hash().equals(id.hash())) {
+      return;
+    }
+    checkHandshake(signer, id);
+    if (first == null) {
       return;
     }
     if (!model.isRolledBack(signer, first.timeMicros())

@@ -41,10 +41,12 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   /** The longest report window, and the removals that it may wait for. */
   private static final int FREEZE_BLOCKS = 40;
 
-  /** A member that says that it is syncing can make a new epoch wait 48 blocks for its first commit. */
- private static final int EMPTY_EPOCH_BLOCKS = 52;
+  /**
+   * A member that says that it is syncing can make a new epoch wait 48 blocks for its first commit.
+   */
+  private static final int EMPTY_EPOCH_BLOCKS = 52;
 
-/** The reveals, a turn for every rank, and the longest wait for a handover. */
+  /** The reveals, a turn for every rank, and the longest wait for a handover. */
   private static final int VACANCY_BLOCKS = 30;
 
   private static final class Obligation {
@@ -76,8 +78,8 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
   private final int[] frozenBlockCounts;
   private final int[] epochs;
- private final int[] committedEpochs;
- private final int[] emptyBlockCounts;
+  private final int[] committedEpochs;
+  private final int[] emptyBlockCounts;
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
   public Progress(World world, FaultModel model, BooleanSupplier networkHealthy) {
@@ -86,8 +88,8 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
     this.networkHealthy = networkHealthy;
     frozenBlockCounts = new int[world.getNodes().size()];
     epochs = new int[world.getNodes().size()];
- committedEpochs = new int[epochs.length];
- emptyBlockCounts = new int[epochs.length];
+    committedEpochs = new int[epochs.length];
+    emptyBlockCounts = new int[epochs.length];
   }
 
   /**
@@ -137,7 +139,7 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
       }
     }
     committedEpochs[ledger] = update.header().epoch();
-long paidToPool = update.header().totals().paidToPool();
+    long paidToPool = update.header().totals().paidToPool();
     Totals previous = totalsByLedger.put(ledger, update.header().totals());
     if (previous != null && paidToPool > previous.paidToPool()) {
       obligations.add(
@@ -163,9 +165,15 @@ long paidToPool = update.header().totals().paidToPool();
       epochs[ledger] = record.currentEpoch();
       boolean hasCommitted = committedEpochs[ledger] >= record.currentEpoch();
       interruptedLedgers.set(ledger, isFrozen || isNewEpoch || !hasCommitted);
-      emptyBlockCounts[ledger] = !isFrozen && !hasCommitted && isHealthy && !isNewEpoch ? emptyBlockCounts[ledger] + 1 : 0;
+      emptyBlockCounts[ledger] =
+          !isFrozen && !hasCommitted && isHealthy && !isNewEpoch ? emptyBlockCounts[ledger] + 1 : 0;
       if (emptyBlockCounts[ledger] > EMPTY_EPOCH_BLOCKS && !model.isCaptured(ledger)) {
-        throw new InvariantViolation("StallsEnd", "after %d blocks epoch=%d of ledger=%d has no update", EMPTY_EPOCH_BLOCKS, record.currentEpoch(), ledger);
+        throw new InvariantViolation(
+            "StallsEnd",
+            "after %d blocks epoch=%d of ledger=%d has no update",
+            EMPTY_EPOCH_BLOCKS,
+            record.currentEpoch(),
+            ledger);
       }
       frozenBlockCounts[ledger] =
           isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;

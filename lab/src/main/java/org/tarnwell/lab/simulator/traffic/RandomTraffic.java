@@ -1,7 +1,7 @@
 package org.tarnwell.lab.simulator.traffic;
 
-import java.util.stream.Stream;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.wallet.Address;
@@ -55,10 +55,18 @@ public final class RandomTraffic {
   private void startOperation(int ledger) {
     Address wallet = drawWallet(ledger);
     long amount = random.nextLong(1, 1000);
-    switch (random.nextInt(25)) { case 22 -> accounts.depositFunds(getLateWallet(ledger), amount);
- case 23 -> {
- if (wallets.hasEntries(getLateWallet(ledger))) { wallets.readBalance(getLateWallet(ledger)); } }
- case 24 -> wallets.sendBatch(wallet, Stream.generate(() -> drawWallet(drawLedger())).limit(random.nextInt(2, 6)).toList(), amount / 8 + 1);
+    switch (random.nextInt(25)) {
+      case 22 -> accounts.depositFunds(getLateWallet(ledger), amount);
+      case 23 -> {
+        if (wallets.hasEntries(getLateWallet(ledger))) {
+          wallets.readBalance(getLateWallet(ledger));
+        }
+      }
+      case 24 ->
+          wallets.sendBatch(
+              wallet,
+              Stream.generate(() -> drawWallet(drawLedger())).limit(random.nextInt(2, 6)).toList(),
+              amount / 8 + 1);
       case 0, 20, 21 -> wallets.withdrawFunds(wallet, amount);
       case 1 -> accounts.depositFunds(wallet, amount);
       case 2, 3 -> wallets.readBalance(wallet);
@@ -88,9 +96,11 @@ public final class RandomTraffic {
   }
 
   /** Returns a wallet that only a deposit opens, and that older states therefore lack. */
- private Address getLateWallet(int ledger) { return wallets.getAddress(ledger, Topology.WALLETS_PER_LEDGER + 1); }
+  private Address getLateWallet(int ledger) {
+    return wallets.getAddress(ledger, Topology.WALLETS_PER_LEDGER + 1);
+  }
 
-private int drawLedger() {
+  private int drawLedger() {
     return random.nextInt(world.getLedgerCount());
   }
 

@@ -88,8 +88,18 @@ public final class SimulatedWallets {
   /** Pays each recipient under one signature. */
   void sendBatch(Address sender, List<Address> recipients, long amount) {
     long expiry = world.getChain().getHeight() + Limits.MAX_EXPIRY_BLOCKS / 2;
-    List<Request> requests = recipients.stream().map(recipient -> new Request(sender, createId(), expiry, new Action.Transfer(recipient, amount, MAX_FEE, ""))).toList();
-    SignedRequest.signRequests(Objects.requireNonNull(signers.get(sender)), requests).forEach(this::submitRequest);
+    List<Request> requests =
+        recipients.stream()
+            .map(
+                recipient ->
+                    new Request(
+                        sender,
+                        createId(),
+                        expiry,
+                        new Action.Transfer(recipient, amount, MAX_FEE, "")))
+            .toList();
+    SignedRequest.signRequests(Objects.requireNonNull(signers.get(sender)), requests)
+        .forEach(this::submitRequest);
   }
 
   boolean hasEntries(Address wallet) {
@@ -300,8 +310,11 @@ public final class SimulatedWallets {
         read,
         (node, answer) -> {
           // With a Byzantine minority, one honest denial is the majority that the SDKs believe.
-          if (answer instanceof Answer.Problem problem && problem.code() == ProblemCode.NOT_FOUND && !model.isByzantine(node)) {
-            throw new InvariantViolation("HonestAnswersVerify", "node=%d denied the open wallet=%s", node, wallet);
+          if (answer instanceof Answer.Problem problem
+              && problem.code() == ProblemCode.NOT_FOUND
+              && !model.isByzantine(node)) {
+            throw new InvariantViolation(
+                "HonestAnswersVerify", "node=%d denied the open wallet=%s", node, wallet);
           }
           if (!(answer instanceof Answer.WalletPage page)
               || !acceptAnswer(
