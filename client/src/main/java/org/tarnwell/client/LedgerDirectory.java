@@ -20,6 +20,9 @@ import org.tarnwell.protocol.update.QuorumProof;
 final class LedgerDirectory {
   private static final int MAX_IDLE_BLOCKS = 10;
 
+  /** Covers a stall that begins with the newest certificate, and the freeze that follows it. */
+  private static final int FREEZE_WATCH_BLOCKS = 6;
+
   /** Members admit about ten times as many from all clients together. */
   private static final int OVERLOAD_ESCALATIONS_PER_BLOCK = 64;
 
@@ -47,6 +50,7 @@ final class LedgerDirectory {
   // Guarded by this.
   private long escalationWindowEndNs = System.nanoTime();
   private int escalationCount;
+  private int remainingWatchBlocks;
   private QuorumProof.@Nullable Certificate submittedCertificate;
 
   LedgerDirectory(
@@ -116,9 +120,23 @@ final class LedgerDirectory {
       synchronized (this) {
         if (isNewest(certificate)) {
           newestCertificate = certificate;
+          if (remainingWatchBlocks == 0) {
+            scheduler.scheduleTask(timing.blockNs(), this::watchForFreeze);
+          }
+          remainingWatchBlocks = FREEZE_WATCH_BLOCKS;
         }
       }
       submitCertificateIfFrozen();
+    }
+  }
+
+  /** Keeps the route current for a while after the client's last call. */
+  private synchronized void watchForFreeze() {
+    if (System.nanoTime() - lastQueryEndNs > timing.blockNs() / 2) {
+      refreshRoute();
+    }
+    if (--remainingWatchBlocks > 0) {
+      scheduler.scheduleTask(timing.blockNs(), this::watchForFreeze);
     }
   }
 

@@ -433,12 +433,10 @@ class NetworkClientTest extends NetworkFixture {
     wallet.sendPayment(RECIPIENT, 5, "").join();
     RequestResult newest = client.sendRequest(signPayment(130)).join();
     source.freezeEpoch();
+    waitUntil(() -> !network.receivedTransactions.isEmpty());
     int queryCount = network.routeQueryCount.get();
-    waitUntil(
-        () ->
-            client.getRoute(0).isDone()
-                && !network.receivedTransactions.isEmpty()
-                && network.routeQueryCount.get() > queryCount + 2);
+    waitUntil(() -> client.getRoute(0).isDone() && network.routeQueryCount.get() > queryCount + 2);
+
     assertThat(network.receivedTransactions)
         .containsExactly(new Transaction.AddCertificate(newest.outcome().header().certificate()));
   }
