@@ -62,6 +62,18 @@ Two further changes were rejected.
 - Refusing old ids during a backfill. An id does not show its age, so the operator would have to refuse every wallet whose
   history is incomplete, or ask its members about each request.
 
+## Review of format 2
+
+Each test fails before its fix. The tests of rations and keys had checked the state machine alone, never its use by a
+member's timers, by a caller without a signature, or by a member that lags.
+
+| finding | fix | test |
+| --- | --- | --- |
+| A client without funds had an honest operator deposed. It used up the ration of rejections and escalated 60 more. Each block admits one, and the others were timed for a tick or two per block until that added up to censorship. | A member does not time a request that competes for a nearly exhausted ration. | `CallScenariosTest` |
+| `RATIONED` was answered before the signature check, and depends on whether the amount exceeds the balance. Forged requests could search for the balance of a wallet whose own slots were in use. | Only `DESTINATION_UNAVAILABLE` precedes the check, and it takes precedence over `RATIONED`. | `CallScenariosTest` |
+| A member that lagged behind a key rotation answered `UNAUTHORIZED`. With two Byzantine members that is a majority, so the client reported a failure while the payment applied. | The answer follows a linearizable read. | `CallScenariosTest` |
+| A leader with a stolen signing key could consume the id of every recovery with a `Cancel`, which ends its escalation without blame. | An id prefix that only the recovery key may sign. | `WalletKeysTest` |
+
 ## Fuzzing
 
 `NodeFuzzTest` draws 12,000 peer messages and as many calls per seed. They are arbitrary or mutated from live traffic, and

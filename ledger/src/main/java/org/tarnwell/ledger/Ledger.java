@@ -191,13 +191,15 @@ public final class Ledger {
         .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
   }
 
+  /** Returns whether an admissible request may be RATIONED by the time that a leader adds it. */
+  public boolean competesForRation(SignedRequest signed) {
+    return state.rations.isContended(signed);
+  }
+
   /** Returns whether the request's signer may sign its action now. Checks no signature. */
   public boolean isAuthorized(SignedRequest signed) {
     Request request = signed.request();
-    return state
-        .wallets
-        .getKeys(request.wallet().key())
-        .canSign(signed.getSigner(), request.action());
+    return state.wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request);
   }
 
   /** Returns whether key is the wallet's signing key, its recovery key or one of its view keys. */

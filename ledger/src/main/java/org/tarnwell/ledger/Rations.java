@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -40,8 +41,12 @@ final class Rations {
   }
 
   boolean hasFreeWallet() {
+    return countFreeWallets() > 0;
+  }
+
+  private int countFreeWallets() {
     int unfundedCount = state.wallets.getUnfundedCount();
-    return unfundedCount < FREE_WALLETS + state.wallets.getWalletCount() - unfundedCount;
+    return FREE_WALLETS + state.wallets.getWalletCount() - 2 * unfundedCount;
   }
 
   boolean hasFreeResult() {
@@ -54,6 +59,16 @@ final class Rations {
 
   boolean canStoreResult(SignedRequest signed, UUID fingerprint) {
     return hasFreeResult() || findSlot(signed) != null || hasWork(fingerprint);
+  }
+
+  /**
+   * Returns whether the other requests of one update could use up a ration that signed may need. It
+   * ignores the action and the balance, since those requests can turn any action into a rejection.
+   */
+  boolean isContended(SignedRequest signed) {
+    int margin = Limits.MAX_UPDATE_ENTRIES;
+    return (unpaidResultCount + margin >= FREE_RESULTS || countFreeWallets() <= margin)
+        && findSlot(signed) == null;
   }
 
   void chargeWallet() {

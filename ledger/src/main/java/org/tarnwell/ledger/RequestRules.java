@@ -47,7 +47,7 @@ final class RequestRules {
       return Admission.EXPIRY_TOO_FAR;
     }
     // A saved rejection would let anyone consume the wallet's ids.
-    if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request.action())) {
+    if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request)) {
       return Admission.UNAUTHORIZED;
     }
     boolean isBacklogged =
@@ -69,14 +69,15 @@ final class RequestRules {
    */
   Admission checkProposedRequest(SignedRequest signed, UUID fingerprint) {
     Admission admission = checkRequest(signed, fingerprint);
-    if (admission != Admission.APPLIED
+    // RATIONED depends on the balance, which DESTINATION_UNAVAILABLE must not reveal.
+    if ((admission != Admission.APPLIED && admission != Admission.RATIONED)
         || !(signed.request().action() instanceof Action.Transfer transfer)
         || transfer.recipient().ledger() == state.ledgerId) {
       return admission;
     }
     LedgerRecord destination = chain.findLedger(transfer.recipient().ledger());
     if (destination == null) {
-      return Admission.APPLIED;
+      return admission;
     }
     EpochRecord epoch = chain.findEpoch(destination.id(), destination.currentEpoch());
     boolean isServing =
@@ -84,7 +85,7 @@ final class RequestRules {
             && epoch != null
             && epoch.state() != EpochRecord.State.FROZEN
             && epoch.state() != EpochRecord.State.FORMING;
-    return isServing ? Admission.APPLIED : Admission.DESTINATION_UNAVAILABLE;
+    return isServing ? admission : Admission.DESTINATION_UNAVAILABLE;
   }
 
   /** Returns why an admitted request is saved without effect, or null if it takes effect. */

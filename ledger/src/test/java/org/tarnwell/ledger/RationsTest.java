@@ -12,6 +12,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestWork;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** A client without funds floods ledger 0 with the requests that cost it nothing. */
 final class RationsTest {
@@ -76,8 +77,11 @@ final class RationsTest {
     assertThat(floodLedger(100, _ -> createFreeRequest(new Action.Cancel())))
         .isLessThanOrEqualTo(1);
 
+    SignedRequest payment = ledger.createTransfer(0, funded, 1).request();
+    assertThat(ledger.member.competesForRation(payment)).isFalse();
     assertThat(floodLedger(100, _ -> ledger.createRequest(funded, overdraft)))
         .isBetween(Rations.WALLET_SLOTS, Rations.WALLET_SLOTS + 1);
+    assertThat(ledger.member.competesForRation(payment)).isTrue();
     Action change = new Action.SetSigningKey(TestChain.createKey("next"));
     assertThat(ledger.offerEntry(ledger.createRequest(funded, change)))
         .isEqualTo(Admission.RATIONED);

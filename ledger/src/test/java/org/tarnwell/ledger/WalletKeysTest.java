@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -12,6 +13,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
 final class WalletKeysTest {
@@ -26,6 +28,12 @@ final class WalletKeysTest {
 
   private Entry.Submission createRequest(PublicKey signer, Action action) {
     return ledger.createRequest(wallet, signer.equals(wallet.key()) ? null : signer, action);
+  }
+
+  private Entry.Submission createRequest(PublicKey signer, UUID id, Action action) {
+    SignedRequest template = createRequest(signer, action).request();
+    Request request = new Request(wallet, id, template.request().expiry(), action);
+    return new Entry.Submission(new SignedRequest(request, template.signature(), signer, null));
   }
 
   private void assertApplied(PublicKey signer, Action action) {
@@ -68,6 +76,19 @@ final class WalletKeysTest {
     assertThat(ledger.results).isEmpty();
     assertThat(ledger.offerEntry(TestLedger.wrapRequest(forged.request().request())))
         .isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
+  void thiefWhoSeesARecoveryCannotConsumeItsId() {
+    assertApplied(wallet.key(), new Action.SetRecoveryKey(RECOVERY));
+    assertApplied(wallet.key(), new Action.SetSigningKey(THIEF));
+    UUID id = WalletKeys.createRecoveryId(new UUID(1, 2));
+
+    assertThat(ledger.offerEntry(createRequest(THIEF, id, new Action.Cancel())))
+        .isEqualTo(Admission.UNAUTHORIZED);
+    assertThat(ledger.offerEntry(createRequest(RECOVERY, id, new Action.SetSigningKey(NEXT))))
+        .isEqualTo(Admission.APPLIED);
+    assertUnauthorized(THIEF, payment);
   }
 
   @Test

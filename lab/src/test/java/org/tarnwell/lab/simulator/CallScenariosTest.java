@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Receipt;
@@ -237,10 +238,7 @@ class CallScenariosTest {
         new Call.Submit(
             SignedRequest.signRequest(
                 stranger, new Request(absent, id, height + 30, new Action.Cancel())));
-    scenario
-        .world
-        .getNode(1)
-        .postInput(events -> events.onCall(new LedgerCall(0, true, submit), _ -> {}));
+    escalateCall(1, submit);
     scenario.simulation.runBlocks(0.01);
 
     floodWithRejections(Limits.MAX_UPDATE_ENTRIES);
@@ -252,12 +250,95 @@ class CallScenariosTest {
         .isInstanceOf(Answer.Outcome.class);
   }
 
+  /** Each block admits one such request, so an honest leader takes many blocks for all of them. */
+  @Test
+  void escalationsThatCompeteForARationBlameNobody() {
+    floodWithRejections(9 * Limits.MAX_UPDATE_ENTRIES);
+    long height = scenario.world.getChain().getHeight();
+    scenario.simulation.runUntil(
+        "the next block", 2, () -> scenario.world.getChain().getHeight() > height);
+    scenario.simulation.runBlocks(0.5);
+    Address absent = scenario.wallets.getAddress(0, 79);
+    for (int index = 0; index < 60; index++) {
+      Call submit = new Call.Submit(scenario.wallets.signRequest(absent, new Action.Cancel(), 55));
+      scenario.listMembers().forEach(member -> escalateCall(member, submit));
+    }
+    scenario.simulation.runBlocks(20);
+
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+    assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
+    assertThat(scenario.getReplica(1).view()).isZero();
+  }
+
+  @Test
+  void forgedRequestLearnsNothingAboutABalance() {
+    floodWithRejections(wallet, 9 * Limits.MAX_UPDATE_ENTRIES);
+    Signature forged = stranger.signRecord(createRequest(new UUID(7, 0), new Action.Cancel()));
+    long balance = scenario.getBalance(0);
+
+    List<Answer> answers = new ArrayList<>();
+    for (long amount : List.of(balance, balance + 1)) {
+      floodWithRejections(wallet, Limits.MAX_UPDATE_ENTRIES);
+      Request request =
+          createRequest(new UUID(7, 1), new Action.Withdraw(stranger.getPublicKey(), amount));
+      answers.add(callNode(0, new Call.Submit(new SignedRequest(request, forged))));
+    }
+
+    answers.forEach(answer -> assertProblem(answer, ProblemCode.BAD_SIGNATURE));
+  }
+
+  /** With two Byzantine members, one such denial is a majority, on which a client gives up. */
+  @Test
+  void laggingMemberDoesNotDenyANewSigningKey() {
+    scenario.dropMessages((_, recipient, _) -> recipient == 1);
+    assertThat(
+            submitRequest(owner, new UUID(8, 1), new Action.SetSigningKey(stranger.getPublicKey())))
+        .isInstanceOf(Answer.Outcome.class);
+    Action payment = new Action.Transfer(scenario.wallets.getAddress(0, 1), 1, 10, "");
+    Call submit =
+        new Call.Submit(
+            SignedRequest.signRequest(stranger, createRequest(new UUID(8, 2), payment)));
+
+    List<Answer> answers = escalateCall(1, submit);
+    assertThat(callNode(0, submit)).isInstanceOf(Answer.Outcome.class);
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runUntil("the member's answer", 3, () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst())
+        .matches(
+            answer -> !(answer instanceof Answer.Problem problem) || problem.code().isRetryable());
+  }
+
+  @Test
+  void memberDeniesAKeyThatCannotSign() {
+    Call submit =
+        new Call.Submit(
+            SignedRequest.signRequest(
+                stranger, createRequest(new UUID(9, 1), new Action.Cancel())));
+    List<Answer> answers = escalateCall(1, submit);
+    scenario.simulation.runBlocks(0.2);
+    assertProblem(answers.getFirst(), ProblemCode.UNAUTHORIZED);
+  }
+
+  /** Returns the list that receives the answer. */
+  private List<Answer> escalateCall(int member, Call call) {
+    List<Answer> answers = new ArrayList<>();
+    scenario
+        .world
+        .getNode(member)
+        .postInput(events -> events.onCall(new LedgerCall(0, true, call), answers::add));
+    return answers;
+  }
+
   private void floodWithRejections(int requestCount) {
-    Address absent = scenario.wallets.getAddress(0, 78);
+    floodWithRejections(scenario.wallets.getAddress(0, 78), requestCount);
+  }
+
+  private void floodWithRejections(Address sender, int requestCount) {
     for (int count = 0; count < requestCount; count += Limits.MAX_UPDATE_ENTRIES) {
       for (int index = 0; index < Limits.MAX_UPDATE_ENTRIES; index++) {
         Call submit =
-            new Call.Submit(scenario.wallets.signRequest(absent, new Action.Cancel(), 30));
+            new Call.Submit(scenario.wallets.signRequest(sender, new Action.Cancel(), 30));
         scenario
             .world
             .getNode(0)

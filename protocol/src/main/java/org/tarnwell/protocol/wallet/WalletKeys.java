@@ -1,21 +1,35 @@
 package org.tarnwell.protocol.wallet;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.PublicKey;
 
 /** The keys that control and read one wallet. */
 public record WalletKeys(
     PublicKey signingKey, @Nullable PublicKey recoveryKey, List<PublicKey> viewKeys) {
+  private static final long RECOVERY_ID_PREFIX = 0xffff_ffff_ffff_0000L;
+
   /** Returns the keys of a wallet that has changed none. */
   public static WalletKeys createDefault(PublicKey wallet) {
     return new WalletKeys(wallet, null, List.of());
   }
 
-  public boolean canSign(PublicKey key, Action action) {
+  /**
+   * Returns id with the prefix that only a wallet's recovery key may sign, if it has one. A thief
+   * who sees a recovery before it is saved could otherwise consume its id, again and again.
+   */
+  public static UUID createRecoveryId(UUID id) {
+    return new UUID(id.getMostSignificantBits() | RECOVERY_ID_PREFIX, id.getLeastSignificantBits());
+  }
+
+  public boolean canSign(PublicKey key, Request request) {
+    if (key.equals(recoveryKey)) {
+      return request.action() instanceof Action.SetSigningKey
+          || request.action() instanceof Action.SetRecoveryKey;
+    }
     return key.equals(signingKey)
-        || (key.equals(recoveryKey)
-            && (action instanceof Action.SetSigningKey || action instanceof Action.SetRecoveryKey));
+        && (recoveryKey == null || !request.id().equals(createRecoveryId(request.id())));
   }
 
   public boolean canRead(PublicKey key) {

@@ -1,10 +1,12 @@
 package org.tarnwell.replication.call;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
@@ -22,6 +24,7 @@ import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
@@ -218,9 +221,10 @@ public final class CallHandler {
       return;
     }
     // Retries pile up while a destination is frozen, and must not cost a signature check each.
+    // Anyone can ask this, so the answer must not depend on a balance, as RATIONED does.
     Request request = submission.request().request();
     Admission admission = checkRequest(submission.request());
-    if ((admission == Admission.DESTINATION_UNAVAILABLE || admission == Admission.RATIONED)
+    if (admission == Admission.DESTINATION_UNAVAILABLE
         && log.getStorage().getIndex().findRequest(RequestKey.createKey(request)) == null) {
       submission.reply().accept(PendingCalls.createProblem(request, admission));
       return;
@@ -265,7 +269,11 @@ public final class CallHandler {
       return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
     }
     if (!ledger.isAuthorized(signed)) {
-      return answerUnauthorized(signed.request(), location);
+      Answer outcome = findOwnOutcome(signed.request(), location);
+      if (outcome == null) {
+        confirmUnauthorized(submission);
+      }
+      return outcome;
     }
     Answer answer = findOutcome(location);
     if (answer == null) {
@@ -300,7 +308,8 @@ public final class CallHandler {
   private Admission checkRequest(SignedRequest signed) {
     Admission admission =
         Objects.requireNonNull(log.findLedger()).checkRequest(signed, context.chain());
-    return admission == Admission.APPLIED && queue.hasStalledDestination(signed)
+    return (admission == Admission.APPLIED || admission == Admission.RATIONED)
+            && queue.hasStalledDestination(signed)
         ? Admission.DESTINATION_UNAVAILABLE
         : admission;
   }
@@ -309,18 +318,52 @@ public final class CallHandler {
    * A request may be repeated after its signer was replaced, even by that very request. Anyone can
    * sign, so the answer is an entry only if the request already holds its content.
    */
-  private Answer answerUnauthorized(Request request, @Nullable Location location) {
-    Answer saved = findOutcome(location);
-    if (saved instanceof Answer.Outcome outcome
-        && outcome.proof().result() instanceof Result.Posting entry
-        && !(request.action() instanceof Action.Cancel)
-        && OutcomeChecks.hasSameContent(request, entry)) {
+  private @Nullable Answer findOwnOutcome(Request request, @Nullable Location location) {
+    return findOutcome(location) instanceof Answer.Outcome outcome
+            && outcome.proof().result() instanceof Result.Posting entry
+            && !(request.action() instanceof Action.Cancel)
+            && OutcomeChecks.hasSameContent(request, entry)
+        ? outcome
+        : null;
+  }
+
+  /**
+   * Reads the wallet's keys linearizably, because this node's head may lag or be uncommitted. No
+   * update that precedes the signature can hold a nonce that is taken from it.
+   */
+  private void confirmUnauthorized(Submission submission) {
+    SignedRequest signed = submission.request();
+    ByteBuffer words = ByteBuffer.wrap(signed.signature().getArray());
+    UUID nonce = new UUID(words.getLong(), words.getLong());
+    Call read = new Call.Read(signed.request().wallet().key(), nonce, Call.Read.LATEST, 0);
+    handleCall(
+        new LedgerCall(log.getLedgerId(), submission.escalate(), read),
+        page -> submission.reply().accept(answerUnauthorized(signed, page)));
+  }
+
+  private Answer answerUnauthorized(SignedRequest signed, Answer page) {
+    if (page instanceof Answer.Problem problem && problem.code() != ProblemCode.NOT_FOUND) {
+      return problem;
+    }
+    Request request = signed.request();
+    Location location = log.getStorage().getIndex().findRequest(RequestKey.createKey(request));
+    Answer outcome = findOwnOutcome(request, location);
+    if (outcome != null) {
       return outcome;
     }
-    return (location != null && saved == null) || !leadership.isReady()
-        ? createUnavailable(
-            "this node has not committed the newest updates of ledger=" + log.getLedgerId())
-        : PendingCalls.createProblem(request, Admission.UNAUTHORIZED);
+    WalletKeys keys =
+        page instanceof Answer.WalletPage open
+            ? open.state().getKeys()
+            : WalletKeys.createDefault(request.wallet().key());
+    boolean isOutcomeUnknown =
+        location == null
+            ? log.getStorage().getState().backfillHeight() > 0
+            : findOutcome(location) == null;
+    return isOutcomeUnknown || keys.canSign(signed.getSigner(), request)
+        ? createUnavailable("this node lacks committed updates of ledger=" + log.getLedgerId())
+        : Answer.Problem.createProblem(
+            ProblemCode.UNAUTHORIZED,
+            "the request's signer may not sign this action or id for wallet=" + request.wallet());
   }
 
   private void getOutcome(RequestKey key, Consumer<Answer> reply) {

@@ -36,7 +36,9 @@ public final class Escalations {
   private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
 
-  /** The requests that no update can admit for now. They keep their waiting times. */
+  /**
+   * The requests that are forwarded but not timed, because an honest leader may have to omit them.
+   */
   private final Set<SignedRequest> paused = new LinkedHashSet<>();
 
   private int admittedInTickCount;
@@ -122,8 +124,13 @@ public final class Escalations {
     for (SignedRequest signed : List.copyOf(requests.keySet())) {
       switch (checkRequest(signed)) {
         case APPLIED -> requests.merge(signed, watchedMicros, Long::sum);
-        // The leader can cause both at will, and must not reset a timer that way.
-        case DESTINATION_UNAVAILABLE, RATIONED -> paused.add(signed);
+        // The leader can cause this at will, and must not reset a timer that way.
+        case DESTINATION_UNAVAILABLE -> paused.add(signed);
+        // Any client can keep an honest leader from admitting these, so their time never adds up.
+        case RATIONED -> {
+          paused.add(signed);
+          requests.put(signed, 0L);
+        }
         default -> requests.remove(signed);
       }
     }
@@ -148,13 +155,17 @@ public final class Escalations {
   private Admission checkRequest(SignedRequest signed) {
     Ledger ledger = log.findLedger();
     // The state forgets an id after its replay window, but the leader's index does not.
-    return ledger == null
-            || log.getStorage()
-                    .getIndex()
-                    .findRequest(HistoryIndex.RequestKey.createKey(signed.request()))
-                != null
-        ? Admission.DUPLICATE
-        : ledger.checkRequest(signed, context.chain());
+    if (ledger == null
+        || log.getStorage()
+                .getIndex()
+                .findRequest(HistoryIndex.RequestKey.createKey(signed.request()))
+            != null) {
+      return Admission.DUPLICATE;
+    }
+    Admission admission = ledger.checkRequest(signed, context.chain());
+    return admission == Admission.APPLIED && ledger.competesForRation(signed)
+        ? Admission.RATIONED
+        : admission;
   }
 
   private void sendToLeader(PeerMessage.Forward forward) {

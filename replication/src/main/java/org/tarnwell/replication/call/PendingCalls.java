@@ -311,15 +311,12 @@ public final class PendingCalls {
       case INVALID ->
           Answer.Problem.createProblem(
               ProblemCode.MALFORMED, "the request is not valid on this ledger");
-      case UNAUTHORIZED ->
-          Answer.Problem.createProblem(
-              ProblemCode.UNAUTHORIZED,
-              "the request's signer is not the signing key of wallet=" + request.wallet());
       case RATIONED ->
           Answer.Problem.createProblem(
               ProblemCode.RATIONED,
               "the request would move no money, and the ledger's ration of such requests is used up");
-      case APPLIED, DUPLICATE, UPDATE_FULL, DEFERRED ->
+      // UNAUTHORIZED is final for a client, so only a committed state may justify it.
+      case APPLIED, DUPLICATE, UPDATE_FULL, DEFERRED, UNAUTHORIZED ->
           Answer.Problem.createProblem(
               ProblemCode.UNAVAILABLE, "the result is not available here yet");
     };
