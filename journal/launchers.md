@@ -27,4 +27,22 @@ The first version unpacked every jar with `linux` in its name, and shipped libra
 | that and an AOT cache | 1.2, against 2.1 to 2.2 | 7.5 s per build, and a running network to train on |
 | `-XX:+AutoCreateSharedArchive` | 1.2 to 1.4, against 1.5 to 1.8 | the first command takes 3.3 s |
 
-None was kept: each saves a few tenths of a second, and the two caches delay the first use, which matters most.
+None was kept at first, because the two caches delayed the first use. The cache is now recorded in the background by the
+first command, from a run that needs no network, so nothing waits for it.
+
+The steps below were measured one after another on a shared 32-core machine whose load varied from 2 to 30, so only the
+rows marked as alternated compare strictly. The released build took 1.37 to 1.72 s at a load of 4.
+
+| step | `wallet pay`, s | finding |
+| --- | --- | --- |
+| Cache trained on a real payment, provider's jar unsigned | 0.65 to 0.83 | Needs a running network. 0.27 s went to the argument parser and 0.14 s to TLS, which plain HTTP never uses. |
+| Cache trained offline, TLS on first use, only the named subcommand built | 0.77 to 0.98 | The parser's classes are of version 49, which the cache skips. |
+| Cryptography, JSON and codecs initialized on other threads; huge pages | 0.48 to 0.70 | Alternated, with one core visible: median 0.77 against 0.60. Without huge pages: 0.65. |
+| Stack maps added to the parser at build time | not timed alone | Raising the class version was not enough: the class file API copies unchanged methods without stack maps. |
+| Loading all of the command's classes in the training run | reverted | It linked the certificate library, whose signed jars were then verified at every start. |
+| 2 compiler threads in place of 12 | median 0.60 against 0.75, alternated | |
+| No replay of the training run's compilations | median 0.54 against 0.60, alternated | |
+
+Turning off bytecode verification gained nothing. What remains is code that the JVM generates at run time and cannot cache:
+the proxies of the parser's annotations, the record codecs and their method handles. `benchmarks/commands.sh` repeats the
+measurement.

@@ -2,8 +2,17 @@
 
 # Adds the JVM's ahead-of-time cache to $java_options. If there is none for this build and JDK, records
 # it in the background, once, so that no command waits for it.
+# Sets $cached_class_path, with which the class path must start. It omits the libraries that only
+# servers and genesis use, because the JVM opens every jar on its first search for a service.
 use_aot_cache() {
-  local directory=$build_directory file
+  local directory=$build_directory file jar LC_COLLATE=C
+  cached_class_path=
+  for jar in "$build_directory"/lib/*.jar; do
+    case ${jar##*/} in
+      netty-* | rocksdbjni-* | prometheus-* | bc*) ;;
+      *) cached_class_path+=${cached_class_path:+:}$jar ;;
+    esac
+  done
   [[ -w $directory ]] || directory=${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/tarnwell
   find_jdk java
   # The JVM accepts a cache only for the same JDK and the same modification times of the jars.
@@ -21,7 +30,7 @@ record_aot_cache() {
   renice -n 10 -p "$BASHPID" || true
   java_options+=("-XX:AOTCacheOutput=$1.partial")
   # A truncated cache would crash the JVM that maps it.
-  if (TARNWELL_JAVA_OPTS='' exec_java "$build_directory/lib/*" org.tarnwell.cli.StartupTraining) >"$1.log" 2>&1; then
+  if (TARNWELL_JAVA_OPTS='' exec_java "$cached_class_path" org.tarnwell.cli.StartupTraining) >"$1.log" 2>&1; then
     sync "$1.partial" && mv "$1.partial" "$1"
   elif (($? < 128)); then
     mv "$1.log" "$1.failed"

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +86,21 @@ class RestartIT {
       Files.writeString(
           routeFile, Files.readString(routeFile).replace("\"fee\":\"1\"", "\"fee\":\"2\""));
       cluster.runWallet("balance", payer, "--timeout", "2s").requireFailure("chain");
+      assertThat(
+              cluster
+                  .runWallet(
+                      "pay",
+                      payer,
+                      "--to",
+                      payeeAddress,
+                      "--amount",
+                      1,
+                      "--id",
+                      UUID.randomUUID(),
+                      "--timeout",
+                      "1s")
+                  .getString("status"))
+          .isEqualTo("unknown");
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import org.tarnwell.client.ClientException;
 import org.tarnwell.client.RequestResult;
@@ -104,11 +105,10 @@ public abstract class BaseCommand implements Callable<Integer> {
     return request.join();
   }
 
-  /** Passes the value of a chain account's order to printer, or reports a timeout as unknown. */
-  protected final <T> int printOrderResult(
-      UUID id, CompletableFuture<T> order, ToIntFunction<T> printer) {
+  /** Returns the exit code of command, or reports id as unknown if it times out. */
+  protected final int reportTimeoutAsUnknown(UUID id, IntSupplier command) {
     try {
-      return printer.applyAsInt(waitForRequest(id, order));
+      return command.getAsInt();
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof ClientException cause
           && cause.getCode() == ProblemCode.TIMEOUT) {
@@ -118,6 +118,12 @@ public abstract class BaseCommand implements Callable<Integer> {
       }
       throw failure;
     }
+  }
+
+  /** Passes the value of a chain account's order to printer, or reports a timeout as unknown. */
+  protected final <T> int printOrderResult(
+      UUID id, CompletableFuture<T> order, ToIntFunction<T> printer) {
+    return reportTimeoutAsUnknown(id, () -> printer.applyAsInt(waitForRequest(id, order)));
   }
 
   /** Throws if any output was lost, as on a full disk or a closed pipe. */

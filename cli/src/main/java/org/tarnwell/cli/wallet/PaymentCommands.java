@@ -86,6 +86,13 @@ final class PaymentCommands {
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
       receipt.checkPath();
       Wallet wallet = feeLimit.applyLimit(unlimited);
+      // Even if this run sends nothing, an earlier one with the same id may still apply.
+      return id.isChosen() && !dryRun
+          ? reportTimeoutAsUnknown(id.getId(), () -> sendPayment(wallet))
+          : sendPayment(wallet);
+    }
+
+    private int sendPayment(Wallet wallet) {
       Payment payment = getPayment();
       long fee = wallet.getFee().join();
       String terms =
