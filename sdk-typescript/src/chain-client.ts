@@ -3,6 +3,8 @@ import { requireProof } from "./errors.js";
 import { hashRecord, hashResult, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
 import { formatJson, parseJson } from "./json.js";
+import { isAllowedNodeUrl } from "./node-urls.js";
+import { applyBlock } from "./route-updates.js";
 import type {
   Block,
   ChainFact,
@@ -23,10 +25,14 @@ interface RouteCache {
   query?: Promise<ChainFact_Route> | undefined;
   /** The highest verified certificate. */
   certificate?: QuorumProof_Certificate | undefined;
+  /** How many more blocks the route is refreshed for, to notice a freeze after that certificate. */
+  freezeWatchBlocks?: number;
+  isReadingNodeBlocks?: boolean;
 }
 
 /** An epoch that ended this long ago is no longer trusted, so an older route is first refreshed. */
 const MAX_ROUTE_AGE_BLOCKS = 30;
+const FREEZE_WATCH_BLOCKS = 6;
 
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
@@ -34,6 +40,7 @@ export class ChainClient {
   readonly #routes = new Map<number, RouteCache>();
   /** Only epochs whose record can no longer change. */
   readonly #finalEpochs = new Map<string, EpochRecord>();
+  #nextNodeIndex = 0;
   #height = 0n;
   #heightSeenAtMs = Number.NEGATIVE_INFINITY;
 
@@ -77,10 +84,15 @@ export class ChainClient {
   fetchRoute(ledger: number): Promise<ChainFact_Route> {
     const cache = this.#routes.get(ledger) ?? { queriedAtMs: Number.NEGATIVE_INFINITY };
     this.#routes.set(ledger, cache);
-    cache.query ??= this.#queryRoute(ledger, cache).finally(() => {
-      cache.query = undefined;
-      cache.queriedAtMs = performance.now();
-    });
+    cache.query ??= this.#queryRoute(ledger, cache)
+      .catch((error) => {
+        this.#advanceRouteFromNode(cache);
+        throw error;
+      })
+      .finally(() => {
+        cache.query = undefined;
+        cache.queriedAtMs = performance.now();
+      });
     return cache.query;
   }
 
@@ -92,6 +104,8 @@ export class ChainClient {
     if (!cache || (kept && (epoch < kept.epoch || (epoch === kept.epoch && height <= kept.height))))
       return;
     cache.certificate = certificate;
+    if (!cache.freezeWatchBlocks) this.#scheduleFreezeWatch(ledger, cache);
+    cache.freezeWatchBlocks = FREEZE_WATCH_BLOCKS;
     this.#submitFrozenCertificate(cache);
   }
 
@@ -122,11 +136,9 @@ export class ChainClient {
     return record;
   }
 
-  /** Returns a page of verified blocks, starting at fromHeight. */
-  async fetchBlocks(fromHeight: bigint): Promise<Block[]> {
-    const text = await this.transport.fetchText(
-      `${this.network.chainUrl}/v1/blocks?from=${fromHeight}`,
-    );
+  /** Returns a page of verified blocks, starting at fromHeight. Nodes serve the recent ones too. */
+  async fetchBlocks(fromHeight: bigint, url = this.network.chainUrl): Promise<Block[]> {
+    const text = await this.transport.fetchText(`${url}/v1/blocks?from=${fromHeight}`);
     const { blocks } = parseJson("BlockPage", text);
     return Promise.all(
       blocks.map(async ({ block, signature }, index) => {
@@ -181,6 +193,34 @@ export class ChainClient {
     if (!cache.route || route.chainHeight >= cache.route.chainHeight) cache.route = route;
     this.#submitFrozenCertificate(cache);
     return cache.route;
+  }
+
+  /** While the chain is down, one participant per failed query supplies the blocks that the route lacks. */
+  async #advanceRouteFromNode(cache: RouteCache): Promise<void> {
+    const nodes = cache.route?.operators.filter(({ apiUrl }) =>
+      isAllowedNodeUrl(apiUrl, this.network.chainUrl),
+    );
+    if (!cache.route || !nodes?.length || cache.isReadingNodeBlocks) return;
+    cache.isReadingNodeBlocks = true;
+    const url = nodes[this.#nextNodeIndex++ % nodes.length]?.apiUrl;
+    const blocks = await this.fetchBlocks(cache.route.chainHeight + 1n, url).catch(() => []);
+    cache.isReadingNodeBlocks = false;
+    for (const block of blocks) {
+      if (block.height === cache.route.chainHeight + 1n)
+        cache.route = applyBlock(cache.route, block);
+      this.recordHeight(block.height);
+    }
+  }
+
+  #scheduleFreezeWatch(ledger: number, cache: RouteCache): void {
+    const { blockIntervalMs } = this.network;
+    const timer = setTimeout(() => {
+      this.getCachedRoute(ledger, blockIntervalMs / 2);
+      cache.freezeWatchBlocks = (cache.freezeWatchBlocks ?? 1) - 1;
+      if (cache.freezeWatchBlocks > 0) this.#scheduleFreezeWatch(ledger, cache);
+    }, blockIntervalMs);
+    // It must not keep a Node.js process alive. A browser's timer is a number.
+    timer.unref?.();
   }
 
   /** The members' reports could omit the update, which the next epoch would then not include. */

@@ -2,6 +2,7 @@ import type { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
 import { hasProblemCode, TimeoutError, VerificationError } from "./errors.js";
 import { LeaderTracker } from "./leader-tracker.js";
+import { listOpenEpochs } from "./route-updates.js";
 import type { Call, ChainFact_Route } from "./schema.generated.js";
 import { addAbortCallback } from "./timeouts.js";
 
@@ -29,7 +30,7 @@ export class LedgerRouter {
     if (!route || route === this.#route) return route;
     this.#route = route;
     this.nodes = new Map();
-    for (const { operator, members } of route.epochs) {
+    for (const { operator, members } of listOpenEpochs(route)) {
       for (const id of [operator, ...members.map((seat) => seat.operator)]) {
         const record = route.operators.find((candidate) => candidate.id === id);
         const sender = record && this.findSender(record.apiUrl);

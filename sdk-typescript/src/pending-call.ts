@@ -7,6 +7,7 @@ import {
   VerificationError,
 } from "./errors.js";
 import type { LedgerRouter } from "./ledger-router.js";
+import { listOpenEpochs } from "./route-updates.js";
 import type { Answer, Call, ChainFact_Route, Credential, ProblemCode } from "./schema.generated.js";
 import { addAbortCallback } from "./timeouts.js";
 
@@ -149,7 +150,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const { kind } = this.specification.call;
     this.#isEscalated ||= this.router.acquireEscalationSlot(kind);
     if (!this.#isEscalated) return;
-    for (const { members, state } of route.epochs) {
+    for (const { members, state } of listOpenEpochs(route)) {
       if (kind === "read" && state === "frozen") continue;
       for (const { operator } of members) {
         const isDue = nowMs >= (this.#escalationRetryAtMs.get(operator) ?? 0);

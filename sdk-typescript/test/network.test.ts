@@ -29,7 +29,7 @@ import {
 import { writeKeyFile } from "../src/node.js";
 import { RequestSigner } from "../src/request-signer.js";
 import { signHash } from "../src/signatures.js";
-import { Cluster, runProgram, runTarnwell } from "./cluster.js";
+import { Cluster, runProgram, runTarnwell, waitUntil } from "./cluster.js";
 
 const cluster = new Cluster();
 const payerKey = createKey(0);
@@ -365,6 +365,29 @@ test("a network file with another chain key is refused", async () => {
     new WalletReader(otherClient, payerKey).getBalance(),
     /not signed by chain_key/,
   );
+});
+
+test("a client that has lost the chain follows a change of epoch through the nodes' blocks", async () => {
+  let isChainReachable = true;
+  const isolatedClient = cluster.createClient({
+    fetch: (url, init) =>
+      isChainReachable || !`${url}`.startsWith(`${client.network.chainUrl}/`)
+        ? fetch(url, init)
+        : Promise.reject(new Error("unreachable")),
+  });
+  const { wallet } = await cluster.createWallet(isolatedClient, 5, 10n);
+  isChainReachable = false;
+  await runTarnwell(
+    "operator",
+    "resign",
+    "--dir",
+    join(cluster.directory, "operators/5"),
+    "--ledger=5",
+  );
+  await waitUntil(async () => (await cluster.getOperator(5)).id !== 5);
+  const result = await wallet.sendPayment({ to: wallet.address, amount: 1n });
+  assert.ok(result.status === "completed");
+  assert.ok((result.receipt?.debit.header.certificate.header.epoch ?? 0) > 1);
 });
 
 test("payments and the event stream continue when the operator is killed", async () => {

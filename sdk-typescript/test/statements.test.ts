@@ -21,6 +21,7 @@ import {
 } from "../src/index.js";
 import { derivePublicKey, signHash } from "../src/signatures.js";
 import { getProvenHeader } from "../src/verification.js";
+import { waitUntil } from "./cluster.js";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../test-vectors/client.json", import.meta.url), "utf8"),
@@ -144,11 +145,15 @@ test("a certificate that the chain lacks is submitted when its epoch freezes", a
   await client.verifier.verifyResult(ledger, receipt.debit);
   await client.chain.fetchRoute(ledger);
   assert.deepEqual(transactions, []);
+  // The client is idle, and must notice the freeze by itself.
   route = freezeEpoch(height - 1n);
-  await client.chain.fetchRoute(ledger);
+  await waitUntil(async () => transactions.length > 0);
+  assert.deepEqual(transactions[0], { kind: "add_certificate", certificate });
   route = freezeEpoch(height);
   await client.chain.fetchRoute(ledger);
-  assert.deepEqual(transactions, [{ kind: "add_certificate", certificate }]);
+  transactions.length = 0;
+  await client.chain.fetchRoute(ledger);
+  assert.deepEqual(transactions, []);
 });
 
 test("a proof of a long-ended epoch needs a majority of the current members", async () => {
