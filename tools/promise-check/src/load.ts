@@ -1,12 +1,16 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { attemptAccess } from "./access.js";
 import type { LedgerClient } from "./api/client.js";
+import { createAuthorizationHeaders } from "./api/credentials.js";
 import { formatAddress } from "./api/encoding.js";
-import type { WalletEntry, WalletPage } from "./api/types.js";
+import type { Signer } from "./api/signatures.js";
+import type { Credential, WalletEntry, WalletPage } from "./api/types.js";
 import { executeRequest, type RequestOptions, type Wallet } from "./requests.js";
 import { groupBy, requireValue, type SeededRandom } from "./support.js";
 
 export const DEPOSIT_AMOUNT = 50_000_000n;
 const MAX_IN_FLIGHT = 600;
+const MAX_PROBES_IN_FLIGHT = 3;
 const MEMOS = ["", "", "invoice 17", "=SUM(A1) <b>ü€😀</b>"];
 
 /** Open-loop, skewed traffic: payments of every kind, reads, liveness probes and an event stream. */
@@ -15,12 +19,14 @@ export class LoadGenerator {
   private readonly senders: Wallet[];
   private readonly recipients: Wallet[];
   private isStopped = false;
+  private isDrained = false;
 
   constructor(
     private readonly client: LedgerClient,
     private readonly random: SeededRandom,
     wallets: Wallet[],
-    private readonly payoutAccount: string,
+    /** Its chain account receives every withdrawal, and it has no wallet. */
+    private readonly payoutSigner: Signer,
   ) {
     this.senders = random.shuffleItems(wallets);
     this.recipients = random.shuffleItems(wallets);
@@ -29,7 +35,7 @@ export class LoadGenerator {
   /** Resolves when `stopLoad` has been called and every operation has ended. */
   async runLoad(ratePerSecond: number): Promise<void> {
     const ledgers = [...groupBy(this.senders, (wallet) => wallet.ledger).values()];
-    for (const wallets of ledgers) this.trackOperation(this.probeLedger(wallets));
+    const probes = ledgers.map((wallets) => this.probeLedger(wallets));
     this.trackOperation(this.followEvents(requireValue(this.recipients[0], "recipient")));
     let arrivalMs = performance.now();
     while (!this.isStopped) {
@@ -38,6 +44,8 @@ export class LoadGenerator {
       if (this.inFlight.size < MAX_IN_FLIGHT) this.trackOperation(this.executeOperation());
     }
     await Promise.all(this.inFlight);
+    this.isDrained = true;
+    await Promise.all(probes);
   }
 
   stopLoad(): void {
@@ -82,7 +90,7 @@ export class LoadGenerator {
       return executeRequest(
         client,
         sender,
-        { kind: "withdraw", account: this.payoutAccount, amount: String(amount) },
+        { kind: "withdraw", account: this.payoutSigner.key, amount: String(amount) },
         { isDuplicated: true },
       );
     }
@@ -90,37 +98,47 @@ export class LoadGenerator {
     if (percentile < 3) return sendTransfer(recipient, 9007199254740993n, { isDuplicated: true });
     if (percentile < 7) {
       const ledger = random.drawItem(this.senders).ledger;
-      return sendTransfer(formatAddress(ledger, this.payoutAccount), amount);
+      return sendTransfer(formatAddress(ledger, this.payoutSigner.key), amount);
     }
     if (percentile < 12) return sendTransfer(recipient, amount, { isDuplicated: true });
     if (percentile < 15) return sendTransfer(recipient, amount, { isConflicted: true });
     if (percentile < 25) return sendTransfer(recipient, amount, { expiryBlocks: 1 });
     if (percentile < 35) return client.readPage(recipient, -1, random.drawItem([0, 0, 20]));
     await sendTransfer(recipient, amount);
+    if (percentile > 90) return attemptAccess(client, random, this.payoutSigner);
     return percentile < 55 && client.readPage(random.drawItem([sender.address, recipient]), 0, 0);
   }
 
-  /** Gives the atomicity check the blocks in which the ledger was saving updates. */
+  /** Shows when the ledger commits. One censored read does not hold up the next. */
   private async probeLedger(wallets: Wallet[]): Promise<void> {
-    while (!this.isStopped) {
-      await this.client.readPage(this.random.drawItem(wallets).address, 0, 0);
+    const probes = new Set<Promise<unknown>>();
+    while (!this.isDrained) {
+      if (probes.size < MAX_PROBES_IN_FLIGHT) {
+        const probe: Promise<unknown> = this.client
+          .readPage(this.random.drawItem(wallets).address, 0, 0)
+          .catch((error) => this.client.record.failures.push(String(error)))
+          .finally(() => probes.delete(probe));
+        probes.add(probe);
+      }
       await sleep(this.client.chain.network.block_interval_ms / 4);
     }
+    await Promise.all(probes);
   }
 
-  /** A merchant that disconnects at random and resumes from its cursor at the current operator. */
+  /** A merchant that disconnects at random and resumes from its cursor at the leader. */
   private async followEvents(wallet: Wallet): Promise<void> {
     const { chain, record, verifier } = this.client;
     const entries: WalletEntry[] = [];
     record.streams.set(wallet.address, entries);
     while (!this.isStopped) {
-      const node = chain.getCurrentEpoch(wallet.ledger).operator;
+      const node = this.client.leaders.getLeader(wallet.ledger);
+      const credential = this.client.getReaderCredential(wallet.signer.key, wallet.ledger, node);
       const url = `${chain.getApiUrl(node)}/v1/wallets/${wallet.address}/events?after=${entries.length}`;
       const durationMs = Math.ceil(
         this.random.drawBetween(0.1, 1) * chain.network.block_interval_ms,
       );
       try {
-        for await (const page of readEventPages(url, durationMs)) {
+        for await (const page of readEventPages(url, credential, durationMs)) {
           verifier.verifyPage(
             wallet.ledger,
             { wallet: wallet.signer.key, after: String(entries.length) },
@@ -137,9 +155,16 @@ export class LoadGenerator {
 }
 
 /** Yields the `page` events of a server-sent stream until it fails or `durationMs` has passed. */
-async function* readEventPages(url: string, durationMs: number): AsyncGenerator<WalletPage> {
+async function* readEventPages(
+  url: string,
+  credential: Credential,
+  durationMs: number,
+): AsyncGenerator<WalletPage> {
   try {
-    const response = await fetch(url, { signal: AbortSignal.timeout(durationMs) });
+    const response = await fetch(url, {
+      headers: createAuthorizationHeaders(credential),
+      signal: AbortSignal.timeout(durationMs),
+    });
     let text = "";
     for await (const chunk of requireValue(response.body, "body").pipeThrough(
       new TextDecoderStream(),

@@ -25,6 +25,10 @@ export interface SavedResult {
 export interface RequestRecord {
   request: Request;
   startMs: number;
+  /** When the final status was verified. */
+  endMs?: number;
+  /** The nodes that answered a submission with `overloaded`. */
+  overloadedNodes: Set<number>;
   /** One item per answered send: the first, duplicates, conflicting content and status queries. */
   outcomes: SavedResult[];
   /** The credit or refusal of a debit. */
@@ -55,9 +59,27 @@ export interface Partition {
   sides: number[][];
 }
 
+/** One private call that was sent without a valid credential. */
+export interface AccessAttempt {
+  node: number;
+  call: string;
+  credential: string;
+  /** The problem's code, or undefined if the node served the call. */
+  refusal: string | undefined;
+}
+
+/** The chain heights between which a fault kept an operator away for `silence_blocks` or more. */
+export interface LongAbsence {
+  operator: number;
+  startHeight: number;
+  endHeight: number;
+}
+
 /** Everything that the clients sent and verified. The checks read nothing else. */
 export class RunRecord {
   blockIntervalMs = 0;
+  /** The Unix time at which the monotonic clock was 0. */
+  timeOriginMs = performance.timeOrigin;
   /** The amount that the chain deposited into each of the checker's wallets, by address. */
   deposits = new Map<string, bigint>();
   requests: RequestRecord[] = [];
@@ -71,6 +93,10 @@ export class RunRecord {
   streams = new Map<string, WalletEntry[]>();
   invalidAnswers: { node: number; detail: string }[] = [];
   byzantineOperators = new Set<number>();
+  longAbsences: LongAbsence[] = [];
+  accessAttempts: AccessAttempt[] = [];
+  /** The leaf hashes of the withdrawals that the chain paid before the checker sent any proof. */
+  paidLeaves = new Set<string>();
   /** Declared by whoever injects faults from outside. */
   partitions: Partition[] = [];
   /** Timeouts, unexpected exits and other failures of the run itself. */

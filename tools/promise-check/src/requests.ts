@@ -2,10 +2,11 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { LedgerClient } from "./api/client.js";
-import { hashRecord, parseAddress } from "./api/encoding.js";
+import { createPaymentCredential } from "./api/credentials.js";
+import { hashLeaf, hashRecord, parseAddress } from "./api/encoding.js";
 import { getProvenHeader } from "./api/proofs.js";
 import type { Signer } from "./api/signatures.js";
-import type { Action, Outcome, Request, ResultProof, WalletEntry } from "./api/types.js";
+import type { Action, Outcome, Posting, Request, ResultProof } from "./api/types.js";
 import type { RequestRecord, SavedResult } from "./record.js";
 import { requireValue } from "./support.js";
 
@@ -13,8 +14,6 @@ export interface Wallet {
   signer: Signer;
   address: string;
   ledger: number;
-  /** The highest verified sequence, from which a scan for a new request's entry may start. */
-  knownSequence: number;
 }
 
 export interface RequestOptions {
@@ -50,10 +49,12 @@ async function submitRequest(
     const outcome = await client.sendCall(
       wallet.ledger,
       { kind: "submit", request: { request, signature } },
-      (answer) =>
-        answer.kind === "problem" && !isInHistory && client.chain.getHeight() > expiry
-          ? null
-          : client.verifyOutcome(wallet.address, request.id, answer),
+      (answer, { node }) => {
+        if (answer.kind !== "problem")
+          return client.verifyOutcome(wallet.address, request.id, answer);
+        if (answer.code === "overloaded") record.overloadedNodes.add(node);
+        return !isInHistory && client.chain.getHeight() > expiry ? null : undefined;
+      },
     );
     if (outcome) {
       record.outcomes.push(toSavedResult(outcome.proof));
@@ -71,8 +72,9 @@ async function submitRequest(
 async function settleDebit(
   client: LedgerClient,
   wallet: Wallet,
-  debit: WalletEntry,
+  debit: Posting,
   outcome: Outcome,
+  scanFrom: number,
   record: RequestRecord,
 ): Promise<void> {
   const destination = parseAddress(requireValue(debit.counterparty, "counterparty")).ledger;
@@ -93,32 +95,34 @@ async function settleDebit(
             );
             return answer.proof;
           },
+          createPaymentCredential(record.request),
         );
   record.settlement = toSavedResult(proof);
   if (proof.result.kind !== "refusal") {
     record.status = "completed";
     return;
   }
-  const isRefund = (entry: WalletEntry) => entry.type === "refund" && entry.id === debit.id;
-  while (
-    !(await client.readHistory(wallet.address, Number(debit.sequence))).entries.some(isRefund)
-  ) {
+  const isRefund = (entry: Posting) => entry.type === "refund" && entry.id === debit.id;
+  while (!(await client.readHistory(wallet.address, scanFrom)).entries.some(isRefund)) {
     await sleep(client.chain.network.block_interval_ms / 4);
   }
   record.status = "refunded";
 }
 
-async function collectPayout(
+/** Only polls until the chain has paid, because the ledger's nodes must submit the payout. */
+async function waitForPayout(
   client: LedgerClient,
   ledger: number,
   proof: ResultProof,
 ): Promise<void> {
-  const transaction = { kind: "withdrawal", proof };
-  const path = `/v1/ledgers/${ledger}/payouts/${hashRecord("Result", proof.result)}`;
-  const isPaid = async () => (await client.chain.getFact<{ paid: boolean }>(path)).paid;
-  await client.chain.submitUntil([transaction], isPaid);
+  const { chain, record } = client;
+  const leaf = hashLeaf(proof.result);
+  const isPaid = async () =>
+    (await chain.getFact<{ paid: boolean }>(`/v1/ledgers/${ledger}/payouts/${leaf}`)).paid;
+  while (!(await isPaid())) await sleep(chain.network.block_interval_ms / 2);
+  record.paidLeaves.add(leaf);
   // The chain must pay once, however often the proof is submitted.
-  await client.chain.submitUntil([transaction], isPaid);
+  await chain.submitUntil([{ kind: "withdrawal", proof }], isPaid);
 }
 
 /** Signs a request, follows it to its final status, and records every step. */
@@ -134,10 +138,11 @@ export async function executeRequest(
     request,
     startMs: performance.now(),
     outcomes: [],
+    overloadedNodes: new Set(),
     status: "unknown",
   };
   client.record.requests.push(record);
-  const scanFrom = wallet.knownSequence;
+  const scanFrom = client.knownSequences.get(wallet.address) ?? 0;
   try {
     const copies = options.isDuplicated ? [request, request] : [request];
     const outcomes = await Promise.all(
@@ -145,18 +150,16 @@ export async function executeRequest(
     );
     const outcome = outcomes.find((item) => item !== undefined);
     const result = outcome?.proof.result;
-    if (!outcome || result?.kind !== "wallet_entry") {
+    if (!outcome || !result || !("type" in result)) {
       record.status = outcome ? "rejected" : "expired";
-      return record;
-    }
-    wallet.knownSequence = Math.max(wallet.knownSequence, Number(result.sequence));
-    if (action.kind === "transfer") {
-      await settleDebit(client, wallet, result, outcome, record);
+    } else if (action.kind === "transfer") {
+      await settleDebit(client, wallet, result, outcome, scanFrom, record);
     } else {
-      await collectPayout(client, wallet.ledger, outcome.proof);
+      await waitForPayout(client, wallet.ledger, outcome.proof);
       record.status = "completed";
     }
-    if (options.isConflicted) {
+    record.endMs = performance.now();
+    if (options.isConflicted && result && "type" in result) {
       const conflicting = {
         ...request,
         action: { ...action, amount: String(BigInt(action.amount) + 1n) },
@@ -170,7 +173,7 @@ export async function executeRequest(
   return record;
 }
 
-/** Asks the current operator for an outcome, which may predate its epoch. */
+/** Asks the leader for an outcome, which may predate its epoch. */
 export async function queryOutcome(client: LedgerClient, record: RequestRecord): Promise<void> {
   const { wallet, id } = record.request;
   const { ledger, key } = parseAddress(wallet);

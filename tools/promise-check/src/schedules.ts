@@ -1,6 +1,12 @@
 // What the checker does while its load runs: inject rounds of faults, or observe external ones.
-import type { LabNetwork } from "./faults/lab-network.js";
-import { drawRound, listByzantineOperators, ROUND_KINDS, type RoundKind } from "./faults/rounds.js";
+import { type LabNetwork, SILENCE_BLOCKS } from "./faults/lab-network.js";
+import {
+  drawRound,
+  listByzantineOperators,
+  listLongAbsentOperators,
+  ROUND_KINDS,
+  type RoundKind,
+} from "./faults/rounds.js";
 import type { Options } from "./options.js";
 import type { CheckSession } from "./session.js";
 import { measureLatency } from "./summary.js";
@@ -42,36 +48,46 @@ export async function runRounds(
   const kinds = options.minutes ? [] : [...SHORT_ROUNDS];
   for (let round = 1; kinds.length > 0 || performance.now() < endMs; round++) {
     if (kinds.length === 0) {
-      // A conviction is permanent, so fraud ends while a quorum of 5 and its successors remain.
+      // A conviction is permanent, so fraud ends while a quorum of 5 and its successors remain. A
+      // smaller network gets one such round.
       const unconvictedCount = [...chain.operators.values()].filter(
         (operator) => !operator.convicted,
       ).length;
       kinds.push(
         ...random.shuffleItems(
-          ROUND_KINDS.filter((kind) => kind !== "fraud" || unconvictedCount > 8),
+          ROUND_KINDS.filter(
+            (kind) => kind !== "fraud" || unconvictedCount >= Math.min(9, options.operatorCount),
+          ),
         ),
       );
     }
     const kind = requireValue(kinds.shift(), "round kind");
     const ledger = random.drawItem(session.wallets).ledger;
-    // A crash beside a lost disk can open the 12-block window, too long for the short form.
+    // A crash beside a lost disk can open a long report window, too long for the short form.
     const maxOverlapCount = options.minutes || kind !== "disk" ? 2 : 0;
     const faults = drawRound(kind, ledger, chain, random, maxOverlapCount);
     for (const operator of listByzantineOperators(faults)) record.byzantineOperators.add(operator);
     const startMs = performance.now();
     console.log(
-      `round ${round}, block ${chain.getHeight()}, ledger ${ledger}: ${JSON.stringify(faults)}`,
+      `${new Date().toISOString()} round ${round} (${kind}), block ${chain.getHeight()}, ledger ${ledger}: ${JSON.stringify(faults)}`,
     );
+    const startHeight = chain.getHeight();
     if (faults.length > 0) await network.applyFaults(faults);
     const faultEndHeight = chain.getHeight();
+    for (const operator of listLongAbsentOperators(faults, record.blockIntervalMs)) {
+      // An accusation lasts 2 blocks, and the node needs time to start.
+      const endHeight = faultEndHeight + 5;
+      record.longAbsences.push({ operator, startHeight: startHeight + SILENCE_BLOCKS, endHeight });
+    }
     const slowestLedger = await session.waitForRecovery();
     const resources = network.measureResources();
     console.log(
       `  ${JSON.stringify({ recovery_blocks: chain.getHeight() - faultEndHeight, slowest_ledger: slowestLedger, ...measureLatency(record, startMs), ...resources })}`,
     );
     const failures = network.listFailures();
-    if (resources.max_rss_mib > MAX_RSS_MIB)
-      failures.push(`a process uses ${resources.max_rss_mib} MiB, expected at most ${MAX_RSS_MIB}`);
+    const maxRssMib = Math.max(...resources.rss_mib);
+    if (maxRssMib > MAX_RSS_MIB)
+      failures.push(`a process uses ${maxRssMib} MiB, expected at most ${MAX_RSS_MIB}`);
     if (failures.length > 0) throw new Error(failures.join("\n"));
     if (performance.now() >= endMs && options.minutes) return;
     if (options.minutes) await rejoinOperators(session);

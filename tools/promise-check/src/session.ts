@@ -11,7 +11,7 @@ import { queryOutcome, type Wallet } from "./requests.js";
 import { readJson, requireValue, SeededRandom, sumAmounts } from "./support.js";
 
 const WALLETS_PER_LEDGER = 4;
-/** The longest documented report window is 12 blocks, and a takeover may follow another. */
+/** A disputed report window lasts 30 blocks, and a stall precedes it. */
 const RECOVERY_BLOCKS = 40;
 
 /** Funds wallets on a running network, loads it, and records the final state. */
@@ -23,7 +23,7 @@ export class CheckSession {
   readonly operatorSigners: Signer[];
   private readonly controller = new AbortController();
   private readonly random: SeededRandom;
-  private readonly payoutAccount: string;
+  readonly payoutSigner: Signer;
   private load: { generator: LoadGenerator; completion: Promise<void> } | undefined;
 
   /** `operatorDirectories` hold the keys whose chain accounts fund the wallets. */
@@ -38,14 +38,16 @@ export class CheckSession {
     this.operatorSigners = operatorDirectories.map((directory) =>
       createSigner(readJson<{ seed: string }>(`${directory}/key.json`).seed),
     );
-    this.payoutAccount = createSigner().key;
+    this.payoutSigner = createSigner();
     for (let index = 0; index < WALLETS_PER_LEDGER * operatorDirectories.length; index++) {
       const signer = createSigner();
       const ledger = index % operatorDirectories.length;
       const address = formatAddress(ledger, signer.key);
-      this.wallets.push({ signer, ledger, address, knownSequence: 0 });
+      this.wallets.push({ signer, ledger, address });
       this.record.deposits.set(address, DEPOSIT_AMOUNT);
     }
+    for (const signer of [...this.operatorSigners, ...this.wallets.map((wallet) => wallet.signer)])
+      this.client.signers.set(signer.key, signer);
   }
 
   async startLoad(ratePerSecond: number): Promise<void> {
@@ -66,7 +68,7 @@ export class CheckSession {
       await Promise.all(this.wallets.map(({ address }) => this.client.readPage(address, 0, 0)));
       this.record.initialRemainders = await this.readRemainders();
     });
-    const generator = new LoadGenerator(this.client, this.random, this.wallets, this.payoutAccount);
+    const generator = new LoadGenerator(this.client, this.random, this.wallets, this.payoutSigner);
     this.load = { generator, completion: generator.runLoad(ratePerSecond) };
   }
 
@@ -118,7 +120,7 @@ export class CheckSession {
         );
         record.finalRemainders = await this.readRemainders();
         record.payoutBalance = BigInt(
-          (await this.chain.getFact<{ balance: string }>(`/v1/accounts/${this.payoutAccount}`))
+          (await this.chain.getFact<{ balance: string }>(`/v1/accounts/${this.payoutSigner.key}`))
             .balance,
         );
         record.summaries.push(await this.chain.getFact<Summary>("/v1/chain"));
@@ -171,7 +173,9 @@ export class CheckSession {
       const epochs = this.record.blocks
         .flatMap((block) => block.epochs)
         .filter((epoch) => epoch.ledger === ledger);
-      const addresses = new Set(epochs.map((epoch) => formatAddress(ledger, epoch.operator_key)));
+      const addresses = new Set(
+        epochs.map((epoch) => formatAddress(ledger, epoch.operator_account ?? epoch.operator_key)),
+      );
       const operatorPages = (
         await Promise.all(
           [...addresses].map((address) => this.client.findPage(address, 0, 0, true)),

@@ -1,3 +1,4 @@
+import { listVacancies } from "./checks/operators.js";
 import type { RunRecord } from "./record.js";
 import { groupBy } from "./support.js";
 
@@ -30,12 +31,17 @@ export function summarizeRecord(record: RunRecord): object {
       ),
       String,
     ),
+    overloaded_requests: record.requests.filter((request) => request.overloadedNodes.size > 0)
+      .length,
+    paid_withdrawals: record.paidLeaves.size,
+    access_attempts: countBy(record.accessAttempts, (attempt) => attempt.refusal ?? "served"),
     reads: record.reads.length,
     headers: record.headers.size,
     streamed_entries: [...record.streams.values()].flat().length,
     invalid_answers: record.invalidAnswers.length,
     blocks: record.blocks.length,
-    takeovers: countBy(
+    vacancies: countBy(listVacancies(record), (vacancy) => vacancy.cause),
+    freezes: countBy(
       record.blocks.flatMap((block) => block.outcomes),
       (outcome) => outcome.verdict,
     ),

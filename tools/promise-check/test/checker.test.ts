@@ -3,11 +3,12 @@ import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { renameSync, rmSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { ZERO_HASH } from "../src/api/encoding.js";
+import { parseAddress, ZERO_HASH } from "../src/api/encoding.js";
 import type { WalletEntry } from "../src/api/types.js";
+import { checkOutcomeDeadline, checkSettlementDeadline } from "../src/checks/deadlines.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
-import { checkSettlementDeadline } from "../src/checks/transfers.js";
-import type { RunRecord } from "../src/record.js";
+import { checkLedgersKept } from "../src/checks/operators.js";
+import type { RequestRecord, RunRecord } from "../src/record.js";
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue, waitUntil } from "../src/support.js";
@@ -22,17 +23,21 @@ before(async () => {
   session = cluster.createSession(randomInt(1e9));
   await session.startLoad(40);
   const wallet = requireValue(session.wallets[0], "wallet");
-  await executeRequest(session.client, wallet, {
-    kind: "withdraw",
-    account: wallet.signer.key,
-    amount: String(10n ** 18n),
-  });
+  for (const amount of [10n ** 18n, 1n]) {
+    await executeRequest(session.client, wallet, {
+      kind: "withdraw",
+      account: session.payoutSigner.key,
+      amount: String(amount),
+    });
+  }
+  const { requests, accessAttempts } = session.record;
   await waitUntil(
-    "a transfer is refunded",
+    "a transfer is refunded and a private call is refused",
     120_000,
     () =>
-      session.record.requests.length > 100 &&
-      session.record.requests.some(({ status }) => status === "refunded"),
+      requests.length > 100 &&
+      requests.some(({ status }) => status === "refunded") &&
+      accessAttempts.some(({ refusal }) => refusal === "unauthorized"),
   );
   cleanRecord = await session.finishRun();
 });
@@ -73,6 +78,32 @@ function delayCredit(record: RunRecord): void {
   record.reads = record.reads.flatMap((read) =>
     [0, 1, 2, 3].map((offset) => ({ ...read, chainHeight: debitHeight + offset })),
   );
+}
+
+/** Keeps one cross-ledger transfer waiting for its debit, while every ledger answers reads. */
+function delayDebit(record: RunRecord, blockCount: number): RequestRecord {
+  const { id } = findEntry(record, "credit").entry;
+  const transfer = requireValue(
+    record.requests.find(({ request }) => request.id === id),
+    id,
+  );
+  const endMs = transfer.startMs + blockCount * record.blockIntervalMs;
+  for (const item of [transfer, ...transfer.outcomes]) item.endMs = endMs;
+  record.requests = [transfer];
+  const reads = new Map(record.reads.map((read) => [parseAddress(read.address).ledger, read]));
+  record.reads = [...reads.values()].flatMap((read) =>
+    Array.from({ length: 20 }, (_, index) => {
+      const startMs = transfer.startMs + (index * record.blockIntervalMs) / 4;
+      return { ...read, startMs, endMs: startMs };
+    }),
+  );
+  return transfer;
+}
+
+function vacateLedger(record: RunRecord, cause: string): void {
+  const ledger = requireValue(record.blocks[0]?.ledgers[0], "ledger");
+  const vacancy = { cause, epoch: ledger.current_epoch, vacated_at: "50" };
+  getLast(record.blocks).ledgers.push({ ...ledger, vacancy });
 }
 
 const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => unknown][] = [
@@ -124,6 +155,54 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
       record.requests.splice(record.requests.indexOf(findRequest(record, "completed")), 1),
   ],
   ["checkSettlementDeadline", "a credit four live blocks late", delayCredit],
+  [
+    "checkOutcomeDeadline",
+    "a debit more than 3 blocks after its submission",
+    (record) => delayDebit(record, 3.1),
+  ],
+  [
+    "checkOutcomeDeadline",
+    "a transfer that never ends",
+    (record) => delete delayDebit(record, 1).endMs,
+  ],
+  ["checkWithdrawalsPaid", "an unpaid withdrawal", (record) => record.paidLeaves.clear()],
+  [
+    "checkReadsNeedCredentials",
+    "a served call",
+    (record) => Object.assign(getLast(record.accessAttempts), { refusal: undefined }),
+  ],
+  [
+    "checkReceiptsHideBalances",
+    "a whole entry in an outcome",
+    (record) =>
+      Object.assign(getLast(findRequest(record, "completed").outcomes).result, { balance: "1" }),
+  ],
+  [
+    "checkReceiptsHideBalances",
+    "a repeated salt",
+    (record) =>
+      Object.assign(findEntry(record, "credit").entry, {
+        salt: findEntry(record, "debit").entry.salt,
+      }),
+  ],
+  [
+    "checkLedgersKept",
+    "a vacancy without a long absence",
+    (record) => vacateLedger(record, "silence"),
+  ],
+  [
+    "checkLedgersKept",
+    "an honest operator deposed for censorship",
+    (record) => vacateLedger(record, "censorship"),
+  ],
+  [
+    "checkAcknowledgedEntries",
+    "a receipt for an entry that no history holds",
+    (record) =>
+      Object.assign(getLast(findRequest(record, "completed").outcomes).result, {
+        commitment: ZERO_HASH,
+      }),
+  ],
   [
     "checkHeaderChains",
     "a fork",
@@ -232,17 +311,64 @@ for (const [check, defect, mutate] of MUTATIONS) {
   });
 }
 
-test("a late credit is excused only while a partition separates all replicas", () => {
-  const record = structuredClone(cleanRecord);
-  delayCredit(record);
-  const countViolations = (end_ms: number) => {
-    record.partitions = [{ start_ms: 0, end_ms, sides: [[0], [1], [2], [3]] }];
-    return [...checkSettlementDeadline(record)].length;
+for (const [check, delayTransfer] of [
+  [checkSettlementDeadline, delayCredit],
+  [checkOutcomeDeadline, (record: RunRecord) => delayDebit(record, 4)],
+] as const) {
+  test(`${check.name} excuses a delay only while a partition separates the quorums`, () => {
+    const record = structuredClone(cleanRecord);
+    delayTransfer(record);
+    const countViolations = (end_ms: number) => {
+      record.partitions = [{ start_ms: 0, end_ms, sides: [[0], [1], [2], [3]] }];
+      return [...check(record)].length;
+    };
+    assert.ok(countViolations(Date.now() + 60_000) > 0, "the quorums span the sides");
+    for (const epoch of record.blocks.flatMap((block) => block.epochs))
+      epoch.members = [{ operator: epoch.ledger, key: ZERO_HASH }];
+    assert.ok(countViolations(1) > 0, "the partition has ended");
+    assert.equal(countViolations(Date.now() + 60_000), 0);
+  });
+}
+
+test("a late debit is excused by an outage or an honest node's overload, and nothing else", () => {
+  const countViolations = (
+    blockCount: number,
+    mutate: (record: RunRecord, transfer: RequestRecord) => unknown,
+  ) => {
+    const record = structuredClone(cleanRecord);
+    mutate(record, delayDebit(record, blockCount));
+    return [...checkOutcomeDeadline(record)].length;
   };
-  assert.ok(countViolations(Date.now()) > 0, "the quorums span the sides");
-  for (const epoch of record.blocks.flatMap((block) => block.epochs)) epoch.members = [];
-  assert.ok(countViolations(1) > 0, "the partition has ended");
-  assert.equal(countViolations(Date.now()), 0);
+  assert.equal(
+    countViolations(2.9, () => {}),
+    0,
+  );
+  assert.equal(
+    countViolations(4, (record) =>
+      record.reads.splice(0, Infinity, ...record.reads.filter((_, index) => index % 20 > 7)),
+    ),
+    0,
+  );
+  assert.equal(
+    countViolations(4, (_, transfer) => transfer.overloadedNodes.add(0)),
+    0,
+  );
+  assert.equal(
+    countViolations(4, (record, transfer) => {
+      transfer.overloadedNodes.add(0);
+      record.byzantineOperators.add(0);
+    }),
+    1,
+  );
+});
+
+test("a long absence excuses only a vacancy during it", () => {
+  const record = structuredClone(cleanRecord);
+  vacateLedger(record, "silence");
+  record.longAbsences = [{ operator: 0, startHeight: 51, endHeight: 60 }];
+  assert.equal([...checkLedgersKept(record)].length, 1);
+  record.longAbsences = [{ operator: 0, startHeight: 50, endHeight: 60 }];
+  assert.equal([...checkLedgersKept(record)].length, 0);
 });
 
 test("a rollback of every disk, which is outside the fault model, violates P1 and P3", async () => {

@@ -1,4 +1,4 @@
-// A client without any key floods an operator from its own address, 127.0.0.2. That may cost the
+// A wallet's reader floods an operator from its own address, 127.0.0.2. That may cost the
 // other clients time, but it must neither depose the operator nor shut them out.
 import assert from "node:assert/strict";
 import { randomInt, randomUUID } from "node:crypto";
@@ -45,7 +45,9 @@ after(async () => {
 });
 
 /** Sends one full batch after another on each connection, and discards the answers. */
-async function floodOperator(url: string, createCall: () => object, signal: AbortSignal) {
+async function floodOperator(operator: number, createCall: () => object, signal: AbortSignal) {
+  const url = session.chain.getApiUrl(operator);
+  const credential = session.client.getReaderCredential(wallet.signer.key, wallet.ledger, operator);
   setMaxListeners(0, signal);
   const headers = { accept: "application/vnd.tarnwell.v1+binary" };
   const floodConnection = async () => {
@@ -54,6 +56,7 @@ async function floodOperator(url: string, createCall: () => object, signal: Abor
         ledger: wallet.ledger,
         escalate: false,
         call: createCall(),
+        credential,
       });
       await new Promise((resolve) => {
         request(
@@ -86,8 +89,13 @@ for (const [name, createCall] of Object.entries(FLOODS)) {
   test(`payments go on during a flood of ${name}`, OPTIONS, async () => {
     const { chain } = session;
     const { members, operator } = chain.getCurrentEpoch(wallet.ledger);
+    const credential = session.client.getReaderCredential(
+      wallet.signer.key,
+      wallet.ledger,
+      operator,
+    );
     const controller = new AbortController();
-    const flood = floodOperator(chain.getApiUrl(operator), createCall, controller.signal);
+    const flood = floodOperator(operator, createCall, controller.signal);
     try {
       // A late vote lets all the waiting reads become answerable in one instant.
       const { child } = cluster.getProcess(requireValue(members[0], "member").operator);
@@ -107,9 +115,7 @@ for (const [name, createCall] of Object.entries(FLOODS)) {
         } as const;
         const answer = await exchangeCall(
           chain.getApiUrl(operator),
-          wallet.ledger,
-          read,
-          false,
+          { ledger: wallet.ledger, escalate: false, call: read, credential },
           AbortSignal.timeout(60_000),
         );
         assert.notEqual(answer.kind === "problem" && answer.code, "overloaded");

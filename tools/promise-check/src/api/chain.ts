@@ -43,6 +43,15 @@ export class ChainFollower {
     return [this.getCurrentEpoch(ledger), ...(pending ? [pending] : [])];
   }
 
+  /** Returns the operator and then the members, of the current and then the pending epoch. */
+  listParticipants(ledger: number): number[] {
+    const nodes = this.listRouteEpochs(ledger).flatMap(({ operator, members }) => [
+      operator,
+      ...members.map((seat) => seat.operator),
+    ]);
+    return [...new Set(nodes)];
+  }
+
   getApiUrl(operator: number): string {
     return requireValue(this.operators.get(operator), `operator ${operator}`).api_url;
   }

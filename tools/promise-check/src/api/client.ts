@@ -1,16 +1,35 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 import type { RunRecord } from "../record.js";
+import { requireValue } from "../support.js";
 import type { ChainFollower } from "./chain.js";
+import { computeGrantExpiry, signReadGrant } from "./credentials.js";
 import { parseAddress } from "./encoding.js";
+import { LeaderTable } from "./leaders.js";
 import { getProvenHeader, ProofVerifier, UnknownEpochError } from "./proofs.js";
+import type { Signer } from "./signatures.js";
 import { exchangeCall } from "./transport.js";
-import type { Answer, Call, Outcome, WalletEntry, WalletPage } from "./types.js";
+import type {
+  Answer,
+  Call,
+  Credential,
+  LedgerCall,
+  Outcome,
+  WalletEntry,
+  WalletPage,
+} from "./types.js";
+
+const LEADER_SILENCE_MS = 600;
 
 /** Routes, retries and escalates calls as docs/client.md prescribes, and records verified reads. */
 export class LedgerClient {
   readonly verifier: ProofVerifier;
+  readonly leaders: LeaderTable;
+  /** The signers of the wallets that this client reads, by key. */
+  readonly signers = new Map<string, Signer>();
+  /** The highest verified sequence by address, from which a scan for a later entry may start. */
+  readonly knownSequences = new Map<string, number>();
+  private readonly readerCredentials = new Map<string, Credential>();
 
   constructor(
     readonly chain: ChainFollower,
@@ -18,69 +37,92 @@ export class LedgerClient {
     readonly signal: AbortSignal,
   ) {
     this.verifier = new ProofVerifier(chain, record);
+    this.leaders = new LeaderTable(chain);
+  }
+
+  getReaderCredential(key: string, ledger: number, node: number): Credential {
+    const expiry = computeGrantExpiry(this.chain.getHeight());
+    const cacheKey = [key, ledger, node, expiry].join("/");
+    const credential =
+      this.readerCredentials.get(cacheKey) ??
+      signReadGrant(requireValue(this.signers.get(key), `signer ${key}`), { ledger, node, expiry });
+    this.readerCredentials.set(cacheKey, credential);
+    return credential;
+  }
+
+  /** Returns undefined for a failed exchange. */
+  sendOnce(node: number, ledgerCall: LedgerCall): Promise<Answer | undefined> {
+    const timeout = AbortSignal.timeout(Math.max(3000, 1.5 * this.chain.network.block_interval_ms));
+    return exchangeCall(this.chain.getApiUrl(node), ledgerCall, timeout).catch(() => undefined);
   }
 
   /**
    * Resends `call` until `accept` returns a value. `accept` returns undefined to keep trying, and
-   * throws for an answer that fails verification.
+   * throws for an answer that fails verification. Without `paymentCredential`, a call that names a
+   * wallet carries that wallet's reader credential.
    */
   async sendCall<T>(
     ledger: number,
     call: Call,
-    accept: (answer: Answer, isEscalated: boolean) => T | undefined,
+    accept: (answer: Answer, source: { node: number; isEscalated: boolean }) => T | undefined,
+    paymentCredential?: Credential,
   ): Promise<T> {
+    const { leaders } = this;
     const blockMs = this.chain.network.block_interval_ms;
     const startMs = performance.now();
-    const nextAttemptMs = new Map<number, number>();
+    const nextAttemptMs = new Map<string, number>();
     let accepted: T | undefined;
-    let resolveAccepted = () => {};
-    const acceptance = new Promise<void>((resolve) => {
-      resolveAccepted = resolve;
-    });
+    let wakeLoop = () => {};
     let lastProblem = "no answer";
     let escalationDelayMs = blockMs / 5;
 
     const attemptCall = async (node: number, isEscalated: boolean) => {
-      nextAttemptMs.set(node, Number.POSITIVE_INFINITY);
-      const timeout = AbortSignal.timeout(Math.max(3000, 1.5 * blockMs));
-      const answer = await exchangeCall(
-        this.chain.getApiUrl(node),
-        ledger,
-        call,
-        isEscalated,
-        timeout,
-      ).catch(() => undefined);
-      if (answer?.kind === "problem" && !isEscalated) {
-        lastProblem = `operator ${node}: ${answer.code}: ${answer.detail}`;
-        if (["overloaded", "destination_unavailable"].includes(answer.code))
+      const attemptKey = `${node}/${isEscalated}`;
+      if ((nextAttemptMs.get(attemptKey) ?? 0) > performance.now()) return;
+      nextAttemptMs.set(attemptKey, Number.POSITIVE_INFINITY);
+      const credential =
+        paymentCredential ??
+        ("wallet" in call ? this.getReaderCredential(call.wallet, ledger, node) : undefined);
+      const answer = await this.sendOnce(node, { ledger, call, escalate: isEscalated, credential });
+      const problem = answer?.kind === "problem" ? answer : undefined;
+      if (!isEscalated) {
+        if (problem) lastProblem = `operator ${node}: ${problem.code}: ${problem.detail}`;
+        if (!answer || problem?.code === "unavailable") leaders.reportFailure(ledger, node);
+        else if (problem?.code === "not_operator")
+          leaders.followRedirect(ledger, problem.operator_url);
+        else if (["overloaded", "destination_unavailable"].includes(problem?.code ?? ""))
           escalationDelayMs = blockMs;
+        else if (!problem && call.kind !== "get_outcome") leaders.setLeader(ledger, node);
       }
       try {
         // Late answers are verified too, so that their headers take part in the fork check.
-        const value = answer && accept(answer, isEscalated);
-        accepted ??= value;
-        if (accepted !== undefined) resolveAccepted();
+        const value = answer && accept(answer, { node, isEscalated });
+        if (accepted === undefined) accepted = value;
       } catch (error) {
         this.recordInvalidAnswer(node, `${call.kind} on ledger ${ledger}`, error);
       }
-      nextAttemptMs.set(node, performance.now() + blockMs / (isEscalated ? 1.5 : 10));
+      nextAttemptMs.set(attemptKey, performance.now() + blockMs / (isEscalated ? 1.5 : 10));
+      wakeLoop();
     };
 
     while (accepted === undefined) {
       if (this.signal.aborted)
         throw new Error(`${call.kind} on ledger ${ledger} is unanswered (${lastProblem})`);
-      const nowMs = performance.now();
-      const epochs = this.chain.listRouteEpochs(ledger);
-      const operators = epochs.map((epoch) => epoch.operator);
-      const members =
-        nowMs - startMs < escalationDelayMs
-          ? []
-          : epochs.flatMap((epoch) => epoch.members.map((seat) => seat.operator));
-      for (const node of new Set([...operators, ...members])) {
-        if ((nextAttemptMs.get(node) ?? 0) <= nowMs)
-          void attemptCall(node, node !== operators[0] && members.includes(node));
+      const ageMs = performance.now() - startMs;
+      const leader = leaders.getLeader(ledger);
+      void attemptCall(leader, false);
+      const probeTarget = ageMs > LEADER_SILENCE_MS ? leaders.takeProbeTarget(ledger) : undefined;
+      if (probeTarget !== undefined) void attemptCall(probeTarget, false);
+      if (ageMs > escalationDelayMs) {
+        for (const { operator } of this.chain
+          .listRouteEpochs(ledger)
+          .flatMap((epoch) => epoch.members))
+          void attemptCall(operator, true);
       }
-      await Promise.race([acceptance, sleep(blockMs / 20)]);
+      await new Promise<void>((resolve) => {
+        wakeLoop = resolve;
+        setTimeout(resolve, blockMs / 20);
+      });
     }
     return accepted;
   }
@@ -100,7 +142,7 @@ export class LedgerClient {
     const isOwnResult =
       result.kind === "rejection"
         ? result.request.wallet === address && result.request.id === id
-        : result.kind === "wallet_entry" &&
+        : result.kind !== "refusal" &&
           result.wallet === key &&
           result.id === id &&
           ["debit", "withdrawal"].includes(result.type);
@@ -108,7 +150,7 @@ export class LedgerClient {
     return answer;
   }
 
-  /** Reads linearizably. Returns null if `mayBeAbsent` and the operator knows no such wallet. */
+  /** Reads linearizably. Returns null if `mayBeAbsent` and the leader knows no such wallet. */
   async findPage(
     address: string,
     after: number,
@@ -124,7 +166,7 @@ export class LedgerClient {
       limit,
     } as const;
     const startMs = performance.now();
-    const page = await this.sendCall(ledger, call, (answer, isEscalated) => {
+    const page = await this.sendCall(ledger, call, (answer, { isEscalated }) => {
       if (answer.kind === "problem")
         return mayBeAbsent && !isEscalated && answer.code === "not_found" ? null : undefined;
       assert.ok(answer.kind === "wallet_page", `answer of kind ${answer.kind}`);
@@ -133,6 +175,8 @@ export class LedgerClient {
     });
     if (page) {
       const header = getProvenHeader(page.header);
+      const knownSequence = this.knownSequences.get(address) ?? 0;
+      this.knownSequences.set(address, Math.max(knownSequence, Number(page.state.sequence)));
       this.record.reads.push({
         address,
         startMs,

@@ -4,6 +4,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { bech32m } from "@scure/base";
 import { ROOT_DIRECTORY, requireValue } from "../support.js";
+import type { Result, WalletEntry } from "./types.js";
 
 interface Definition {
   /** The first column's title: `field` (record), `tag` (union) or `ordinal` (enum). */
@@ -11,6 +12,9 @@ interface Definition {
   domain: number | undefined;
   rows: string[][];
 }
+
+const FORMAT_2_PREFIX = 0x82;
+const FIXED_BYTE_TYPES = ["hash", "public_key", "uuid", "signature"];
 
 export const ZERO_HASH = "00".repeat(32);
 
@@ -72,7 +76,28 @@ function encodePrimitive(type: string, value: unknown): Buffer[] | undefined {
   }
 }
 
-function encodeValue(type: string, value: unknown): Buffer[] {
+/** JSON omits a field of format 2 that has its default. */
+function getDefaultValue(type: string): unknown {
+  if (type.endsWith("?")) return undefined;
+  return type.endsWith("[]") ? [] : (DEFINITIONS.get(type)?.rows[0]?.[1] ?? 0);
+}
+
+function encodeFields(rows: string[][], fields: Record<string, unknown>): Buffer[] {
+  const parts = rows.map(([name = "", type = "", since]) =>
+    Buffer.concat(
+      encodeValue(type, fields[name] ?? (since === "2" ? getDefaultValue(type) : undefined)),
+    ),
+  );
+  const plainCount = rows.findIndex((row) => row[2] === "2");
+  if (plainCount < 0) return parts;
+  const prefixIndex = rows.findIndex(([, type = ""]) => !FIXED_BYTE_TYPES.includes(type));
+  const hasDefaults = Buffer.concat(parts.slice(plainCount)).every((byte) => byte === 0);
+  return hasDefaults && parts[prefixIndex]?.[0] !== FORMAT_2_PREFIX
+    ? parts.slice(0, plainCount)
+    : parts.toSpliced(prefixIndex, 0, Buffer.of(FORMAT_2_PREFIX));
+}
+
+export function encodeValue(type: string, value: unknown): Buffer[] {
   if (type.endsWith("?")) {
     if (value === undefined) return [Buffer.of(0)];
     return [Buffer.of(1), ...encodeValue(type.slice(0, -1), value)];
@@ -91,9 +116,7 @@ function encodeValue(type: string, value: unknown): Buffer[] {
     string,
     unknown
   >;
-  if (form === "field") {
-    return rows.flatMap(([name = "", fieldType = ""]) => encodeValue(fieldType, fields[name]));
-  }
+  if (form === "field") return encodeFields(rows, fields);
   const name = form === "tag" ? fields.kind : value;
   const [tag, , variant] = requireValue(
     rows.find((row) => row[1] === name),
@@ -121,8 +144,20 @@ export function hashRecord(type: string, value: object): string {
   return hashParts(requireValue(domain, `domain of ${type}`), encodeValue(type, value));
 }
 
-export function hashEntry(entry: object): string {
+/** Returns the link hash, which chains a history. */
+export function hashEntry(entry: WalletEntry): string {
   return hashRecord("Result.WalletEntry", entry);
+}
+
+/** Returns the Merkle leaf of an entry, which equals the hash of its redacted form. */
+export function hashEntryLeaf(entry: WalletEntry): string {
+  if (entry.salt === undefined) return hashEntry(entry);
+  const commitment = hashRecord("EntryCommitment", { link_hash: hashEntry(entry) });
+  return hashRecord("Result.RedactedEntry", { ...entry, commitment });
+}
+
+export function hashLeaf(result: Result): string {
+  return result.kind === "wallet_entry" ? hashEntryLeaf(result) : hashRecord("Result", result);
 }
 
 export function combineHashes(left: string, right: string): string {

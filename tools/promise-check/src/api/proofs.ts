@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import type { RunRecord } from "../record.js";
 import { requireValue } from "../support.js";
 import type { ChainFollower } from "./chain.js";
-import { combineHashes, hashEntry, hashRecord } from "./encoding.js";
+import { combineHashes, hashEntry, hashEntryLeaf, hashLeaf, hashRecord } from "./encoding.js";
 import { isSignatureValid } from "./signatures.js";
 import type { Header, HeaderProof, MerklePath, ResultProof, WalletPage } from "./types.js";
 
@@ -83,7 +83,7 @@ export class ProofVerifier {
 
   verifyResult(ledger: number, proof: ResultProof): void {
     const header = this.verifyHeader(ledger, proof.header);
-    verifyPath(hashRecord("Result", proof.result), proof.path, header.results_root, "result path");
+    verifyPath(hashLeaf(proof.result), proof.path, header.results_root, "result path");
   }
 
   /** Without `read.limit` the page answers a watch. */
@@ -130,7 +130,7 @@ export class ProofVerifier {
     if (Number(last.sequence) < sequence) {
       const anchor = requireValue(page.anchor, "anchor");
       this.verifyResult(ledger, anchor);
-      assert.equal(hashRecord("Result", anchor.result), hashEntry(last), "anchor of another entry");
+      assert.equal(hashLeaf(anchor.result), hashEntryLeaf(last), "anchor of another entry");
     } else {
       assert.equal(hashEntry(last), page.state.head, "last entry is not the head");
       assert.equal(last.balance, page.state.balance, "last entry's balance");

@@ -1,7 +1,12 @@
+import { createAuthorizationHeaders } from "./credentials.js";
 import { formatAddress } from "./encoding.js";
-import type { Answer, Call } from "./types.js";
+import type { Answer, Call, LedgerCall } from "./types.js";
 
-function getRoute(ledger: number, call: Call): { path: string; query?: object; body?: object } {
+/** Returns undefined for a call that only `/v1/batch` carries. */
+function getRoute(
+  ledger: number,
+  call: Call,
+): { path: string; query?: object; body?: object } | undefined {
   switch (call.kind) {
     case "submit":
       return { path: `/v1/ledgers/${ledger}/requests`, body: call.request };
@@ -16,6 +21,8 @@ function getRoute(ledger: number, call: Call): { path: string; query?: object; b
         ? { path: `${walletPath}/balance`, query: { nonce } }
         : { path: `${walletPath}/history`, query: { nonce, after, limit } };
     }
+    default:
+      return undefined;
   }
 }
 
@@ -32,22 +39,23 @@ let exchangeCount = 0;
 /** Makes one exchange, alternately through the call's own route and through `/v1/batch`. */
 export async function exchangeCall(
   url: string,
-  ledger: number,
-  call: Call,
-  escalate: boolean,
+  ledgerCall: LedgerCall,
   signal: AbortSignal,
 ): Promise<Answer> {
-  if (exchangeCount++ % 2 === 0) {
+  const { ledger, call, escalate, credential } = ledgerCall;
+  const route = getRoute(ledger, call);
+  if (!route || exchangeCount++ % 2 === 0) {
     const response = await fetch(`${url}/v1/batch`, {
-      ...createPost({ calls: [{ ledger, escalate, call }] }),
+      ...createPost({ calls: [ledgerCall] }),
       signal,
     });
     const document = await response.json();
     return response.ok ? document.answer : { ...document, kind: "problem" };
   }
-  const { path, query, body } = getRoute(ledger, call);
+  const { path, query, body } = route;
   const parameters = new URLSearchParams({ ...query, escalate: String(escalate) });
   const response = await fetch(`${url}${path}?${parameters}`, {
+    headers: createAuthorizationHeaders(credential),
     ...(body && createPost(body)),
     signal,
   });

@@ -40,23 +40,30 @@ export interface Request {
   action: Action;
 }
 
-export interface WalletEntry {
+/** The fields that an entry shares with its redacted form. */
+export interface Posting {
   wallet: string;
-  sequence: string;
-  previous: string;
   chain_height: string;
+  time_millis?: string;
   type: string;
   amount: string;
   fee: string;
-  balance: string;
   id: string;
   counterparty?: string;
   channel_sequence: string;
   memo: string;
 }
 
+export interface WalletEntry extends Posting {
+  sequence: string;
+  previous: string;
+  balance: string;
+  salt?: string;
+}
+
 export type Result =
   | ({ kind: "wallet_entry" } & WalletEntry)
+  | ({ kind: "redacted_entry" } & Posting)
   | { kind: "rejection"; request: Request; reason: string }
   | { kind: "refusal"; source: number; channel_sequence: string; reason: string };
 
@@ -89,13 +96,35 @@ export interface Outcome {
   credit?: ResultProof;
 }
 
-export type Answer = Outcome | WalletPage | { kind: "problem"; code: string; detail: string };
+export interface Problem {
+  kind: "problem";
+  code: string;
+  detail: string;
+  operator_url?: string;
+}
+
+export type Answer = Outcome | WalletPage | Problem | { kind: "update_page" | "signed_statement" };
+
+export type Credential =
+  | { kind: "reader"; key: string; node: number; expiry: string; signature: string }
+  | { kind: "payment"; token: string };
+
+export interface LedgerCall {
+  ledger: number;
+  escalate: boolean;
+  call: Call;
+  credential?: Credential | undefined;
+}
 
 export type Call =
   | { kind: "submit"; request: { request: Request; signature: string } }
   | { kind: "get_outcome"; wallet: string; id: string }
   | { kind: "get_credit"; source: number; channel_sequence: string }
-  | { kind: "read"; wallet: string; nonce: string; after: string; limit: number };
+  | { kind: "read"; wallet: string; nonce: string; after: string; limit: number }
+  | { kind: "watch"; wallet: string; after: string }
+  | { kind: "get_updates"; from_height: string }
+  | { kind: "get_absence"; wallet: string; ids: string[] }
+  | { kind: "get_incoming"; wallet: string; id: string; type: string };
 
 export interface OperatorRecord {
   id: number;
@@ -111,6 +140,7 @@ export interface LedgerRecord {
   current_epoch: number;
   pending_epoch: number;
   vault: { balance: string };
+  vacancy?: { cause: string; epoch: number; vacated_at: string };
 }
 
 export interface EpochRecord {
@@ -118,6 +148,7 @@ export interface EpochRecord {
   epoch: number;
   operator: number;
   operator_key: string;
+  operator_account?: string;
   members: { operator: number; key: string }[];
   state: string;
   end?: { height: string; hash: string };
@@ -140,4 +171,5 @@ export interface Summary {
   total_supply: string;
   account_balances: string;
   stake_balances: string;
+  burned?: string;
 }

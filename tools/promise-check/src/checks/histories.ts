@@ -1,5 +1,13 @@
 // P1 (durability) and P3 (linear history).
-import { formatAddress, hashEntry, hashRecord, parseAddress, ZERO_HASH } from "../api/encoding.js";
+import {
+  formatAddress,
+  hashEntry,
+  hashEntryLeaf,
+  hashLeaf,
+  hashRecord,
+  parseAddress,
+  ZERO_HASH,
+} from "../api/encoding.js";
 import type { WalletEntry } from "../api/types.js";
 import type { Interval, RunRecord } from "../record.js";
 import { groupBy } from "../support.js";
@@ -9,12 +17,19 @@ export interface Observation extends Interval {
   /** The ledger's update height and the wallet's sequence. A rejection has no sequence. */
   height: number;
   sequence: number | undefined;
-  /** The hash of the entry at `sequence`. */
-  entryHash: string | undefined;
+  /** The link hash of the entry at `sequence`, if a read proved it. */
+  entryHash?: string;
+  /** The leaf hash of an entry that an outcome proved. The final history gives its sequence. */
+  leaf?: string | undefined;
   isWrite: boolean;
 }
 
 export function listObservations(record: RunRecord): Observation[] {
+  const sequences = new Map(
+    [...record.finalHistories].flatMap(([address, entries]) =>
+      entries.map((entry, index) => [address + hashEntryLeaf(entry), index + 1]),
+    ),
+  );
   const reads = record.reads.map((read) => ({
     ...read,
     sequence: Number(read.state.sequence),
@@ -25,15 +40,11 @@ export function listObservations(record: RunRecord): Observation[] {
     const sides = outcomes.map((saved) => ({ saved, address: request.wallet }));
     if (settlement && request.action.kind === "transfer")
       sides.push({ saved: settlement, address: request.action.recipient });
-    return sides.map(({ saved: { result, height, endMs }, address }) => ({
-      address,
-      startMs,
-      endMs,
-      height,
-      isWrite: true,
-      sequence: result.kind === "wallet_entry" ? Number(result.sequence) : undefined,
-      entryHash: result.kind === "wallet_entry" ? hashEntry(result) : undefined,
-    }));
+    return sides.map(({ saved: { result, height, endMs }, address }) => {
+      const leaf = "type" in result ? hashLeaf(result) : undefined;
+      const sequence = sequences.get(address + leaf);
+      return { address, startMs, endMs, height, isWrite: true, leaf, sequence };
+    });
   });
   return [...reads, ...writes];
 }
@@ -42,9 +53,14 @@ export function* checkAcknowledgedEntries(record: RunRecord): Iterable<string> {
   const streamed = [...record.streams].flatMap(([address, entries]) =>
     entries.map((entry, index) => ({ address, sequence: index + 1, entryHash: hashEntry(entry) })),
   );
-  for (const { address, sequence, entryHash } of [...listObservations(record), ...streamed]) {
+  const observations = listObservations(record);
+  for (const { address, leaf, sequence } of observations) {
+    if (leaf && !sequence && record.finalHistories.has(address))
+      yield `the verified entry with leaf ${leaf} is absent from the final history of ${address}`;
+  }
+  for (const { address, sequence, entryHash } of [...observations, ...streamed]) {
     const history = record.finalHistories.get(address);
-    if (!history || !sequence) continue;
+    if (!history || !sequence || !entryHash) continue;
     const entry = history[sequence - 1];
     if (!entry || hashEntry(entry) !== entryHash) {
       yield `verified entry ${sequence} of ${address} is ${entry ? "different in" : "absent from"} the final history`;

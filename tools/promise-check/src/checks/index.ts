@@ -1,4 +1,5 @@
 import type { RunRecord } from "../record.js";
+import { checkOutcomeDeadline, checkSettlementDeadline } from "./deadlines.js";
 import {
   checkAcknowledgedEntries,
   checkCertificatesSurvive,
@@ -6,13 +7,15 @@ import {
   checkRealTimeOrder,
   checkWalletChains,
 } from "./histories.js";
-import { checkBalances, checkConservation, checkHonestStake, checkReserves } from "./solvency.js";
+import { checkHonestStake, checkLedgersKept } from "./operators.js";
+import { checkReadsNeedCredentials, checkReceiptsHideBalances } from "./privacy.js";
 import {
-  checkExactlyOnce,
-  checkFinalAnswers,
-  checkRejections,
-  checkSettlementDeadline,
-} from "./transfers.js";
+  checkBalances,
+  checkConservation,
+  checkReserves,
+  checkWithdrawalsPaid,
+} from "./solvency.js";
+import { checkExactlyOnce, checkFinalAnswers, checkRejections } from "./transfers.js";
 
 export interface Violation {
   promise: string;
@@ -33,11 +36,13 @@ function checkRunCompleted(record: RunRecord): string[] {
 
 export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]> = {
   P1: [checkAcknowledgedEntries, checkCertificatesSurvive],
-  P2: [checkExactlyOnce, checkSettlementDeadline],
+  P2: [checkExactlyOnce, checkSettlementDeadline, checkOutcomeDeadline],
   P3: [checkHeaderChains, checkWalletChains, checkRealTimeOrder],
   P4: [checkBalances, checkReserves, checkConservation],
   P5: [checkFinalAnswers, checkRejections],
-  stake: [checkHonestStake],
+  payout: [checkWithdrawalsPaid],
+  privacy: [checkReadsNeedCredentials, checkReceiptsHideBalances],
+  operators: [checkHonestStake, checkLedgersKept],
   api: [checkHonestAnswers],
   availability: [checkRunCompleted],
 };

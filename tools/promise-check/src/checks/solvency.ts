@@ -1,4 +1,5 @@
-// P4 (solvency and conservation), and the stake of honest operators.
+// P4 (solvency and conservation).
+import { hashEntryLeaf } from "../api/encoding.js";
 import type { RunRecord } from "../record.js";
 import { sumAmounts } from "../support.js";
 
@@ -56,6 +57,7 @@ export function* checkConservation(record: RunRecord): Iterable<string> {
       block.pool_balance,
       summary.account_balances,
       summary.stake_balances,
+      summary.burned ?? "0",
     ]);
     const supply = record.summaries[0]?.total_supply;
     if (String(total) !== supply)
@@ -79,18 +81,11 @@ export function* checkConservation(record: RunRecord): Iterable<string> {
     yield `the chain paid out ${record.payoutBalance}, but wallets withdrew ${withdrawn}`;
 }
 
-/** No fault of this checker lasts the 30 blocks after which silence forfeits a stake. */
-export function* checkHonestStake(record: RunRecord): Iterable<string> {
-  for (const block of record.blocks) {
-    const penalized = [
-      ...block.operators.filter((operator) => operator.convicted).map((operator) => operator.id),
-      ...block.stake_events
-        .filter((event) => event.kind === "forfeited")
-        .map((event) => event.operator),
-    ];
-    for (const operator of new Set(penalized)) {
-      if (!record.byzantineOperators.has(operator))
-        yield `honest operator ${operator} is convicted or forfeits stake in block ${block.height}`;
+export function* checkWithdrawalsPaid(record: RunRecord): Iterable<string> {
+  for (const [address, entries] of record.finalHistories) {
+    for (const entry of entries) {
+      if (entry.type === "withdrawal" && !record.paidLeaves.has(hashEntryLeaf(entry)))
+        yield `withdrawal ${entry.id} of ${address}, committed at block ${entry.chain_height}, is unpaid`;
     }
   }
 }

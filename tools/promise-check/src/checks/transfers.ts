@@ -1,6 +1,6 @@
 // P2 (atomicity) and P5 (no silent loss).
 import { isDeepStrictEqual } from "node:util";
-import { hashRecord, parseAddress } from "../api/encoding.js";
+import { hashLeaf, parseAddress } from "../api/encoding.js";
 import type { WalletEntry } from "../api/types.js";
 import type { RequestRecord, RunRecord } from "../record.js";
 import { groupBy } from "../support.js";
@@ -15,7 +15,7 @@ function listEntries(record: RunRecord): OwnedEntry[] {
 }
 
 /** Lists each request with the final entries of its id. Empty unless every history was read. */
-function listRequestEntries(record: RunRecord): [RequestRecord, OwnedEntry[]][] {
+export function listRequestEntries(record: RunRecord): [RequestRecord, OwnedEntry[]][] {
   if (record.finalHistories.size < record.deposits.size) return [];
   const entriesById = groupBy(listEntries(record), (entry) => entry.id);
   return record.requests.map((request) => [request, entriesById.get(request.request.id) ?? []]);
@@ -75,64 +75,10 @@ export function* checkExactlyOnce(record: RunRecord): Iterable<string> {
   }
 }
 
-/** Returns whether a partition kept every replica of one ledger from every replica of the other. */
-function areSeparated(record: RunRecord, ledgers: number[], height: number): boolean {
-  const [startMs = 0, endMs = 0] = [height - 1, height].map((index) =>
-    Number(record.blocks[index]?.timestamp_ms),
-  );
-  const listParticipants = (ledger: number) =>
-    record.blocks
-      .slice(0, height)
-      .flatMap((block) => block.epochs)
-      .filter((epoch) => epoch.ledger === ledger && epoch.state === "active")
-      .slice(-1)
-      .flatMap((epoch) => [epoch.operator, ...epoch.members.map((seat) => seat.operator)]);
-  return record.partitions
-    .filter(({ start_ms, end_ms }) => start_ms < endMs && startMs < end_ms)
-    .some(({ sides }) => {
-      const [source, destination] = ledgers
-        .map(listParticipants)
-        .map((nodes) => sides.find((side) => nodes.every((node) => side.includes(node))));
-      return source && destination && source !== destination;
-    });
-}
-
-/**
- * A ledger is live at a chain height if it saved a linearizable read there within half a block. A
- * transfer must not stay open through four consecutive heights at which both ledgers are live and
- * not separated.
- */
-export function* checkSettlementDeadline(record: RunRecord): Iterable<string> {
-  const liveHeights = new Set(
-    record.reads
-      .filter((read) => read.endMs - read.startMs < record.blockIntervalMs / 2)
-      .map((read) => `${parseAddress(read.address).ledger}/${read.chainHeight}`),
-  );
-  for (const [{ request }, entries] of listRequestEntries(record)) {
-    const debit = entries.find((entry) => entry.type === "debit");
-    const end = entries.find((entry) => entry.type !== "debit");
-    if (!debit || !end || request.action.kind !== "transfer") continue;
-    const ledgers = [request.wallet, request.action.recipient].map(
-      (address) => parseAddress(address).ledger,
-    );
-    let liveCount = 0;
-    for (
-      let height = Number(debit.chain_height);
-      height < Number(end.chain_height) && liveCount <= 3;
-      height++
-    ) {
-      const areLive = ledgers.every((ledger) => liveHeights.has(`${ledger}/${height}`));
-      liveCount = areLive && !areSeparated(record, ledgers, height) ? liveCount + 1 : 0;
-    }
-    if (liveCount > 3)
-      yield `transfer ${request.id} between live ledgers ${ledgers} was open from block ${debit.chain_height} to ${end.chain_height}`;
-  }
-}
-
 export function* checkFinalAnswers(record: RunRecord): Iterable<string> {
   for (const { request, status, outcomes, settlement, failure } of record.requests) {
     if (status === "unknown") yield `request ${request.id} has no final status: ${failure}`;
-    if (new Set(outcomes.map(({ result }) => hashRecord("Result", result))).size > 1)
+    if (new Set(outcomes.map(({ result }) => hashLeaf(result))).size > 1)
       yield `request ${request.id} has several outcomes`;
     const result = outcomes[0]?.result;
     if (result?.kind === "rejection" && !isDeepStrictEqual(result.request, request))

@@ -1,6 +1,8 @@
 import { existsSync, readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { runLauncher } from "../support.js";
 
+export const SILENCE_BLOCKS = 30;
+
 /** A fault of docs/lab.md. */
 export interface Fault {
   action: string;
@@ -82,9 +84,10 @@ export class LabNetwork {
     ]);
   }
 
-  measureResources(): { max_rss_mib: number; max_disk_mib: number } {
+  /** `rss_mib` has the operators in order, and then the chain. */
+  measureResources(): { rss_mib: number[]; max_disk_mib: number } {
     return {
-      max_rss_mib: Math.max(...this.processDirectories.map(getResidentMib)),
+      rss_mib: this.processDirectories.map(getResidentMib),
       max_disk_mib: Math.max(
         ...this.processDirectories.map((directory) => getDirectoryMib(`${directory}/data/store`)),
       ),
@@ -118,6 +121,7 @@ export class LabNetwork {
       initial_balance: 160_000_000,
       quorum_sizes: operatorCount >= 10 ? { 3: 0.25, 5: 0.5, 7: 0.25 } : { 3: 0.3, 5: 0.7 },
       block_interval_ms: blockIntervalMs,
+      silence_blocks: SILENCE_BLOCKS,
     };
     const path = `${this.directory}/workload.json`;
     writeFileSync(

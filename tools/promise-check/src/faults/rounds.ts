@@ -1,8 +1,9 @@
 import type { ChainFollower } from "../api/chain.js";
 import type { SeededRandom } from "../support.js";
-import type { Fault } from "./lab-network.js";
+import { type Fault, SILENCE_BLOCKS } from "./lab-network.js";
 
-const CRASH_ACTIONS = ["kill", "pause", "isolate", "partition", "delay"];
+const CHAIN_ACTIONS = ["kill", "stop", "pause", "isolate", "delay"];
+const CRASH_ACTIONS = [...CHAIN_ACTIONS, "partition", "throttle_cpu"];
 const DISK_ACTIONS = ["wipe_disk", "rollback_disk", "corrupt_disk"];
 const FRAUD_ACTIONS = ["equivocate", "forge_transfer", "inflate_balance"];
 const EVASION_ACTIONS = ["steal_reserves", "censor", "withhold_outbound", "serve_stale"];
@@ -22,6 +23,7 @@ export const ROUND_KINDS = [
   "disks",
   "fraud",
   "evasion",
+  "absence",
   "takeover",
   "accusation",
   "restart",
@@ -29,10 +31,24 @@ export const ROUND_KINDS = [
 ] as const;
 export type RoundKind = (typeof ROUND_KINDS)[number];
 
+function listTargets(faults: Fault[]): number[] {
+  return faults.flatMap(({ target = [] }) =>
+    target.map((selector) => Number(selector.split(":")[1])),
+  );
+}
+
 export function listByzantineOperators(faults: Fault[]): number[] {
-  return faults
-    .filter((fault) => BYZANTINE_ACTIONS.includes(fault.action))
-    .flatMap((fault) => (fault.target ?? []).map((selector) => Number(selector.split(":")[1])));
+  return listTargets(faults.filter((fault) => BYZANTINE_ACTIONS.includes(fault.action)));
+}
+
+/** Lists the operators that `faults` keep away for `SILENCE_BLOCKS` or more. */
+export function listLongAbsentOperators(faults: Fault[], blockIntervalMs: number): number[] {
+  return listTargets(
+    faults.filter(
+      ({ action, duration_s = 0 }) =>
+        CRASH_ACTIONS.includes(action) && 1000 * duration_s >= SILENCE_BLOCKS * blockIntervalMs,
+    ),
+  );
 }
 
 /**
@@ -90,6 +106,7 @@ export function drawRound(
             ...(action === "delay" && {
               delay_ms: Math.ceil(random.drawBetween(20, 300 * blockS)),
             }),
+            ...(action === "throttle_cpu" && { cpu_percent: Math.ceil(random.drawBetween(5, 50)) }),
             ...(action === "rollback_disk" && {
               age_s: Number((0.8 * startBlocks * blockS).toFixed(2)),
             }),
@@ -123,17 +140,38 @@ export function drawRound(
           drawDuration() / 2,
         );
       }
-      case "fraud":
+      case "fraud": {
+        const accomplices = selectMinority([operator]);
         return [
-          ...createFaults("double_vote", selectMinority([operator]), 0, 4),
+          ...createFaults("double_vote", accomplices, 0, 4),
+          ...createFaults(random.drawItem(TAKEOVER_ACTIONS), accomplices, 0, 6),
           ...createFaults(random.drawItem(FRAUD_ACTIONS), [operator], startBlocks, 2.5),
         ];
+      }
       case "evasion":
         return createFaults(random.drawItem(EVASION_ACTIONS), [operator], startBlocks, 6);
+      case "absence":
+        // The remaining blocks allow for the restart.
+        return createFaults(
+          random.drawItem(["kill", "pause", "isolate"]),
+          [operator],
+          startBlocks,
+          SILENCE_BLOCKS - 6,
+        );
       case "takeover":
         return [
-          ...createFaults(random.drawItem(TAKEOVER_ACTIONS), selectMinority([]), 0, 7),
-          ...createFaults(random.drawItem(["kill", "isolate"]), [operator], startBlocks, 5),
+          ...createFaults(
+            random.drawItem(TAKEOVER_ACTIONS),
+            selectMinority([]),
+            0,
+            SILENCE_BLOCKS + 9,
+          ),
+          ...createFaults(
+            random.drawItem(["kill", "isolate"]),
+            [operator],
+            startBlocks,
+            SILENCE_BLOCKS + 7,
+          ),
         ];
       case "accusation":
         return createFaults("false_accusation", selectMinority([]), 0, 4);
@@ -158,9 +196,7 @@ export function drawRound(
       random.drawItem(nodes),
       random.drawItem([...nodes, "chain"]),
     ]);
-    const action = random.drawItem(
-      CRASH_ACTIONS.filter((item) => target !== "chain" || item !== "partition"),
-    );
+    const action = random.drawItem(target === "chain" ? CHAIN_ACTIONS : CRASH_ACTIONS);
     faults.push(
       ...createFaults(
         action,

@@ -1,0 +1,61 @@
+// What an honest operator keeps: its stake and its ledger.
+import type { RunRecord } from "../record.js";
+
+/** No fault of this checker outlasts `silence_blocks` and the 30 blocks for a redemption. */
+export function* checkHonestStake(record: RunRecord): Iterable<string> {
+  for (const block of record.blocks) {
+    const penalized = [
+      ...block.operators.filter((operator) => operator.convicted).map((operator) => operator.id),
+      ...block.stake_events
+        .filter((event) => event.kind === "forfeited")
+        .map((event) => event.operator),
+    ];
+    for (const operator of new Set(penalized)) {
+      if (!record.byzantineOperators.has(operator))
+        yield `honest operator ${operator} is convicted or forfeits stake in block ${block.height}`;
+    }
+  }
+}
+
+export interface VacancyEvent {
+  ledger: number;
+  operator: number;
+  cause: string;
+  height: number;
+}
+
+export function listVacancies(record: RunRecord): VacancyEvent[] {
+  const operators = new Map<string, number>();
+  const vacancies = new Map<string, VacancyEvent>();
+  for (const { epochs, ledgers } of record.blocks) {
+    for (const { ledger, epoch, operator } of epochs) operators.set(`${ledger}/${epoch}`, operator);
+    for (const { id, vacancy } of ledgers) {
+      if (!vacancy) continue;
+      const { cause, epoch, vacated_at } = vacancy;
+      const operator = operators.get(`${id}/${epoch}`) ?? -1;
+      const event = { ledger: id, operator, cause, height: Number(vacated_at) };
+      vacancies.set(JSON.stringify(event), event);
+    }
+  }
+  return [...vacancies.values()];
+}
+
+/**
+ * Only a declared long absence justifies a vacancy for silence, even of an operator that has
+ * cheated. An operator may resign by itself when it cannot carry its load.
+ */
+export function* checkLedgersKept(record: RunRecord): Iterable<string> {
+  for (const { ledger, operator, cause, height } of listVacancies(record)) {
+    const isJustified =
+      cause === "silence"
+        ? record.longAbsences.some(
+            (absence) =>
+              absence.operator === operator &&
+              absence.startHeight <= height &&
+              height <= absence.endHeight,
+          )
+        : cause === "resignation" || record.byzantineOperators.has(operator);
+    if (!isJustified)
+      yield `operator ${operator} lost ledger ${ledger} for ${cause} in block ${height}`;
+  }
+}
