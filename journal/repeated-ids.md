@@ -36,3 +36,9 @@ after an insertion; ids from the whole content would pay twice after a corrected
 2.2 s in a warm one; the repeats took 1.9 and 1.0 s.
 
 A rejection uses up its id. A batch therefore checks the balance first, and payment requests and refunds move to a next id after a proven failure.
+
+## Key changes
+
+The first version signed a key change again, under an id with more work, when a node answered `RATIONED`. That answer proves nothing, and the first
+signature stayed valid, so a leader could restore a revoked view key. The author judged the duplicate harmless because the actions are idempotent; a
+review showed that their order matters. Only `Open` is signed again now.

@@ -9,7 +9,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
@@ -19,6 +21,7 @@ import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
 
 /** Signs one wallet's actions, and applies each id at most once (docs/client.md). Thread-safe. */
 final class RequestSender {
@@ -29,6 +32,7 @@ final class RequestSender {
   private final NetworkClient client;
   private final RequestTracker tracker;
   private final WalletReader wallet;
+  private final PublicKey publicKey;
   private final RequestSigner signer;
   private final @Nullable PendingRequests pending;
   private final AtomicInteger storedSendCount = new AtomicInteger();
@@ -41,6 +45,7 @@ final class RequestSender {
     this.signer =
         new RequestSigner(
             signer, client.getScheduler(), client.getQueueingDelay(wallet.address().ledger()));
+    this.publicKey = signer.getPublicKey();
     this.pending = pending;
   }
 
@@ -56,9 +61,28 @@ final class RequestSender {
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
-  /** Sends an action that moves no money under a new id, with the work that its ledger demands. */
-  CompletableFuture<RequestResult> sendRationed(Action action, long deadlineNs) {
-    return sendWithWork(RequestIds.createId(), action, FIRST_WORK_BITS, deadlineNs);
+  /**
+   * Sends change under one new id. It is signed once, whatever a node answers: a leader could apply
+   * an abandoned signature later, for example after the key's revocation.
+   */
+  CompletableFuture<RequestResult> sendKeyChange(Action.KeyChange change, long deadlineNs) {
+    UUID newId = RequestIds.createId();
+    return client
+        .getHistoryReader()
+        .readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs)
+        .thenApply(
+            view ->
+                publicKey.equals(view.state().getKeys().recoveryKey())
+                    ? WalletKeys.createRecoveryId(newId)
+                    : newId)
+        .thenCompose(id -> signAction(id, change, Long.MAX_VALUE, deadlineNs))
+        .thenCompose(signed -> tracker.sendRequest(wallet, signed, false, deadlineNs))
+        .exceptionally(failure -> RequestTracker.createUnknown(newId, null, failure));
+  }
+
+  /** Opens the wallet under a new id, with the work that its ledger demands. */
+  CompletableFuture<RequestResult> sendOpening(long deadlineNs) {
+    return sendWithWork(RequestIds.createId(), new Action.Open(), FIRST_WORK_BITS, deadlineNs);
   }
 
   private CompletableFuture<RequestResult> sendWithWork(

@@ -114,7 +114,7 @@ public final class Wallet {
 
   /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
   public CompletableFuture<RequestResult> openWallet() {
-    return sender.sendRationed(new Action.Open(), client.computeDeadlineNs());
+    return sender.sendOpening(client.computeDeadlineNs());
   }
 
   /** Pays under a new id. */
@@ -390,7 +390,7 @@ public final class Wallet {
   }
 
   private CompletableFuture<RequestResult> changeKey(Action.KeyChange change) {
-    return sender.sendRationed(change, client.computeDeadlineNs());
+    return sender.sendKeyChange(change, client.computeDeadlineNs());
   }
 
   private CompletableFuture<RequestResult> sendTransfer(

@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -287,6 +289,28 @@ class NetworkClientTest extends NetworkFixture {
         });
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
     assertThat(wallet.openWallet().join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  /** A leader could apply an abandoned signature later, for example after the key's revocation. */
+  @Test
+  void signsAKeyChangeOnceAlthoughANodeAnswersRationed() {
+    Set<UUID> ids = ConcurrentHashMap.newKeySet();
+    AtomicInteger submitCount = new AtomicInteger();
+    network.behaviors.put(
+        0,
+        call -> {
+          if (call.call() instanceof Call.Submit submit) {
+            ids.add(submit.request().request().id());
+            if (submitCount.getAndIncrement() == 0) {
+              return createProblem(ProblemCode.RATIONED);
+            }
+          }
+          return network.answerHonestly(call);
+        });
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    // FakeLedger saves no key change, so only the signatures matter.
+    wallet.addViewKey(FakeLedger.createSigner(50).getPublicKey()).exceptionally(_ -> null).join();
+    assertThat(ids).hasSize(1);
   }
 
   @Test

@@ -173,7 +173,10 @@ class JavaSdkIT {
 
       assertCompleted(owner.setRecoveryKey(recovery.getSigner().getPublicKey()));
       assertCompleted(owner.rotateKey(thief.getSigner().getPublicKey()));
-      assertCompleted(recovery.rotateKey(replacement.getSigner().getPublicKey()));
+      CompletableFuture<RequestResult> recovered =
+          recovery.rotateKey(replacement.getSigner().getPublicKey());
+      assertCompleted(recovered);
+      assertThat(recovered.join().id().toString()).startsWith("ffffffff-ffff");
       assertFailsWith(thief.sendPayment(address, 1, ""), ProblemCode.UNAUTHORIZED);
       assertFailsWith(
           owner.sendPayment(UUID.randomUUID(), address, 1, ""), ProblemCode.UNAUTHORIZED);
