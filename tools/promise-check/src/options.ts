@@ -2,7 +2,7 @@ import { randomInt } from "node:crypto";
 import { parseArgs } from "node:util";
 
 export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
-       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--partitions F]
+       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--absent I,I] [--partitions F]
 Checks the promises of docs/promises.md on a temporary network under faults.
   --minutes N      Rolling faults for N minutes (default: two rounds)
   --seed N         Seeds the keys, traffic and faults (default: random)
@@ -12,6 +12,7 @@ Checks the promises of docs/promises.md on a temporary network under faults.
   --shared DIR     Checks the running, unused network of this "tarnwell-lab prepare" directory
                    instead. You start its servers and inject its faults.
   --byzantine I,I  With --shared, the operators that you make cheat (default: none)
+  --absent I,I     With --shared, those that you keep away for silence_blocks or more (default: none)
   --partitions F   With --shared, a JSON file of your partitions, read when the load ends
 Exit code: 0 no violation, 1 a violation, 2 invalid arguments.`;
 
@@ -26,6 +27,7 @@ export function parseOptions() {
       rate: text,
       shared: text,
       byzantine: text,
+      absent: text,
       partitions: text,
       help: { type: "boolean" },
     },
@@ -49,15 +51,20 @@ export function parseOptions() {
     if (minutes === 0) throw new Error("--shared requires --minutes of at least 1");
     if (values.operators ?? values["block-ms"])
       throw new Error("--shared excludes --operators and --block-ms, which its network fixes");
-  } else if (values.byzantine ?? values.partitions) {
-    throw new Error("--byzantine and --partitions require --shared");
+  } else if (values.byzantine ?? values.absent ?? values.partitions) {
+    throw new Error("--byzantine, --absent and --partitions require --shared");
   }
-  if (values.byzantine !== undefined && !/^\d+(,\d+)*$/.test(values.byzantine))
-    throw new Error(`--byzantine=${values.byzantine} must be a list of operator indexes`);
+  const getOperators = (name: "byzantine" | "absent") => {
+    const list = values[name];
+    if (list !== undefined && !/^\d+(,\d+)*$/.test(list))
+      throw new Error(`--${name}=${list} must be a list of operator indexes`);
+    return list?.split(",").map(Number) ?? [];
+  };
   return {
     sharedDirectory: values.shared,
     partitionsFile: values.partitions,
-    byzantineOperators: values.byzantine?.split(",").map(Number) ?? [],
+    byzantineOperators: getOperators("byzantine"),
+    absentOperators: getOperators("absent"),
     minutes,
     seed: getInteger("seed", 0, randomInt(1e9)),
     operatorCount: getInteger("operators", 6, minutes ? 12 : 6),

@@ -101,6 +101,8 @@ export async function observeExternalFaults(
 ): Promise<void> {
   const { chain, record } = session;
   for (const operator of options.byzantineOperators) record.byzantineOperators.add(operator);
+  for (const operator of options.absentOperators)
+    record.longAbsences.push({ operator, startHeight: 0, endHeight: Number.POSITIVE_INFINITY });
   console.log("The wallets are funded. Faults may start.");
   const endMs = performance.now() + options.minutes * 60_000;
   while (performance.now() < endMs) {

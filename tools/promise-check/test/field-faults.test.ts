@@ -14,6 +14,7 @@ import {
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { formatAddress } from "../src/api/encoding.js";
+import { getProvenHeader } from "../src/api/proofs.js";
 import type { CheckSession } from "../src/session.js";
 import { readJson, requireValue, runLauncher, waitUntil } from "../src/support.js";
 import { type ProcessName, ServerProcess, TestCluster, waitForHealth } from "./cluster.js";
@@ -171,7 +172,23 @@ test("an operator restored from a stale backup loses no entry and no stake", OPT
   await runLauncher("tarnwell", "operator", "restore", "--dir", directory, backup);
   const { epoch } = session.chain.getCurrentEpoch(6);
   await restartProcess(operator);
-  assert.ok(session.chain.getCurrentEpoch(6).epoch > epoch, "the restored node kept its epoch");
+  // Another participant serves meanwhile, so recovery alone does not show the restored node's state.
+  const { client, record, wallets } = session;
+  const { key } = requireValue(
+    wallets.find((wallet) => wallet.ledger === 6),
+    "wallet",
+  ).signer;
+  await waitUntil("the restored node leads again", 40 * record.blockIntervalMs, async () => {
+    const answer = await client.sendOnce(operator, {
+      ledger: 6,
+      escalate: false,
+      call: { kind: "read", wallet: key, nonce: randomUUID(), after: "0", limit: 0 },
+      credential: client.getReaderCredential(key, 6, operator),
+    });
+    if (answer?.kind !== "wallet_page") return false;
+    assert.ok(getProvenHeader(answer.header).epoch > epoch, "the restored node led its old epoch");
+    return true;
+  });
 });
 
 test("a damaged earlier log record is reported and repaired from peers", OPTIONS, async () => {
