@@ -9,6 +9,11 @@ export function createRequestId(): string {
   return v7();
 }
 
+/** Only a recovery key may sign an id with this prefix, so a thief cannot consume it first. */
+export function createRecoveryId(): string {
+  return `ffffffff-ffff${v4().slice(13)}`;
+}
+
 /** A version 7 UUID would be predictable from the previous one of the same millisecond. */
 export function createReadNonce(): string {
   return v4();

@@ -1,7 +1,7 @@
 import { parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
 import { type BatchOptions, BatchPayer, type PaymentBatch } from "./batch-payment.js";
 import { FormatError, hasProblemCode, ProblemError } from "./errors.js";
-import { computeRefundId, createRequestId, parseId } from "./ids.js";
+import { computeRefundId, createRecoveryId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
@@ -68,7 +68,7 @@ export class Wallet extends WalletReader {
   /** Opens the wallet on its ledger, unless it is open. */
   async openWallet(options: CallOptions = {}): Promise<void> {
     this.#requireRole("signing");
-    const result = await this.#sendWithWork({ kind: "open" }, options);
+    const result = await this.#sendOpen(options);
     if (result.status === "completed") return;
     if (result.status === "unknown") throw result.cause;
     const reason = "reason" in result ? result.reason : result.status;
@@ -285,11 +285,17 @@ export class Wallet extends WalletReader {
         `key has role=${role} for wallet=${address}, expected ${expectedRole} for ${this.address}`,
       );
     }
-    return this.#sendWithWork({ kind, key: parsePublicKey(publicKey) }, options);
+    // It is signed once: a second signature could be applied after a later change, and undo it.
+    const id = this.role === "recovery" ? createRecoveryId() : createRequestId();
+    const action = { kind, key: parsePublicKey(publicKey) };
+    return runWithOptions(options, (signal) =>
+      this.#sender.submitOnce({ id, action, isNewId: true }, signal),
+    );
   }
 
-  /** For an idempotent action, which may be signed under several ids. */
-  #sendWithWork(action: Action, options: CallOptions): Promise<RequestResult> {
+  /** A wallet opens only once, so this action alone may be signed under several ids. */
+  #sendOpen(options: CallOptions): Promise<RequestResult> {
+    const action: Action = { kind: "open" };
     return runWithOptions(options, async (signal) => {
       for (let index = 0; ; index++) {
         const id = await findWorkId(

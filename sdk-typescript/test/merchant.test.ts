@@ -183,7 +183,22 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
   );
 
   const newKey = createKeyForWallet(address, "signing");
-  assert.equal((await new Wallet(client, recoveryKey).rotateKey(newKey)).status, "completed");
+  // A leader that holds the stolen key refuses the recovery, and tries to consume its id.
+  const submittedIds = new Set<string>();
+  const censoredClient = cluster.createClient({
+    async fetch(url, init) {
+      const id = /"kind":"submit".*?"id":"([^"]+)"/.exec(`${init?.body}`)?.[1];
+      if (!id || submittedIds.has(id)) return fetch(url, init);
+      submittedIds.add(id);
+      await thief.sendPayment({ id, to: address, amount: 1n }, { timeoutMs: 1000 });
+      return Response.json({ code: "rationed", detail: "" }, { status: 429 });
+    },
+  });
+  assert.equal(
+    (await new Wallet(censoredClient, recoveryKey).rotateKey(newKey)).status,
+    "completed",
+  );
+  assert.equal(submittedIds.size, 1);
   for (const formerWallet of [original, thief]) {
     await assert.rejects(formerWallet.getBalance(), { code: "unauthorized" });
     const result = await formerWallet.sendPayment({ to: address, amount: 1n });
