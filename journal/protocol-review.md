@@ -70,9 +70,11 @@ member's timers, by a caller without a signature, or by a member that lags.
 | finding | fix | test |
 | --- | --- | --- |
 | A client without funds had an honest operator deposed. It used up the ration of rejections and escalated 60 more. Each block admits one, and the others were timed for a tick or two per block until that added up to censorship. | A member does not time a request that competes for a nearly exhausted ration. | `CallScenariosTest` |
+| The same took two blocks with 60 escalated key rotations. The first of each update revoked the signer of the others, and the wallet restored that key before the members' next tick. A member judged a request only at its ticks, and the leader in between. | Replacing a key restarts its requests' timers. By reading, a nearly full channel and another request under the same id had that effect too: the first pauses the timer, and the leader now queues both. | `CallScenariosTest`, `ChannelTest` |
 | `RATIONED` was answered before the signature check, and depends on whether the amount exceeds the balance. Forged requests could search for the balance of a wallet whose own slots were in use. | Only `DESTINATION_UNAVAILABLE` precedes the check, and it takes precedence over `RATIONED`. | `CallScenariosTest` |
 | A member that lagged behind a key rotation answered `UNAUTHORIZED`. With two Byzantine members that is a majority, so the client reported a failure while the payment applied. | The answer follows a linearizable read. | `CallScenariosTest` |
 | A leader with a stolen signing key could consume the id of every recovery with a `Cancel`, which ends its escalation without blame. | An id prefix that only the recovery key may sign. | `WalletKeysTest` |
+| One unproven `RATIONED` made the SDKs sign a key change again under a new id. The leader could apply the first signature later, for example to restore a revoked view key. | A key change is signed once. | `NetworkClientTest` |
 
 ## Fuzzing
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -191,9 +192,22 @@ public final class Ledger {
         .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
   }
 
-  /** Returns whether an admissible request may be RATIONED by the time that a leader adds it. */
-  public boolean competesForRation(SignedRequest signed) {
-    return state.rations.isContended(signed);
+  /**
+   * As {@link #checkRequest}, but APPLIED only if the other requests of one update cannot use up a
+   * ration or a channel's backlog before an honest leader adds signed.
+   */
+  public Admission checkEscalation(SignedRequest signed, ChainReader chain) {
+    Admission admission = checkRequest(signed, chain);
+    if (admission != Admission.APPLIED) {
+      return admission;
+    }
+    if (state.rations.isContended(signed)) {
+      return Admission.RATIONED;
+    }
+    return RequestRules.countPendingCredits(state, signed.request()) + Limits.MAX_UPDATE_ENTRIES
+            >= Limits.MAX_CHANNEL_BACKLOG
+        ? Admission.DESTINATION_UNAVAILABLE
+        : admission;
   }
 
   /** Returns whether the request's signer may sign its action now. Checks no signature. */

@@ -50,12 +50,7 @@ final class RequestRules {
     if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request)) {
       return Admission.UNAUTHORIZED;
     }
-    boolean isBacklogged =
-        request.action() instanceof Action.Transfer transfer
-            && transfer.recipient().ledger() != state.ledgerId
-            && state.channels.getChannel(transfer.recipient().ledger()).getCreditCount()
-                >= Limits.MAX_CHANNEL_BACKLOG;
-    if (isBacklogged
+    if (countPendingCredits(state, request) >= Limits.MAX_CHANNEL_BACKLOG
         || state.replayWindow.getFingerprintCount() >= LedgerLimits.MAX_REPLAY_FINGERPRINTS) {
       return Admission.DESTINATION_UNAVAILABLE;
     }
@@ -114,6 +109,14 @@ final class RequestRules {
               : Reason.NOT_PERMITTED;
       case Action.Cancel _ -> Reason.EXPIRED;
     };
+  }
+
+  /** Returns the unacknowledged credits of the channel that request pays into, or 0. */
+  static int countPendingCredits(LedgerState state, Request request) {
+    return request.action() instanceof Action.Transfer transfer
+            && transfer.recipient().ledger() != state.ledgerId
+        ? state.channels.getChannel(transfer.recipient().ledger()).getCreditCount()
+        : 0;
   }
 
   private boolean isWithinRations(SignedRequest signed, UUID fingerprint) {

@@ -105,7 +105,13 @@ final class ChannelTest {
   @Test
   void defersDebitsAtTheBacklogLimitAndDrainsItInOneDelivery() {
     Action transfer = new Action.Transfer(recipient, 1, 3, "m".repeat(Limits.MAX_MEMO_BYTES));
+    source.applyEntries();
     for (int sent = 0; sent < Limits.MAX_CHANNEL_BACKLOG; sent += Limits.MAX_UPDATE_ENTRIES) {
+      boolean canFillBacklog = sent == Limits.MAX_CHANNEL_BACKLOG - Limits.MAX_UPDATE_ENTRIES;
+      assertThat(
+              source.member.checkEscalation(
+                  source.createTransfer(0, recipient, 1).request(), chain))
+          .isEqualTo(canFillBacklog ? Admission.DESTINATION_UNAVAILABLE : Admission.APPLIED);
       source.applyEntries(
           Stream.generate(() -> source.createRequest(source.getAddress(0), transfer))
               .limit(Limits.MAX_UPDATE_ENTRIES)

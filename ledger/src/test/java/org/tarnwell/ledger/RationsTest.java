@@ -78,10 +78,10 @@ final class RationsTest {
         .isLessThanOrEqualTo(1);
 
     SignedRequest payment = ledger.createTransfer(0, funded, 1).request();
-    assertThat(ledger.member.competesForRation(payment)).isFalse();
+    assertThat(ledger.member.checkEscalation(payment, chain)).isEqualTo(Admission.APPLIED);
     assertThat(floodLedger(100, _ -> ledger.createRequest(funded, overdraft)))
         .isBetween(Rations.WALLET_SLOTS, Rations.WALLET_SLOTS + 1);
-    assertThat(ledger.member.competesForRation(payment)).isTrue();
+    assertThat(ledger.member.checkEscalation(payment, chain)).isEqualTo(Admission.RATIONED);
     Action change = new Action.SetSigningKey(TestChain.createKey("next"));
     assertThat(ledger.offerEntry(ledger.createRequest(funded, change)))
         .isEqualTo(Admission.RATIONED);

@@ -28,6 +28,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** What nodes answer to single calls about ids, keys and incoming payments. */
@@ -268,6 +269,47 @@ class CallScenariosTest {
     assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
     assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
     assertThat(scenario.getReplica(1).view()).isZero();
+  }
+
+  /** The first rotation of each update invalidates the others, until the wallet reverts it. */
+  @Test
+  void escalationsThatRevokeTheirOwnKeyBlameNobody() {
+    for (int index = 0; index < 60; index++) {
+      Request rotation =
+          createRequest(new UUID(10, index), new Action.SetSigningKey(stranger.getPublicKey()));
+      Call submit = new Call.Submit(SignedRequest.signRequest(owner, rotation));
+      scenario.listMembers().forEach(member -> escalateCall(member, submit));
+    }
+    for (int index = 0; index < 2000; index++) {
+      Request reversal = createRequest(new UUID(11, index), new Action.SetSigningKey(wallet.key()));
+      escalateCall(0, new Call.Submit(SignedRequest.signRequest(stranger, reversal)));
+      scenario.simulation.runBlocks(0.001);
+    }
+    scenario.simulation.runBlocks(3);
+
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+    assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
+    assertThat(scenario.getReplica(1).view()).isZero();
+  }
+
+  @Test
+  void thiefsRotationsDoNotExcuseCensorshipOfARecovery() {
+    Signer recovery = scenario.world.createWalletSigner(0, 76);
+    submitRequest(owner, new UUID(12, 0), new Action.SetRecoveryKey(recovery.getPublicKey()));
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Forward);
+    Request request =
+        createRequest(
+            WalletKeys.createRecoveryId(new UUID(12, 1)),
+            new Action.SetSigningKey(stranger.getPublicKey()));
+    escalateCall(1, new Call.Submit(SignedRequest.signRequest(recovery, request)));
+
+    for (int index = 0; index < 10; index++) {
+      submitRequest(owner, new UUID(13, index), new Action.SetSigningKey(wallet.key()));
+      scenario.simulation.runBlocks(0.1);
+    }
+
+    assertThat(events).contains("escalation_overdue");
   }
 
   @Test

@@ -5,14 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletState;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
@@ -102,6 +107,34 @@ public final class Escalations {
     if (!nonces.isEmpty()) {
       execution.body().nonces().forEach(nonces::remove);
     }
+    if (!requests.isEmpty()) {
+      for (Result result : execution.results()) {
+        if (result instanceof Result.WalletEntry entry
+            && (entry.type() == EntryType.SIGNING_KEY_SET
+                || entry.type() == EntryType.RECOVERY_KEY_SET)) {
+          restartTimers(entry);
+        }
+      }
+    }
+  }
+
+  /**
+   * Restarts the timers of the requests whose signer keyChange may have replaced. The leader
+   * rightly dropped them, even if the wallet restores that key before the next tick. A thief's
+   * rotation does not restart the timer of a recovery.
+   */
+  private void restartTimers(Result.WalletEntry keyChange) {
+    WalletState wallet = Objects.requireNonNull(log.findLedger()).findWallet(keyChange.wallet());
+    PublicKey unaffectedKey =
+        keyChange.type() == EntryType.SIGNING_KEY_SET
+            ? Objects.requireNonNull(wallet).getKeys().recoveryKey()
+            : null;
+    requests.replaceAll(
+        (signed, micros) ->
+            signed.request().wallet().key().equals(keyChange.wallet())
+                    && !signed.getSigner().equals(unaffectedKey)
+                ? 0L
+                : micros);
   }
 
   /** Forwards everything again, since a message may be lost and the leader may have changed. */
@@ -162,10 +195,7 @@ public final class Escalations {
             != null) {
       return Admission.DUPLICATE;
     }
-    Admission admission = ledger.checkRequest(signed, context.chain());
-    return admission == Admission.APPLIED && ledger.competesForRation(signed)
-        ? Admission.RATIONED
-        : admission;
+    return ledger.checkEscalation(signed, context.chain());
   }
 
   private void sendToLeader(PeerMessage.Forward forward) {

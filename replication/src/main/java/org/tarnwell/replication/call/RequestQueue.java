@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,7 @@ public final class RequestQueue {
   private final PendingCalls pendingCalls;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
-  private final Map<HistoryIndex.RequestKey, SignedRequest> escalated = new LinkedHashMap<>();
+  private final Set<SignedRequest> escalated = new LinkedHashSet<>();
 
   private final Map<Integer, Integer> forwardedCounts = new HashMap<>();
   private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
@@ -73,11 +72,11 @@ public final class RequestQueue {
     for (SignedRequest signed : forward.requests()) {
       HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
       if (ledger != null
-          && !signed.equals(escalated.get(key))
+          && !escalated.contains(signed)
           && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
           && log.getStorage().getIndex().findRequest(key) == null
           && context.settings().verifier().verifySignature(signed.createCheck())) {
-        escalated.put(key, signed);
+        escalated.add(signed);
       }
     }
     if (escalatedNonces.size() < Limits.MAX_UPDATE_ENTRIES / 2) {
@@ -91,7 +90,7 @@ public final class RequestQueue {
   }
 
   public void addEscalatedRequests(UpdateBuilder builder) {
-    escalated.values().removeIf(request -> addEntry(builder, request));
+    escalated.removeIf(request -> addEntry(builder, request));
   }
 
   public void addOtherRequests(UpdateBuilder builder) {
