@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Pay every row of a CSV file once. Checks the whole file first, and is safe to interrupt and repeat.")
 final class BatchCommand extends WalletSubcommand {
-  private static final int RECEIPT_THREAD_COUNT = 2;
+  private static final int RECEIPT_THREAD_COUNT = 4;
 
   @Parameters(
       paramLabel = "FILE.csv",
