@@ -15,13 +15,7 @@ import org.tarnwell.replication.message.PeerMessage;
  * and epochs, which a dishonest participant can change again and again.
  */
 public final class OperatorMonitor {
-  /**
-   * A leader hands over within this many blocks of a registration, whether or not the newcomers are
-   * ready.
-   */
-  public static final int HANDOVER_BLOCKS = 10;
-
-  private static final int HANDOVER_SLACK_BLOCKS = 3;
+  
 
   /** The time that a new leader gets for work that was overdue under its predecessor. */
   private static final int NEW_LEADER_TICKS = 3;
@@ -68,7 +62,7 @@ public final class OperatorMonitor {
 
   /** Advances the timers with the state of the epoch that makes the next update. */
   public void onTick(
-      long elapsedMicros, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum) {
+      long elapsedMicros, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum, boolean isHandoverOverdue) {
     if (operator != rules.getRecord().operator()) {
       operator = rules.getRecord().operator();
       censoredThroughHeight = -1;
@@ -92,7 +86,7 @@ public final class OperatorMonitor {
         quorum.isSlow() || context.host().getLoadPercent() >= NodeHost.OVERLOADED_PERCENT;
     long waitMicros = escalations.advanceTimers(isCongested ? watchedMicros / 2 : watchedMicros);
     isWorkOverdue =
-        waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue(rules.getRecord());
+        waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue;
     // An operator that is unheard, distant or overloaded may be honest, so it only loses the lead.
     PeerMessage.Status status = heartbeats.findRecentStatus(operator);
     boolean isExcused =
@@ -108,15 +102,7 @@ public final class OperatorMonitor {
     }
   }
 
-  private boolean isHandoverOverdue(EpochRecord current) {
-    return context.chain().listOpenEpochs(log.getLedgerId()).stream()
-        .anyMatch(
-            epoch ->
-                epoch.epoch() > current.epoch()
-                    && current.state() == EpochRecord.State.ACTIVE
-                    && context.chain().getHeight()
-                        > epoch.registeredAt() + HANDOVER_BLOCKS + HANDOVER_SLACK_BLOCKS);
-  }
+
 
   /** Returns whether an escalation or a handover is overdue, under whichever leaders. */
   public boolean isWorkOverdue() {

@@ -33,7 +33,7 @@ public final class QuorumMonitor {
   /** A stall leaves time for this many failover timeouts, however short the blocks are. */
   private static final int MIN_STALL_TIMEOUTS = 4;
 
-  private static final int ABSENT_BLOCKS = 3;
+  public static final int ABSENT_BLOCKS = 3;
   private static final int SLOW_TICKS = 3;
 
   /**

@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -416,9 +418,10 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   public void onTick(long elapsedMicros) {
     boolean isHeartbeat = ++tickCount % 2 == 0;
     parts.timeBounds().onTick();
+    parts.handoverPolicy().onTick();
     listSessions().forEach(session -> session.onTick(elapsedMicros));
     EpochSession live = Objects.requireNonNull(findLiveSession());
-    parts.operatorMonitor().onTick(elapsedMicros, live.rules, live.heartbeats, live.quorum);
+    parts.operatorMonitor().onTick(elapsedMicros, live.rules, live.heartbeats, live.quorum, live.rules.getRecord().state() == EpochRecord.State.ACTIVE && parts.handoverPolicy().isHandoverOverdue());
     if (isHeartbeat) {
       escalations.forwardAll();
       submitAccusations();
@@ -462,8 +465,11 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     if (fault != null) {
       current.takeover.accuseParticipant(current.rules.getRecord().operator(), fault);
     }
-    EpochSession newest = sessions.lastEntry().getValue();
-    for (int member : newest.quorum.listAbsentMembers()) {
+    Set<Integer> absent = new TreeSet<>(current.quorum.listAbsentMembers());
+    if (current.heartbeats.isConnected()) {
+      absent.addAll(parts.handoverPolicy().listAbsentMembers());
+    }
+    for (int member : absent) {
       current.takeover.accuseParticipant(member, Accusation.Kind.ABSENCE);
     }
   }
