@@ -46,3 +46,10 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 
 Sending a proposal before the leader's sync was priced at 8 ms of 201 at the median, and not built. A restarted leader would need a lease
 on heights, and a member that had led could not vote until an idle ledger had passed it.
+
+## What the first independent review found
+
+| finding | change |
+| --- | --- |
+| An operator alone asked for two pending epochs, handed over to the first and then to the second, which the chain had to cancel. Certified payments were lost, or the ledger stopped with every timer off. Several pending epochs were new on the chain, and the members' rule for a handover still assumed one. | Members sign a handover only from the chain's current epoch to a pending one. It is a condition for signing and not for validity, so no honest proposer can be convicted by a later block. |
+| A minority kept a restarted operator from the lead until it was deposed for silence, in three ways: certificates without updates, withheld heartbeats, and a retained suspicion that skips its view. | One remedy for the kind: an operator that has not led asks the chain for a new epoch. |

@@ -47,6 +47,7 @@ public final class LeadPolicy {
   private int yieldCount;
   private long yieldedAtMicros;
   private long enteredAtMicros;
+  private long ledAtMicros;
   private int operatorLossCount;
   private boolean wasOperatorLeading;
 
@@ -61,6 +62,7 @@ public final class LeadPolicy {
     this.heartbeats = heartbeats;
     wasOperatorLeading = rules.getLeader() == getOperator();
     operatorChangedAtMicros = context.getTimeMicros();
+    ledAtMicros = operatorChangedAtMicros;
   }
 
   private int getOperator() {
@@ -203,13 +205,27 @@ public final class LeadPolicy {
     return context.self() == getOperator()
         && !wasOperatorLeading
         && !isBarred(context.self())
-        && log.getHeight() >= log.getProvenHeight()
+        
         // However loaded it is, it must lead before the members take it for silent.
-        && (now - operatorChangedAtMicros > getSilenceMicros() / 2
+        && (now - operatorChangedAtMicros > getSilenceMicros() / 3
             || (log.getEpochs().getRecord().vacancy() == null
-                && getLoadPercent() <= SPARE_CAPACITY_PERCENT
+                && log.getHeight() >= log.getProvenHeight() && getLoadPercent() <= SPARE_CAPACITY_PERCENT
                 && now - context.startedAtMicros()
                     >= WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros()));
+  }
+
+  /** Records that an update has committed under this node's lead. */
+  public void onLed() {
+    ledAtMicros = context.getTimeMicros();
+  }
+
+  /**
+   * Returns whether this node is an operator that needs a new epoch, whose first view is its own. A
+   * minority can keep it from the lead in several ways, and so have it deposed for silence.
+   */
+  public boolean isKeptFromLead() {
+    return context.self() == getOperator() && !isBarred(context.self())
+        && context.getTimeMicros() - ledAtMicros > getSilenceMicros() / 2;
   }
 
   /** Returns whether a member should support peer's request for view. */
@@ -236,7 +252,7 @@ public final class LeadPolicy {
             && !exceedsRoundTrip(
                 heartbeats.getRoundTripMicros(getOperator()),
                 heartbeats.getMedianRoundTripMicros(true));
-    return absentMicros > getSilenceMicros() / 2
+    return absentMicros > getSilenceMicros() / 3
         || (isNear
             && now - enteredAtMicros >= 2 * timeoutMicros
             && absentMicros

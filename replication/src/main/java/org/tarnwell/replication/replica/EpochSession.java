@@ -210,6 +210,9 @@ final class EpochSession
           ? UpdateJudge.Permission.HOLD
           : UpdateJudge.Permission.DROP;
     }
+    if (header.handoverEpoch() != 0 && !mayHandOver(header.handoverEpoch())) {
+      return UpdateJudge.Permission.HOLD;
+    }
     Header head = log.findHeader(log.getHeight());
     long parentMillis = head == null ? 0 : head.timeMillis();
     long nowMillis = context.clock().getEpochMillis();
@@ -227,6 +230,12 @@ final class EpochSession
     return header.height() <= maxHeight
         ? UpdateJudge.Permission.APPEND
         : UpdateJudge.Permission.HOLD;
+  }
+
+  /** The chain cancels a pending epoch only when the current one ends, so this stays true until then. */
+  private boolean mayHandOver(int successor) {
+    EpochRecord next = log.getEpochs().findEpoch(successor);
+    return log.getEpochs().getRecord().currentEpoch() == epoch && next != null && next.state() == EpochRecord.State.REGISTERED;
   }
 
   List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
@@ -279,6 +288,7 @@ final class EpochSession
       parts.timeBounds().onCommitted(context.chain().getHeight(), context.clock().getEpochMillis());
       if (leader != null) {
         leader.onCertified(certificate);
+        leadPolicy.onLed();
       }
     }
     advanceRules();
@@ -599,7 +609,7 @@ final class EpochSession
     if (leadPolicy.isTooSmall()) {
       rules.markResigning();
     }
-    takeover.onTick(elapsedMicros, isHeartbeat);
+    takeover.onTick(elapsedMicros, isHeartbeat, leadPolicy.isKeptFromLead());
     applyHandshake();
   }
 

@@ -232,7 +232,8 @@ public final class TakeoverCoordinator {
     }
   }
 
-  public void onTick(long elapsedMicros, boolean isHeartbeat) {
+  /** needsRenewal is whether this node wants a new epoch for a reason of its own. */
+  public void onTick(long elapsedMicros, boolean isHeartbeat, boolean needsRenewal) {
     frozenMicros += rules.isFrozen() ? elapsedMicros : 0;
     if (isHeartbeat && !reports.isEmpty() && !isDecided()) {
       repeatStallAccusations();
@@ -240,7 +241,7 @@ public final class TakeoverCoordinator {
           rules.listParticipants(),
           new PeerMessage.Reports(log.getLedgerId(), List.copyOf(reports.values())));
     }
-    EpochRequest.Kind kind = findDueRequest();
+    EpochRequest.Kind kind = findDueRequest(needsRenewal);
     if (kind != null && requestedAtHeight < context.chain().getHeight()) {
       requestedAtHeight = context.chain().getHeight();
       EpochRequest request =
@@ -251,7 +252,7 @@ public final class TakeoverCoordinator {
     }
   }
 
-  private EpochRequest.@Nullable Kind findDueRequest() {
+  private EpochRequest.@Nullable Kind findDueRequest(boolean needsRenewal) {
     LedgerRecord ledger = log.getEpochs().getRecord();
     EpochRecord record = rules.getRecord();
     if (rules.getState().isResigning()
@@ -263,7 +264,7 @@ public final class TakeoverCoordinator {
     boolean isFrozenAlone =
         frozenMicros >= FROZEN_ALONE_BLOCKS * context.getBlockMicros()
             && reports.size() < thresholds.majority();
-    return (isFrozenAlone || (rules.getState().hasLostState() && log.findLedger() != null))
+    return (isFrozenAlone || (needsRenewal && record.state() == EpochRecord.State.ACTIVE) || (rules.getState().hasLostState() && log.findLedger() != null))
             && record.state() != EpochRecord.State.FROZEN
             && record.epoch() == Math.max(ledger.currentEpoch(), ledger.pendingEpoch())
         ? EpochRequest.Kind.RENEW
