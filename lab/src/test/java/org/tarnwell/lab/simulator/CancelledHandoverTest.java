@@ -67,7 +67,9 @@ class CancelledHandoverTest implements Interceptor {
     assertThat(world.getChain().getEpoch(0, 3).state()).isEqualTo(EpochRecord.State.CANCELLED);
     commitUpdate(2, 3, List.of());
 
-    assertThat(scenario.awaitOutcome(scenario.payLocally(), 150))
+    scenario.simulation.runUntil(
+        "a commit in a later epoch", 200, () -> scenario.getSavedHead().epoch() > 3);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 12))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
