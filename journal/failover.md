@@ -43,6 +43,7 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | Simulator, 3 of 300 seeds | 1,100 views in 0.2 s after a healed partition | Every node had every peer marked as disconnected, and suspected each new leader at once. Only a connection that closes during the view now counts. |
 | `failover.json`, a delay of 1.5 s on one operator | It regained the lead after 5 s, and transfers waited 3.3 s | Beacons arrive regularly however late they are. Heartbeats now measure round trips, and a node that is much more distant than its peers yields and does not ask for the lead. |
 | `reassignment.json` on a machine with three runnable threads per core | 150 leader changes, and two honest operators deposed for censorship | With 2 s blocks, slow commits alone made escalations overdue, and each new leader got 0.6 s. The allowance now doubles, congested time counts half, and an operator that shows overload only loses the lead. A censor can fake that and keep its stake; it still cannot delay anything for longer. |
+| A rolling restart of 40 one-core machines | Waits of 3.4 to 4.2 s after 3 restarts | A JVM that had run for 6 to 9 s got a lead while it was still compiling. It now reports a high load for 25 ticks. |
 
 Sending a proposal before the leader's sync was priced at 8 ms of 201 at the median, and not built. A restarted leader would need a lease
 on heights, and a member that had led could not vote until an idle ledger had passed it.
@@ -53,3 +54,5 @@ on heights, and a member that had led could not vote until an idle ledger had pa
 | --- | --- |
 | An operator alone asked for two pending epochs, handed over to the first and then to the second, which the chain had to cancel. Certified payments were lost, or the ledger stopped with every timer off. Several pending epochs were new on the chain, and the members' rule for a handover still assumed one. | Members sign a handover only from the chain's current epoch to a pending one. It is a condition for signing and not for validity, so no honest proposer can be convicted by a later block. |
 | A minority kept a restarted operator from the lead until it was deposed for silence, in three ways: certificates without updates, withheld heartbeats, and a retained suspicion that skips its view. | One remedy for the kind: an operator that has not led asks the chain for a new epoch. |
+| An operator was accused for a request that it had to defer, with a wait that had accrued under a dishonest leader. | A deferred request counts for nothing, and its resumption restarts the time that counts against the operator. |
+| Newcomers asked only the last four epoch numbers for data, empty and cancelled ones included. | They look back from the epoch that made the base. |

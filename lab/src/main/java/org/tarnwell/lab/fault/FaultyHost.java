@@ -74,6 +74,11 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
+  public int getLoadPercent() {
+    return host.getLoadPercent();
+  }
+
+  @Override
   public long getTimeMicros() {
     return host.getTimeMicros();
   }

@@ -196,6 +196,11 @@ final class FaultyNode implements NodeEvents {
   }
 
   @Override
+  public void prepareStop(Runnable done) {
+    node.prepareStop(done);
+  }
+
+  @Override
   public NodeQueries getQueries() {
     return node.getQueries();
   }

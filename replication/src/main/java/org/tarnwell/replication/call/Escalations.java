@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
@@ -46,6 +45,7 @@ public final class Escalations {
    */
   private final Set<SignedRequest> paused = new LinkedHashSet<>();
 
+  private boolean hasResumedRequest;
   private int admittedInTickCount;
   private int ticksSinceFullUpdate = NodeContext.TICKS_PER_BLOCK;
 
@@ -153,10 +153,16 @@ public final class Escalations {
    * again.
    */
   public long advanceTimers(long watchedMicros) {
+    Set<SignedRequest> pausedBefore = Set.copyOf(paused);
     paused.clear();
+    long longestMicros = 0;
+    hasResumedRequest = false;
     for (SignedRequest signed : List.copyOf(requests.keySet())) {
       switch (checkRequest(signed)) {
-        case APPLIED -> requests.merge(signed, watchedMicros, Long::sum);
+        case APPLIED -> {
+          longestMicros = Math.max(longestMicros, requests.merge(signed, watchedMicros, Long::sum));
+          hasResumedRequest |= pausedBefore.contains(signed);
+        }
         // The leader can cause this at will, and must not reset a timer that way.
         case DESTINATION_UNAVAILABLE -> paused.add(signed);
         // Any client can keep an honest leader from admitting these, so their time never adds up.
@@ -169,9 +175,8 @@ public final class Escalations {
     }
     nonces.replaceAll((_, micros) -> micros + watchedMicros);
     long deliveryMicros = inbound.advanceTimers(watchedMicros);
-    long longestMicros =
-        Stream.concat(requests.values().stream(), nonces.values().stream())
-            .reduce(deliveryMicros, Math::max);
+    longestMicros =
+        nonces.values().stream().reduce(Math.max(longestMicros, deliveryMicros), Math::max);
     long warningMicros = context.getBlockMicros() / 2;
     if (longestMicros >= warningMicros && longestMicros - watchedMicros < warningMicros) {
       context
@@ -202,5 +207,13 @@ public final class Escalations {
     if (leadership.getLeader() != Leadership.NO_LEADER) {
       context.sendMessage(leadership.getLeader(), forward);
     }
+  }
+
+  /**
+   * Returns whether the last {@link #advanceTimers} found a request that the leader had to defer
+   * until then.
+   */
+  public boolean hasResumedRequest() {
+    return hasResumedRequest;
   }
 }

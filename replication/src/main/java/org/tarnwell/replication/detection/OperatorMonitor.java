@@ -2,7 +2,6 @@ package org.tarnwell.replication.detection;
 
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
@@ -15,7 +14,6 @@ import org.tarnwell.replication.message.PeerMessage;
  * and epochs, which a dishonest participant can change again and again.
  */
 public final class OperatorMonitor {
-  
 
   /** The time that a new leader gets for work that was overdue under its predecessor. */
   private static final int NEW_LEADER_TICKS = 3;
@@ -62,7 +60,11 @@ public final class OperatorMonitor {
 
   /** Advances the timers with the state of the epoch that makes the next update. */
   public void onTick(
-      long elapsedMicros, SigningRules rules, HeartbeatTracker heartbeats, QuorumMonitor quorum, boolean isHandoverOverdue) {
+      long elapsedMicros,
+      SigningRules rules,
+      HeartbeatTracker heartbeats,
+      QuorumMonitor quorum,
+      boolean isHandoverOverdue) {
     if (operator != rules.getRecord().operator()) {
       operator = rules.getRecord().operator();
       censoredThroughHeight = -1;
@@ -85,12 +87,12 @@ public final class OperatorMonitor {
     boolean isCongested =
         quorum.isSlow() || context.host().getLoadPercent() >= NodeHost.OVERLOADED_PERCENT;
     long waitMicros = escalations.advanceTimers(isCongested ? watchedMicros / 2 : watchedMicros);
-    isWorkOverdue =
-        waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue;
+    isWorkOverdue = waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue;
     // An operator that is unheard, distant or overloaded may be honest, so it only loses the lead.
     PeerMessage.Status status = heartbeats.findRecentStatus(operator);
     boolean isExcused =
         isCongested
+            || escalations.hasResumedRequest()
             || leader != operator
             || status == null
             || status.loadPercent() >= NodeHost.OVERLOADED_PERCENT
@@ -101,8 +103,6 @@ public final class OperatorMonitor {
       censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
     }
   }
-
-
 
   /** Returns whether an escalation or a handover is overdue, under whichever leaders. */
   public boolean isWorkOverdue() {

@@ -34,8 +34,14 @@ public final class LeadPolicy {
    */
   private static final int RESIGNING_YIELDS = 4;
 
-  /** A process that has just started runs interpreted code, and would lead slowly. */
-  private static final int WARM_UP_TIMEOUTS = 6;
+  /**
+   * A process that has just started runs interpreted code, and reports this load so that others
+   * lead.
+   */
+  private static final int WARMING_UP_PERCENT = 80;
+
+  private static final int WARM_UP_TICKS = 25;
+  private static final int MIN_WARM_UP_TIMEOUTS = 6;
 
   private static final int MAX_GRANT_DOUBLINGS = 10;
 
@@ -124,8 +130,8 @@ public final class LeadPolicy {
                 participant == context.self()
                     ? canSelfLead && participant != rules.getLeader()
                     : isCandidate(participant))
-        .mapToInt(this::getNextViewOf)
-        .min()
+        .min(Comparator.comparing(this::isBusy).thenComparingInt(this::getNextViewOf))
+        .map(this::getNextViewOf)
         .orElse(rules.getView().view() + 1);
   }
 
@@ -140,6 +146,11 @@ public final class LeadPolicy {
                     participant -> !getStatus(participant).hasHistory())
                 .thenComparingInt(participant -> getStatus(participant).loadPercent()))
         .orElse(null);
+  }
+
+  private boolean isBusy(int participant) {
+    return (participant == context.self() ? getLoadPercent() : getStatus(participant).loadPercent())
+        >= WARMING_UP_PERCENT;
   }
 
   private PeerMessage.Status getStatus(int participant) {
@@ -184,7 +195,14 @@ public final class LeadPolicy {
         yieldCount > 0
             && context.getTimeMicros() - yieldedAtMicros
                 < ((YIELD_BLOCKS * context.getBlockMicros()) << (yieldCount - 1));
-    return hasJustYielded || isDistant(false) ? 100 : context.host().getLoadPercent();
+    boolean isWarmingUp =
+        context.getTimeMicros() - context.startedAtMicros()
+            < Math.max(
+                WARM_UP_TICKS * context.getTickMicros(),
+                MIN_WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros());
+    return hasJustYielded || isDistant(false)
+        ? 100
+        : Math.max(context.host().getLoadPercent(), isWarmingUp ? WARMING_UP_PERCENT : 0);
   }
 
   /** Returns whether this node is an operator that cannot carry a load which its leader can. */
@@ -205,13 +223,12 @@ public final class LeadPolicy {
     return context.self() == getOperator()
         && !wasOperatorLeading
         && !isBarred(context.self())
-        
+
         // However loaded it is, it must lead before the members take it for silent.
         && (now - operatorChangedAtMicros > getSilenceMicros() / 3
             || (log.getEpochs().getRecord().vacancy() == null
-                && log.getHeight() >= log.getProvenHeight() && getLoadPercent() <= SPARE_CAPACITY_PERCENT
-                && now - context.startedAtMicros()
-                    >= WARM_UP_TIMEOUTS * context.settings().failoverTimeoutMicros()));
+                && log.getHeight() >= log.getProvenHeight()
+                && getLoadPercent() <= SPARE_CAPACITY_PERCENT));
   }
 
   /** Records that an update has committed under this node's lead. */
@@ -224,7 +241,8 @@ public final class LeadPolicy {
    * minority can keep it from the lead in several ways, and so have it deposed for silence.
    */
   public boolean isKeptFromLead() {
-    return context.self() == getOperator() && !isBarred(context.self())
+    return context.self() == getOperator()
+        && !isBarred(context.self())
         && context.getTimeMicros() - ledAtMicros > getSilenceMicros() / 2;
   }
 

@@ -35,7 +35,5 @@ public interface NodeEvents {
   NodeQueries getQueries();
 
   /** Transfers the lead of every ledger to another participant, and then runs done once. */
-  default void prepareStop(Runnable done) {
-    done.run();
-  }
+  void prepareStop(Runnable done);
 }

@@ -55,7 +55,5 @@ public interface NodeHost {
   void logEvent(String event, int ledger, String detail);
 
   /** Returns the share of the last half second in which the node's thread was not idle. */
-  default int getLoadPercent() {
-    return 0;
-  }
+  int getLoadPercent();
 }

@@ -83,17 +83,22 @@ public final class LedgerEpochs {
 
   /** Returns the peers that may hold the ledger's recent data, newest epochs first. */
   public List<Integer> listHolders() {
-    return listHolders(getRecord().currentEpoch());
+    UpdateId start = Objects.requireNonNull(findEpoch(getRecord().currentEpoch())).start();
+    return listHolders(start == null ? getRecord().currentEpoch() : start.epoch());
   }
 
   /** Returns the peers that may hold the data up to oldestEpoch, newest epochs first. */
   public List<Integer> listHolders(int oldestEpoch) {
     Set<Integer> holders = new LinkedHashSet<>(listParticipants());
     int current = getRecord().currentEpoch();
-    for (int number = current - 1; number >= Math.max(1, oldestEpoch - EPOCH_LOOKBACK); number--) {
+    // An epoch that committed nothing may have had no holder, so only the others are counted.
+    int remainingCount = EPOCH_LOOKBACK;
+    for (int number = current - 1; number >= 1 && remainingCount > 0; number--) {
       EpochRecord epoch = findEpoch(number);
-      if (epoch != null) {
+      if (epoch != null && epoch.state() != EpochRecord.State.CANCELLED) {
         holders.addAll(epoch.listParticipants());
+        remainingCount -=
+            number < oldestEpoch && !Objects.equals(epoch.start(), epoch.end()) ? 1 : 0;
       }
     }
     holders.remove(context.self());

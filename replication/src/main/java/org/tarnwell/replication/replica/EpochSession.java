@@ -232,10 +232,15 @@ final class EpochSession
         : UpdateJudge.Permission.HOLD;
   }
 
-  /** The chain cancels a pending epoch only when the current one ends, so this stays true until then. */
+  /**
+   * The chain cancels a pending epoch only when the current one ends, so this stays true until
+   * then.
+   */
   private boolean mayHandOver(int successor) {
     EpochRecord next = log.getEpochs().findEpoch(successor);
-    return log.getEpochs().getRecord().currentEpoch() == epoch && next != null && next.state() == EpochRecord.State.REGISTERED;
+    return log.getEpochs().getRecord().currentEpoch() == epoch
+        && next != null
+        && next.state() == EpochRecord.State.REGISTERED;
   }
 
   List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {

@@ -1,11 +1,11 @@
 package org.tarnwell.replication.replica;
 
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
@@ -421,7 +421,15 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     parts.handoverPolicy().onTick();
     listSessions().forEach(session -> session.onTick(elapsedMicros));
     EpochSession live = Objects.requireNonNull(findLiveSession());
-    parts.operatorMonitor().onTick(elapsedMicros, live.rules, live.heartbeats, live.quorum, live.rules.getRecord().state() == EpochRecord.State.ACTIVE && parts.handoverPolicy().isHandoverOverdue());
+    parts
+        .operatorMonitor()
+        .onTick(
+            elapsedMicros,
+            live.rules,
+            live.heartbeats,
+            live.quorum,
+            live.rules.getRecord().state() == EpochRecord.State.ACTIVE
+                && parts.handoverPolicy().isHandoverOverdue());
     if (isHeartbeat) {
       escalations.forwardAll();
       submitAccusations();

@@ -264,7 +264,9 @@ public final class TakeoverCoordinator {
     boolean isFrozenAlone =
         frozenMicros >= FROZEN_ALONE_BLOCKS * context.getBlockMicros()
             && reports.size() < thresholds.majority();
-    return (isFrozenAlone || (needsRenewal && record.state() == EpochRecord.State.ACTIVE) || (rules.getState().hasLostState() && log.findLedger() != null))
+    return (isFrozenAlone
+                || (needsRenewal && record.state() == EpochRecord.State.ACTIVE)
+                || (rules.getState().hasLostState() && log.findLedger() != null))
             && record.state() != EpochRecord.State.FROZEN
             && record.epoch() == Math.max(ledger.currentEpoch(), ledger.pendingEpoch())
         ? EpochRequest.Kind.RENEW

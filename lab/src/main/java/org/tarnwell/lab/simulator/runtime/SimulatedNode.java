@@ -355,6 +355,12 @@ public final class SimulatedNode {
       }
     }
 
+    /** Simulated events take no time. */
+    @Override
+    public int getLoadPercent() {
+      return 0;
+    }
+
     @Override
     public long getTimeMicros() {
       return clockOriginMicros + clockOffsetMicros + world.getLoop().getTimeMicros();
