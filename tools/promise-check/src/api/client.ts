@@ -101,7 +101,10 @@ export class LedgerClient {
       } catch (error) {
         this.recordInvalidAnswer(node, `${call.kind} on ledger ${ledger}`, error);
       }
-      nextAttemptMs.set(attemptKey, performance.now() + blockMs / (isEscalated ? 1.5 : 10));
+      // The backoff keeps a backlog's retries from saturating the checker, which must still probe.
+      const nowMs = performance.now();
+      const backoffMs = Math.min(blockMs / 2, Math.max(blockMs / 10, (nowMs - startMs) / 8));
+      nextAttemptMs.set(attemptKey, nowMs + backoffMs + (isEscalated ? blockMs / 2 : 0));
       wakeLoop();
     };
 

@@ -159,10 +159,11 @@ export function drawRound(
           SILENCE_BLOCKS - 6,
         );
       case "takeover":
+        // The operator misses whole report windows, so it counts toward the faulty minority.
         return [
           ...createFaults(
             random.drawItem(TAKEOVER_ACTIONS),
-            selectMinority([]),
+            selectMinority([operator]),
             0,
             SILENCE_BLOCKS + 9,
           ),
