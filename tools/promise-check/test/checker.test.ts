@@ -165,6 +165,18 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
     "a transfer that never ends",
     (record) => delete delayDebit(record, 1).endMs,
   ],
+  [
+    "checkEntryTimes",
+    "a time that decreases",
+    (record) => Object.assign(getLast(findEntry(record, "debit").history), { time_millis: "1" }),
+  ],
+  [
+    "checkEntryTimes",
+    "a credit before its debit",
+    (record) => {
+      for (const entry of findEntry(record, "credit").history) entry.time_millis = "1";
+    },
+  ],
   ["checkWithdrawalsPaid", "an unpaid withdrawal", (record) => record.paidLeaves.clear()],
   [
     "checkReadsNeedCredentials",

@@ -15,7 +15,12 @@ import {
   checkReserves,
   checkWithdrawalsPaid,
 } from "./solvency.js";
-import { checkExactlyOnce, checkFinalAnswers, checkRejections } from "./transfers.js";
+import {
+  checkEntryTimes,
+  checkExactlyOnce,
+  checkFinalAnswers,
+  checkRejections,
+} from "./transfers.js";
 
 export interface Violation {
   promise: string;
@@ -40,6 +45,7 @@ export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]>
   P3: [checkHeaderChains, checkWalletChains, checkRealTimeOrder],
   P4: [checkBalances, checkReserves, checkConservation],
   P5: [checkFinalAnswers, checkRejections],
+  time: [checkEntryTimes],
   payout: [checkWithdrawalsPaid],
   privacy: [checkReadsNeedCredentials, checkReceiptsHideBalances],
   operators: [checkHonestStake, checkLedgersKept],

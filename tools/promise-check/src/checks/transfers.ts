@@ -75,6 +75,21 @@ export function* checkExactlyOnce(record: RunRecord): Iterable<string> {
   }
 }
 
+/** Statements select entries by time, and a credit is never stamped before its debit. */
+export function* checkEntryTimes(record: RunRecord): Iterable<string> {
+  for (const [address, entries] of record.finalHistories) {
+    for (const [index, { time_millis }] of entries.entries()) {
+      if (!(Number(time_millis) >= Number(entries[index - 1]?.time_millis ?? 1)))
+        yield `entry ${index + 1} of ${address} has no time, or precedes the previous entry`;
+    }
+  }
+  for (const [{ request }, entries] of listRequestEntries(record)) {
+    const debitTime = Number(entries.find((entry) => entry.type === "debit")?.time_millis);
+    if (entries.some((entry) => Number(entry.time_millis) < debitTime))
+      yield `the credit or refund of request ${request.id} is stamped before its debit`;
+  }
+}
+
 export function* checkFinalAnswers(record: RunRecord): Iterable<string> {
   for (const { request, status, outcomes, settlement, failure } of record.requests) {
     if (status === "unknown") yield `request ${request.id} has no final status: ${failure}`;
