@@ -34,7 +34,9 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 - **The censorship timer never restarts.** Two dishonest leaders could otherwise pass the lead back and forth. A new leader gets 3 ticks.
 - **Staleness is measured from the last commit seen, 5 ticks ago.** A bound against the present would refuse the updates that were in
   flight when an outage began, which some members already hold, and turn every recovery into a freeze.
-- **Time comes from the chain's blocks.** Bounding an update's time by each machine's clock would let two wrong clocks stop a ledger.
+- **Time comes from the chain's blocks.** Bounding an update's time by each machine's clock would let two wrong clocks stop a ledger. The black-box check then
+  stepped the chain's own clock by 4 hours and back: every ledger followed, each stuck at its own millisecond, and 342 of 834 payments waited for a
+  destination's clock. The chain now slews, and never goes back.
 
 ## What the first runs showed
 

@@ -92,7 +92,7 @@ public final class Node implements NodeEvents {
     this.duties = new ChainDuties(settings, host, chain);
     duties.setCapacityCheck(_ -> host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT);
     this.leaders = new LeaderDirectory(chain);
-    this.clock = new NetworkClock(host);
+    this.clock = new NetworkClock(host, settings.network().blockIntervalMs());
   }
 
   @Override

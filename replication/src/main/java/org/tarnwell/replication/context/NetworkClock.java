@@ -2,7 +2,6 @@ package org.tarnwell.replication.context;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.replication.host.NodeHost;
@@ -15,16 +14,18 @@ public final class NetworkClock {
   /** The median of this many blocks ignores one that arrived late or has a wrong timestamp. */
   private static final int SAMPLE_COUNT = 3;
 
-  /** What to add to each of the machine's two clocks. */
-  private record Offsets(long monotonicMillis, long wallMillis) {}
-
   private final NodeHost host;
-  private final Deque<Offsets> samples = new ArrayDeque<>();
-  private @Nullable Offsets offsets;
+  private final long maxStepMillis;
+  private final Deque<Long> offsetSamples = new ArrayDeque<>();
+  private long offsetMillis;
+  private long steadyMillis;
+  private long lastMonotonicMillis;
+  private long lastWallMillis;
   private boolean hasReadTip;
 
-  public NetworkClock(NodeHost host) {
+  public NetworkClock(NodeHost host, long blockIntervalMillis) {
     this.host = host;
+    this.maxStepMillis = blockIntervalMillis;
   }
 
   public boolean hasReadTip() {
@@ -36,29 +37,29 @@ public final class NetworkClock {
    */
   public void onTipRead(@Nullable Block newBlock) {
     if (hasReadTip && newBlock != null) {
-      samples.addLast(
-          new Offsets(
-              newBlock.timestampMs() - host.getTimeMicros() / 1000,
-              newBlock.timestampMs() - host.getEpochMillis()));
-      if (samples.size() > SAMPLE_COUNT) {
-        samples.removeFirst();
+      offsetSamples.addLast(newBlock.timestampMs() - readSteadyMillis());
+      if (offsetSamples.size() > SAMPLE_COUNT) {
+        offsetSamples.removeFirst();
       }
-      offsets =
-          new Offsets(computeMedian(Offsets::monotonicMillis), computeMedian(Offsets::wallMillis));
+      offsetMillis = offsetSamples.stream().sorted().toList().get((offsetSamples.size() - 1) / 2);
     }
     hasReadTip = true;
   }
 
-  private long computeMedian(ToLongFunction<Offsets> getOffset) {
-    return samples.stream().mapToLong(getOffset).sorted().toArray()[(samples.size() - 1) / 2];
+  /** Follows the monotonic clock, and a long step of it only as far as the wall clock agrees. */
+  private long readSteadyMillis() {
+    long monotonicMillis = host.getTimeMicros() / 1000;
+    long wallMillis = host.getEpochMillis();
+    steadyMillis +=
+        Math.min(
+            monotonicMillis - lastMonotonicMillis,
+            Math.max(wallMillis - lastWallMillis, maxStepMillis));
+    lastMonotonicMillis = monotonicMillis;
+    lastWallMillis = wallMillis;
+    return steadyMillis;
   }
 
-  /** Returns the lesser of both clocks' estimates, because a ledger's time cannot be set back. */
   public long getEpochMillis() {
-    return offsets == null
-        ? host.getEpochMillis()
-        : Math.min(
-            offsets.monotonicMillis() + host.getTimeMicros() / 1000,
-            offsets.wallMillis() + host.getEpochMillis());
+    return offsetSamples.isEmpty() ? host.getEpochMillis() : offsetMillis + readSteadyMillis();
   }
 }

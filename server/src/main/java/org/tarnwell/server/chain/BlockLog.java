@@ -37,6 +37,7 @@ public final class BlockLog {
 
   private final RocksStore store;
   private final Chain chain;
+  private final BlockClock clock = new BlockClock();
   private final Genesis genesis;
   private final PublicKey chainKey;
   private final Verifier verifier;
@@ -73,6 +74,10 @@ public final class BlockLog {
       SignedBlock signed = Encoding.decodeValue(SignedBlock.class, block);
       chain.replayBlock(signed);
       overviewIndex.addBlock(signed.block(), chain.getReader());
+    }
+    byte[] tip = store.getValue(createBlockKey(getHeight()));
+    if (tip != null) {
+      clock.recordTimestamp(Encoding.decodeValue(SignedBlock.class, tip).block().timestampMs());
     }
     chain.configureParameters(genesis.getEffectiveParameters());
     // A crash can leave a block that is readable but not durable.
@@ -130,7 +135,9 @@ public final class BlockLog {
    * undo.
    */
   SignedBlock appendBlock() {
-    SignedBlock signed = chain.createBlock(System.currentTimeMillis());
+    SignedBlock signed =
+        chain.createBlock(
+            clock.createTimestamp(System.currentTimeMillis(), System.nanoTime() / 1_000_000));
     storeBlock(signed);
     store.syncBlocking();
     return signed;
@@ -140,6 +147,7 @@ public final class BlockLog {
     long height = signed.block().height();
     store.putValue(createBlockKey(height), Encoding.encodeValue(SignedBlock.class, signed));
     overviewIndex.addBlock(signed.block(), chain.getReader());
+    clock.recordTimestamp(signed.block().timestampMs());
     if (height % SNAPSHOT_INTERVAL_BLOCKS == 1) {
       store.putValue(SNAPSHOT_KEY, chain.createSnapshot());
       store.putValue(
