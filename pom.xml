@@ -28,6 +28,8 @@
     <!-- Lets -Dtest=Name and -Dit.test=Name select one class in a multi-module build. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
+    <!-- Interrupts a test that has no @Timeout. bin/test stops one that ignores the interrupt. -->
+    <test.timeout>15m</test.timeout>
     <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
   </properties>
 
@@ -109,6 +111,7 @@
           <systemPropertyVariables>
             <tarnwell.root>${maven.multiModuleProjectDirectory}</tarnwell.root>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <junit.jupiter.execution.timeout.default>${test.timeout}</junit.jupiter.execution.timeout.default>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
@@ -121,6 +124,7 @@
                class marked CONCURRENT one method at a time per 10 cores. -->
           <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>${test.timeout}</junit.jupiter.execution.timeout.default>
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             <junit.jupiter.execution.parallel.config.dynamic.factor>0.1</junit.jupiter.execution.parallel.config.dynamic.factor>
             <!-- Without this limit, a test that blocks on a future lets the pool start another. -->

@@ -264,6 +264,27 @@ test("the members answer when the operator's answers are false, replayed or miss
   }
 });
 
+test("an expiry is proven while the leader and the members' escalation slots are overloaded", async () => {
+  const { request } = await payer.preparePayment({ to: shop.address, amount: 5n });
+  const leaderUrl = `${(await cluster.getOperator(0)).apiUrl}/v1/batch`;
+  // The SDK cancels an id only after proving its expiry, so the overload lasts until that proof.
+  let isCancelSent = false;
+  const floodedClient = cluster.createClient({
+    async fetch(url, init) {
+      const call = `${url}`.endsWith("/v1/batch") && JSON.parse(`${init?.body}`).calls[0].call;
+      isCancelSent ||= call?.request?.request.action.kind === "cancel";
+      const isAnsweredLocally =
+        !call || call.kind === "get_absence" || (call.kind === "read" && !call.nonce);
+      return isCancelSent || (url !== leaderUrl && isAnsweredLocally)
+        ? fetch(url, init)
+        : Response.json({ index: 0, answer: { kind: "problem", code: "overloaded", detail: "" } });
+    },
+  });
+  const signed = signRequest(payerKey, { ...request, expiry: 1n });
+  assert.equal((await new Wallet(floodedClient, payerKey).sendRequest(signed)).status, "expired");
+  assert.ok(isCancelSent);
+});
+
 test("9,000 expired requests are resolved without reading the history", async () => {
   const { wallet, key } = await cluster.createWallet(client, 3, 10n);
   const signer = new RequestSigner(key.seed, client.network.networkId);

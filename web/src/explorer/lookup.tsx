@@ -7,6 +7,7 @@ import {
   type VerifiedPayment,
 } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
+import { DefinitionList } from "../definition-list.js";
 import { Form, readTextFile } from "../form.js";
 import { formatDate, formatExact } from "../formatting.js";
 import { InputError } from "../messages.js";
@@ -70,21 +71,16 @@ export function Lookup({ client, ledgerCount, onSelect }: Props) {
         {payment && (
           <>
             <h3 class="status serving">This receipt is valid: the payment left and arrived.</h3>
-            <dl class="rows">
-              {Object.entries({
+            <DefinitionList
+              rows={{
                 Amount: formatExact(payment.amount),
                 From: <code>{payment.sender}</code>,
                 To: <code>{payment.recipient}</code>,
                 Memo: <bdi>{payment.memo}</bdi>,
                 Date: formatDate(payment.time?.getTime()),
                 Id: <code>{payment.id}</code>,
-              }).map(([label, value]) => (
-                <div key={label}>
-                  <dt>{label}</dt>
-                  <dd>{value}</dd>
-                </div>
-              ))}
-            </dl>
+              }}
+            />
           </>
         )}
       </div>

@@ -1,6 +1,7 @@
 import { type EntryType, getBalanceChange, type WalletEntry } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
+import { DefinitionList } from "../definition-list.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { InputError } from "../messages.js";
 import type { StartAttempt } from "./attempts.js";
@@ -90,14 +91,7 @@ export function HistoryEntry({
           />
         ) : (
           <>
-            <dl class="rows">
-              {Object.entries(rows).map(([label, value]) => (
-                <div key={label}>
-                  <dt>{label}</dt>
-                  <dd>{value}</dd>
-                </div>
-              ))}
-            </dl>
+            <DefinitionList rows={rows} />
             <p class="controls">
               {isPayment && <ActionButton onClick={fetchReceipt}>Download receipt</ActionButton>}
               {type === "credit" && wallet.role === "signing" && (

@@ -1,6 +1,7 @@
 import { isUnusualFee } from "@tarnwell/sdk";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { DefinitionList } from "../definition-list.js";
 import { formatExact } from "../formatting.js";
 
 interface Props {
@@ -30,14 +31,7 @@ export function Review({ details, amounts, fee, warning, onConfirm, onCancel }: 
   };
   return (
     <div class="review" ref={container} tabIndex={-1}>
-      <dl class="rows">
-        {Object.entries(rows).map(([label, value]) => (
-          <div key={label}>
-            <dt>{label}</dt>
-            <dd>{value}</dd>
-          </div>
-        ))}
-      </dl>
+      <DefinitionList rows={rows} />
       {warning && <p class="notice">{warning}</p>}
       {needsAcceptance && (
         <label class="notice">

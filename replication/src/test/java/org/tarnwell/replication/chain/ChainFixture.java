@@ -43,7 +43,7 @@ import org.tarnwell.settlement.Lottery;
 /**
  * A chain and a view of it. Operator i runs ledger i, whose members are the next five operators.
  */
-final class ChainFixture {
+public final class ChainFixture {
   static final int OPERATOR_COUNT = 8;
   static final long STAKE = 1000;
   static final long ACCOUNT_BALANCE = 100_000;
@@ -52,15 +52,15 @@ final class ChainFixture {
   final List<Signer> signers =
       IntStream.rangeClosed(0, OPERATOR_COUNT).mapToObj(ChainFixture::createSigner).toList();
   final Verifier verifier = new Verifier(Ed25519.SCHEME, Hash.ZERO);
-  final MemoryStore store = new MemoryStore();
+  public final MemoryStore store = new MemoryStore();
   final List<Transaction> submitted = new ArrayList<>();
   final Chain chain;
-  ChainView view;
+  public ChainView view;
 
   /** Supports only submitTransaction. */
-  final NodeHost host;
+  public final NodeHost host;
 
-  ChainFixture() {
+  public ChainFixture() {
     List<GenesisOperator> operators = new ArrayList<>();
     List<GenesisAccount> accounts = new ArrayList<>();
     List<GenesisLedger> ledgers = new ArrayList<>();
@@ -112,7 +112,7 @@ final class ChainFixture {
     return signers.get(id).getPublicKey();
   }
 
-  NodeSettings createSettings(int id) {
+  public NodeSettings createSettings(int id) {
     return new NodeSettings(
         new NetworkDescriptor(
             NetworkDescriptor.VERSION, Hash.ZERO, getKey(OPERATOR_COUNT), "http://a", 1000),
