@@ -42,6 +42,10 @@ import org.tarnwell.server.runtime.CoreLoop;
 class PeerFloodIT {
   private static final int KEY_COUNT = 32;
   private static final int FLOOD_BLOCKS = 8;
+
+  /** Shorter than the flood, so that an operator that it silences is deposed within the test. */
+  private static final int SILENCE_BLOCKS = 4;
+
   private static final int MESSAGES_PER_BURST = 100;
   private static final int BURST_INTERVAL_MS = 20;
 
@@ -63,7 +67,10 @@ class PeerFloodIT {
   void floodFromUnstakedKeysDeposesNobody() throws Exception {
     try (TestCluster cluster =
             TestCluster.startCluster(
-                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(3000));
+                directory,
+                ClusterSpec.createSpec(4, 3)
+                    .withBlockIntervalMs(3000)
+                    .withSilenceBlocks(SILENCE_BLOCKS));
         NetworkClient client = cluster.openClient();
         PaymentLoad load = new PaymentLoad(cluster);
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
@@ -89,16 +96,18 @@ class PeerFloodIT {
     }
   }
 
-  /** Registration needs a nonzero balance. The funded keys double with each block. */
+  /** Registration burns a fee. The funded keys double with each block. */
   private static List<Signer> registerKeys(TestCluster cluster, NetworkClient client)
       throws Exception {
+    long fee = client.getChain().getSummary().join().parameters().registrationFee();
     Hash network = client.getNetwork().networkId();
     List<Signer> signers =
         Stream.generate(() -> new Signer(Ed25519.SCHEME, network, KeyFiles.generateSeed()))
             .limit(KEY_COUNT)
             .toList();
     cluster
-        .runCluster("fund", "--account", signers.getFirst().getPublicKey(), "--amount", KEY_COUNT)
+        .runCluster(
+            "fund", "--raw-account", signers.getFirst().getPublicKey(), "--amount", KEY_COUNT * fee)
         .requireSuccess();
     for (int fundedCount = 1; fundedCount < KEY_COUNT; fundedCount *= 2) {
       int offset = fundedCount;
@@ -107,7 +116,7 @@ class PeerFloodIT {
           signers.subList(0, fundedCount),
           index ->
               new AccountOrder.Pay(
-                  signers.get(offset + index).getPublicKey(), KEY_COUNT / (2 * offset)));
+                  signers.get(offset + index).getPublicKey(), fee * KEY_COUNT / (2 * offset)));
     }
     sendOrders(
         client,
