@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2154 # launch.sh sets build_directory.
 # Sourced by bin/tarnwell, after launch.sh.
 
 # Adds the JVM's ahead-of-time cache to $java_options. If there is none for this build and JDK, records
