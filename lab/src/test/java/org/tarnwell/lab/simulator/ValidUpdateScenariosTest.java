@@ -1,5 +1,8 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.lab.simulator.coalition.Records;
+import org.tarnwell.protocol.update.Update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -59,6 +62,37 @@ class ValidUpdateScenariosTest {
 
     scenario.simulation.runUntil(
         "the payout", 8, () -> scenario.world.getChain().getLedger(0).vault().withdrawn() == 9000);
+  }
+
+  /** The first handover cancels the second pending epoch, and with it any update saved there. */
+  @Test
+  void membersRefuseAHandoverFromOnePendingEpochToAnother() {
+    ScriptedLeader leader = new ScriptedLeader(Topology.createTopology(5), 1);
+    Scenario scenario = leader.scenario;
+    SimulatedChain chain = scenario.world.getChain();
+    scenario.faults.terminateNode(5);
+    while (chain.getLedger(0).removals().isEmpty()) {
+      leader.runBlocks(1);
+    }
+    leader.runBlocks(1);
+    EpochRequest renewal = new EpochRequest(0, 1, 1, EpochRequest.Kind.RENEW);
+    chain.submitTransaction(
+        1,
+        new Transaction.RequestEpoch(renewal, scenario.world.getNode(1).getSigner().signRecord(renewal)));
+    leader.runBlocks(2);
+    assertThat(chain.listOpenEpochs(0)).map(EpochRecord::epoch).containsExactly(1, 2, 3);
+
+    leader.branch.proposeUpdate(List.of(), List.of(), chain.getHeight(), 2);
+    leader.awaitCertificate();
+    Update child = leader.branch.createChild(2);
+ Header handover = Records.withField(child.header(), "handoverEpoch", 3);
+ List<PeerMessage.Attest> attestations = scenario.recordMessages(PeerMessage.Attest.class);
+ leader.branch.broadcastMessage(new PeerMessage.Propose(0, leader.coalition.getForger().signUpdate(0, handover, child.body()), null));
+ scenario.simulation.runBlocks(0.02);
+
+ assertThat(attestations).noneMatch(attest -> attest.attestation().attestation().update().equals(handover.computeId()));
+    assertThat(leader.events).anyMatch(event -> event.contains("invalid_update"));
+    scenario.finishScenario();
   }
 
   /** Members 4 and 5 hold an update of the pending epoch, whose rival becomes the base. */

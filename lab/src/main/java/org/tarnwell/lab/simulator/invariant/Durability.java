@@ -1,5 +1,7 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.stream.IntStream;
+import org.tarnwell.protocol.update.NodeSignature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -203,13 +205,7 @@ public final class Durability implements SimulationObserver {
       if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
         if (checks != null && checks.stream().allMatch(world.getVerifier()::verifySignature)) {
-          if (epoch.end() != null
-              && certificate.signatures().stream()
-                  .allMatch(signature -> model.isByzantine(signature.signer()))) {
-            model.recordCapture(epoch);
-          } else {
-            saveCertified(id, epoch);
-          }
+          saveCertified(id, epoch, certificate.signatures().stream().mapToInt(NodeSignature::signer));
         }
       }
     }
@@ -232,7 +228,7 @@ public final class Durability implements SimulationObserver {
     int requiredCount = isPrevote ? epoch.members().size() : epoch.getThresholds().majority();
     if (signers.cardinality() >= requiredCount) {
       cosigners.remove(signed.attestation());
-      saveCertified(id, epoch);
+      saveCertified(id, epoch, signers.stream());
     } else if (epoch.listMembers().stream()
             .filter(member -> signers.get(member) || model.wasCorruptSeat(member, epoch))
             .count()
@@ -248,7 +244,12 @@ public final class Durability implements SimulationObserver {
         : epoch;
   }
 
-  private void saveCertified(UpdateId id, EpochRecord epoch) {
+  private void saveCertified(UpdateId id, EpochRecord epoch, IntStream signers) {
+    // Members that turn Byzantine after an epoch's end can form its majority.
+    if (epoch.end() != null && signers.allMatch(model::isByzantine)) {
+      model.recordCapture(epoch);
+      return;
+    }
     if (epoch.state() == EpochRecord.State.ENDED || epoch.state() == EpochRecord.State.CANCELLED) {
       throw new InvariantViolation(
           NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());

@@ -12,7 +12,7 @@ class ScaleRunTest {
     ScaleRun.Report funded = measureNetwork(25);
     ScaleRun.Report unfunded = measureNetwork(0);
 
-    assertThat(funded.refunded()).isZero();
+assertThat(funded.refunded()).isZero();
     assertThat(funded.completed()).isBetween(50L, 150L);
     assertThat(funded.liquidity().worstPercent()).isStrictlyBetween(0.0, 25.0);
     assertThat(funded.perTransfer().signatureChecks()).isGreaterThan(1);
