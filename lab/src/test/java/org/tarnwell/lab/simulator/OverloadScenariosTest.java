@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.lab.simulator.runtime.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.Limits;
@@ -28,11 +28,14 @@ import org.tarnwell.replication.message.PeerMessage;
 class OverloadScenariosTest {
   private static final String LONG_MEMO = "m".repeat(Limits.MAX_MEMO_BYTES);
 
-  /** With the default failover timeout, the slow disk would move the lead before an update fills. */
-@Test
- void escalationsBehindFullUpdatesDeposeNobody() {
-    Scenario scenario = new Scenario(createTopology(6).withFailoverTimeout(6 * EventLoop.BLOCK_MICROS), 1);
- scenario.world.getNode(0).setDiskBytesPerBlock(11_000_000);
+  /**
+   * With the default failover timeout, the slow disk would move the lead before an update fills.
+   */
+  @Test
+  void escalationsBehindFullUpdatesDeposeNobody() {
+    Scenario scenario =
+        new Scenario(createTopology(6).withFailoverTimeout(6 * EventLoop.BLOCK_MICROS), 1);
+    scenario.world.getNode(0).setDiskBytesPerBlock(11_000_000);
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
     for (int round = 0; round < 8; round++) {
       submitTransfers(scenario, 0, 0, Limits.MAX_UPDATE_ENTRIES);

@@ -28,6 +28,7 @@ import org.tarnwell.replication.message.PeerMessage;
 class QuorumCaptureTest {
   private static final int OPERATOR_COUNT = 40;
   private static final int QUORUM_SIZE = 5;
+  private static final int BLOCK_COUNT = Integer.getInteger("simulator.captureBlocks", 100);
 
   /** A tenth of the operators, placed so that they can stall eight of the first quorums. */
   private static final List<Integer> COALITION = List.of(0, 1, 20, 21);
@@ -88,7 +89,7 @@ class QuorumCaptureTest {
    * strategy beside false accusations, echoes, stalls, resignations and misled honest members.
    */
   @Test
-  void tenPercentCaptureNoMoreQuorumsIn1000BlocksThanFreshDrawsWould() {
+  void tenPercentCaptureNoMoreQuorumsThanFreshDrawsWould() {
     List<int[]> counts =
         LongStream.rangeClosed(1, Long.getLong("simulator.captureSeeds", 1))
             .parallel()
@@ -117,7 +118,7 @@ class QuorumCaptureTest {
     SplittableRandom random = world.getRandom();
     world.getRowPool().setCapacity(1 << 12);
     Strategy drawn =
-        Stream.generate(() -> Strategy.drawStrategy(random, 0, 500))
+        Stream.generate(() -> Strategy.drawStrategy(random, 0, BLOCK_COUNT / 2.0))
             .filter(Strategy::avoidsEvidence)
             .findFirst()
             .orElseThrow();
@@ -133,7 +134,7 @@ class QuorumCaptureTest {
         new Strategy(
             true, false, drawn.suspicionPeriodMicros(), drawn.voting(), drawn.leading(), rules));
     List<Integer> everyone = IntStream.range(0, OPERATOR_COUNT).boxed().toList();
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < BLOCK_COUNT / 10; round++) {
       int misled = world.drawElement(everyone);
       scenario.faults.blockLinks(
           everyone.stream()

@@ -1,7 +1,5 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import java.util.stream.IntStream;
-import org.tarnwell.protocol.update.NodeSignature;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
@@ -31,6 +30,7 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
@@ -205,7 +205,8 @@ public final class Durability implements SimulationObserver {
       if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
         if (checks != null && checks.stream().allMatch(world.getVerifier()::verifySignature)) {
-          saveCertified(id, epoch, certificate.signatures().stream().mapToInt(NodeSignature::signer));
+          saveCertified(
+              id, epoch, certificate.signatures().stream().mapToInt(NodeSignature::signer));
         }
       }
     }

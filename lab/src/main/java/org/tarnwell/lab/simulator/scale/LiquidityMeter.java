@@ -4,11 +4,16 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.GenesisLedger;
 
@@ -29,6 +34,10 @@ public final class LiquidityMeter implements SimulationObserver {
 
   private final List<GenesisLedger> ledgers;
   private final long[] peakUses;
+
+  /** Each ledger's liquidity, top-ups included, from each chain height on. */
+  private final List<TreeMap<Long, Long>> liquidityByHeight;
+
   private final BitSet anchoredLedgers = new BitSet();
   private long anchorCount;
   private long blockCount;
@@ -36,13 +45,16 @@ public final class LiquidityMeter implements SimulationObserver {
   LiquidityMeter(List<GenesisLedger> ledgers) {
     this.ledgers = ledgers;
     peakUses = new long[ledgers.size()];
+    liquidityByHeight =
+        ledgers.stream().map(ledger -> new TreeMap<>(Map.of(0L, ledger.liquidity()))).toList();
   }
 
   @Override
   public void onSend(int sender, int recipient, PeerMessage message) {
     if (message instanceof PeerMessage.Propose propose) {
       int ledger = propose.ledger();
-      long use = ledgers.get(ledger).liquidity() - propose.update().header().totals().getHeadroom();
+      Header header = propose.update().header();
+      long use = getLiquidity(ledger, header.chainHeight()) - header.totals().getHeadroom();
       peakUses[ledger] = Math.max(peakUses[ledger], use);
     }
   }
@@ -54,12 +66,23 @@ public final class LiquidityMeter implements SimulationObserver {
           "HealthyOperatorsAreNeverDeposed", "outcomes=%s", block.outcomes());
     }
     blockCount++;
+    for (VaultEvent event : block.vaultEvents()) {
+      if (event.kind() == VaultEvent.Kind.ADD_LIQUIDITY) {
+        liquidityByHeight
+            .get(event.ledger())
+            .put(block.height(), getLiquidity(event.ledger(), block.height()) + event.amount());
+      }
+    }
     for (Transaction transaction : block.transactions()) {
       if (transaction instanceof Transaction.Anchor anchor) {
         anchorCount++;
         anchoredLedgers.set(anchor.certificate().header().ledger());
       }
     }
+  }
+
+  private long getLiquidity(int ledger, long chainHeight) {
+    return Objects.requireNonNull(liquidityByHeight.get(ledger).floorEntry(chainHeight)).getValue();
   }
 
   Liquidity summarizeLiquidity() {

@@ -8,16 +8,16 @@ import org.tarnwell.lab.workload.WorkloadParser;
 
 class ScaleRunTest {
   @Test
-  void ledgersWithoutLiquidityRefundAndFundedOnesComplete() {
+  void transfersCompleteOnGenesisLiquidityAndOnTopUps() {
     ScaleRun.Report funded = measureNetwork(25);
     ScaleRun.Report unfunded = measureNetwork(0);
 
-assertThat(funded.refunded()).isZero();
+    assertThat(funded.refunded()).isZero();
     assertThat(funded.completed()).isBetween(50L, 150L);
     assertThat(funded.liquidity().worstPercent()).isStrictlyBetween(0.0, 25.0);
     assertThat(funded.perTransfer().signatureChecks()).isGreaterThan(1);
-    assertThat(unfunded.refunded()).isPositive();
-    assertThat(unfunded.liquidity().worstPercent()).isZero();
+    assertThat(unfunded.refunded()).isZero();
+    assertThat(unfunded.liquidity().worstPercent()).isStrictlyBetween(0.0, 25.0);
   }
 
   private static ScaleRun.Report measureNetwork(int liquidityPercent) {
