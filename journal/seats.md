@@ -22,3 +22,8 @@ The coalition has 10% of 200 operators and one misled member on every ledger. It
 - **After a resignation the winner keeps its seat.** Redrawing it would give a Byzantine operator a free redraw.
 - **A removed member is absent until it proves presence.** Its stake lasts 30 more blocks, and a small network would draw it again.
 - **A window waits for removals that the vote threshold needs.** Two of three reports decide the base at once, but the new epoch would stall on the same dead member.
+
+## A window with no report missing
+
+Twice in 15 minutes of black-box faults, all five members reported, one from a recovered disk and one inconsistently, and the ledger waited 30 blocks.
+The long window exists for honest members that have not reported, so this case now takes 3 blocks.

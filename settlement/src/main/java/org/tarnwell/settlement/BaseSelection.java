@@ -18,7 +18,7 @@ final class BaseSelection {
   enum Certainty {
     /** Certain, with no timing assumption. */
     DECIDED,
-    /** No report suggests a saved update beyond the base. */
+    /** No report suggests a saved update beyond the base, or no report is missing. */
     CONSISTENT,
     DISPUTED
   }
@@ -90,7 +90,9 @@ final class BaseSelection {
             >= thresholds.agreementThreshold()) {
       return Certainty.DECIDED;
     }
-    return unconvicted.stream().allMatch(this::isConsistent)
+    // Once everyone has reported, no honest member can be missing the window.
+    return convictedCount + unconvicted.size() == thresholds.memberCount()
+            || unconvicted.stream().allMatch(this::isConsistent)
         ? Certainty.CONSISTENT
         : Certainty.DISPUTED;
   }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
 
 /**
  * The file that holds a store's format version and the newest sequence number known to be synced.
@@ -41,9 +42,10 @@ final class SyncMarker {
         FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       content = channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
     }
-    // The complement tells a damaged version, which means amnesia, from another release's store.
+    // The check value tells a damaged version, which means lost state, from another release's
+    // store.
     int version = content.getInt(0);
-    if (content.getInt(Integer.BYTES) != ~version) {
+    if (content.getInt(Integer.BYTES) != computeCheckValue(version)) {
       throw new CorruptStoreException(
           directory, "file=" + FILE_NAME + " has a damaged version", null);
     }
@@ -58,11 +60,24 @@ final class SyncMarker {
     }
   }
 
+  /**
+   * Version 1 has its complement. Others have a checksum, since inverted bytes keep a complement
+   * valid.
+   */
+  static int computeCheckValue(int version) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(version).array());
+    return version == 1 ? ~version : (int) checksum.getValue();
+  }
+
   static void createFile(Path file) throws IOException {
     Path temporary = file.resolveSibling(FILE_NAME + ".tmp");
     Files.write(
         temporary,
-        ByteBuffer.allocate(SIZE_BYTES).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION).array());
+        ByteBuffer.allocate(SIZE_BYTES)
+            .putInt(FORMAT_VERSION)
+            .putInt(computeCheckValue(FORMAT_VERSION))
+            .array());
     DurableFiles.syncPath(temporary);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncParent(file);

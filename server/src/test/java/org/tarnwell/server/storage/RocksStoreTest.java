@@ -177,11 +177,20 @@ class RocksStoreTest {
   }
 
   @Test
+  void detectsVersionThatIsInvertedWithItsCheckValue() throws Exception {
+    writeSyncedRows(1, 10);
+    Files.write(
+        directory.resolve(SyncMarker.FILE_NAME),
+        ByteBuffer.allocate(16).putInt(254).putInt(~254).array());
+    assertThatThrownBy(() -> openStore(directory)).hasCauseInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
   void refusesUnknownFormatVersion() throws Exception {
     writeSyncedRows(1, 10);
     Files.write(
         directory.resolve(SyncMarker.FILE_NAME),
-        ByteBuffer.allocate(16).putInt(2).putInt(~2).array());
+        ByteBuffer.allocate(16).putInt(2).putInt(SyncMarker.computeCheckValue(2)).array());
     assertThatThrownBy(() -> openStore(directory))
         .hasCauseInstanceOf(IOException.class)
         .hasMessageContaining("version=2");
