@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
@@ -151,6 +152,21 @@ class ReportWindowTest {
     reports.add(network.beginReport(0, 5).withSecret(Hash.ZERO).signReport());
     network.commitTransactions(new Transaction.Freeze(reports));
     assertThat(network.getVacancy(0).ranking()).containsExactlyInAnyOrder(1, 2, 3, 4);
+  }
+
+  /** Three reports leave the window open, and five close it. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void keepsAnUnsignedReportOutOfBlocksAfterAFreeze(int reportCount) {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    network.commitTransactions(network.createFreeze(0, reportCount, Verdict.BLAMELESS));
+    SignedReport valid = network.beginReport(0, 4).signReport();
+    SignedReport forged =
+        new SignedReport(network.beginReport(0, 5).signReport().report(), valid.signature());
+
+    network.chain.submitTransaction(new Transaction.Freeze(List.of(forged)));
+    network.chain.submitTransaction(new Transaction.Freeze(List.of(valid, forged)));
+    assertThat(network.createBlock().transactions()).isEmpty();
   }
 
   @Test
