@@ -18,6 +18,8 @@ import org.tarnwell.protocol.chain.StakeEvent;
 
 /** Restarts under load. */
 class RestartIT {
+  private static final int SILENCE_BLOCKS = 10;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -43,16 +45,20 @@ class RestartIT {
   void rollingRestartLosesNothingAndDeposesNobody() throws Exception {
     try (TestCluster cluster =
             TestCluster.startCluster(
-                directory, ClusterSpec.createSpec(6, 5).withBlockIntervalMs(3000));
+                directory,
+                ClusterSpec.createSpec(6, 5)
+                    .withBlockIntervalMs(3000)
+                    .withSilenceBlocks(SILENCE_BLOCKS));
         PaymentLoad load = new PaymentLoad(cluster)) {
       for (ManagedProcess process : cluster.processes.listProcesses()) {
         load.waitForPayments(100);
         process.stopProcess();
         cluster.runCluster("up").requireSuccess();
       }
-      // An accusation made during the last restart reaches the chain within two blocks.
+      // An operator that never leads again is accused after SILENCE_BLOCKS, and the accusation
+      // reaches the chain within two blocks.
       try (NetworkClient client = cluster.openClient()) {
-        long lastHeight = client.getChain().getSummary().join().chainHeight() + 2;
+        long lastHeight = client.getChain().getSummary().join().chainHeight() + SILENCE_BLOCKS + 2;
         while (client.getChain().getSummary().join().chainHeight() < lastHeight) {
           load.waitForPayments(100);
         }

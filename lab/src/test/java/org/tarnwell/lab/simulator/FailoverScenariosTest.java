@@ -23,12 +23,15 @@ import org.tarnwell.protocol.chain.StakeEvent;
  * transfer starts every 50 ms, so a fault meets updates in flight.
  */
 class FailoverScenariosTest {
-  private static final Topology TOPOLOGY =
-      Topology.createTopology(12, 5).withLinkLatency(20_000).withEncoding(false);
+  private static final Topology TOPOLOGY = createTopology(5);
   private static final long PAYMENT_PERIOD_MICROS = 50_000;
 
   /** Operator 0 has no seat on this ledger, nor its operator on ledger 0. */
   private static final int OTHER_LEDGER = 6;
+
+  private static Topology createTopology(int quorumSize) {
+    return Topology.createTopology(12, quorumSize).withLinkLatency(20_000).withEncoding(false);
+  }
 
   /** Pays to and from ledger for blocks, and returns the longest wait in milliseconds. */
   private static long measureLongestWait(
@@ -130,9 +133,17 @@ class FailoverScenariosTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-  void vanishedOperatorIsReplacedWithoutAnOutage(boolean withholdsReveal, boolean crashesWinner) {
-    Scenario scenario = new Scenario(TOPOLOGY.withSilenceBlocks(4), 1);
+  @CsvSource({
+    "5,false,false",
+    "5,true,false",
+    "5,false,true",
+    "5,true,true",
+    "3,false,false",
+    "7,false,false"
+  })
+  void vanishedOperatorIsReplacedWithoutAnOutage(
+      int quorumSize, boolean withholdsReveal, boolean crashesWinner) {
+    Scenario scenario = new Scenario(createTopology(quorumSize).withSilenceBlocks(4), 1);
     List<StakeEvent> forfeitures = scenario.recordStakeEvents(StakeEvent.Kind.FORFEITED);
     if (withholdsReveal) {
       scenario.corruptNodes(List.of(5), Behavior.WITHHOLD_REVEAL);
