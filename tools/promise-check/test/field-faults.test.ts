@@ -20,7 +20,6 @@ import { readJson, requireValue, runLauncher, waitUntil } from "../src/support.j
 import { type ProcessName, ServerProcess, TestCluster, waitForHealth } from "./cluster.js";
 
 const FAKETIME_LIBRARY = "/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1";
-const HOUR_MS = 3_600_000;
 const OPTIONS = { timeout: 180_000 };
 
 const cluster = new TestCluster(7, 5);
@@ -78,18 +77,21 @@ test("wall clocks jump four hours forward and back", {
   await session.chain.waitForBlocks(1);
   const { blocks, requests } = session.record;
   const [firstBlock, firstRequest] = [blocks.length, requests.length];
-  for (const [offset, expectedHours] of [
-    ["+4h", 4],
-    ["+0", 0],
-  ] as const) {
+  const getAdvanceMs = () => Number(blocks.at(-1)?.timestamp_ms) - Date.now();
+  for (const offset of ["+4h", "+0"]) {
     setOffset(offset);
     await session.chain.waitForBlocks(3);
-    assert.equal(
-      Math.abs(Math.round((Number(blocks.at(-1)?.timestamp_ms) - Date.now()) / HOUR_MS)),
-      expectedHours,
-    );
+    // Only a stepped clock can stamp a block ahead of this process's clock.
+    if (offset !== "+0")
+      await waitUntil("the chain slews towards its clock", 30_000, () => getAdvanceMs() > 0);
     await session.waitForRecovery();
+    assert.ok(getAdvanceMs() < 10_000, `block time is ahead by advanceMs=${getAdvanceMs()}`);
   }
+  const timestamps = blocks.map((block) => Number(block.timestamp_ms));
+  assert.deepEqual(
+    timestamps,
+    [...timestamps].sort((left, right) => left - right),
+  );
   assert.ok(blocks.length - firstBlock < 30, "the chain made catch-up blocks");
   assert.deepEqual(
     blocks
