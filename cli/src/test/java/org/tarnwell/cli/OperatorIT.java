@@ -32,6 +32,9 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 
 /** Runs the commands of docs/operating.md and of the systemd unit, with TLS, on a real network. */
 class OperatorIT {
+  /** A restart that silences a node for about 20 s deposes it, and fails the test. */
+  private static final int SILENCE_BLOCKS = 7;
+
   private static final String PASSWORD = "test-only";
   private static final int CUSTOMER_COUNT = 500;
   private static final int JOINED_LEDGER = 5;
@@ -59,7 +62,9 @@ class OperatorIT {
     cluster =
         TestCluster.startCluster(
             directory,
-            ClusterSpec.createSpec(JOINED_LEDGER, 3).withBlockIntervalMs(3000),
+            ClusterSpec.createSpec(JOINED_LEDGER, 3)
+                .withBlockIntervalMs(3000)
+                .withSilenceBlocks(SILENCE_BLOCKS),
             tls.get("TARNWELL_JAVA_OPTS").split(" "));
     cluster.environment.putAll(tls);
     assignHost("first-host");
