@@ -1,5 +1,7 @@
 # Simulator findings
 
+This entry describes the first release. Its seeds no longer replay; [generative-coalition.md](generative-coalition.md) continues it.
+
 ## Design
 
 The node had never run when the simulator was ready, so the simulator had to be its first test and its fuzzer.
