@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.coalition.Rule;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -14,6 +15,7 @@ import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.message.PeerMessage;
@@ -25,7 +27,11 @@ class ChannelScenariosTest {
   private static final int HONEST_LEDGER = 1;
 
   private static ScriptedLeader createLeader() {
-    ScriptedLeader leader = new ScriptedLeader(Topology.createTopology(5).withEncoding(false), 1);
+    // The script's own node believes that it is kept from the lead, and would ask for a new epoch.
+    Rule noRenewal = ScriptedLeader.createRule(Rule.Effect.DROP, 0, Transaction.RequestEpoch.class);
+    ScriptedLeader leader =
+        new ScriptedLeader(
+            Topology.createTopology(5).withEncoding(false), 1, List.of(0), null, noRenewal);
     leader.prepareBulk();
     return leader;
   }
