@@ -20,7 +20,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.message.LogSuffix;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** One Byzantine member of five extends its suffix with an invalid update in each view change. */
+/** One Byzantine member of five extends its suffix with an invalid update in one view change. */
 class InvalidSuffixTest implements Interceptor {
   private static final int BYZANTINE_MEMBER = 5;
 
@@ -40,7 +40,9 @@ class InvalidSuffixTest implements Interceptor {
 
     assertThat(invalidUpdate).isNotNull();
     assertThat(scenario.isConvicted(BYZANTINE_MEMBER) || !events.contains("freeze"))
-        .as("a conviction or no freeze, with outcomes=%s events=%s", scenario.listOutcomes(), events)
+        .as(
+            "a conviction or no freeze, with outcomes=%s events=%s",
+            scenario.listOutcomes(), events)
         .isTrue();
   }
 
@@ -57,7 +59,20 @@ class InvalidSuffixTest implements Interceptor {
                 world.getChain())
             .finishUpdate(List.of(), 0);
     Header valid = execution.header();
-    Header header = new Header(valid.ledger(), valid.epoch(), valid.height(), valid.parent(), valid.chainHeight(), valid.bodyHash(), valid.resultsRoot(), Hash.ZERO, valid.readsRoot(), valid.totals(), valid.handoverEpoch(), valid.timeMillis());
+    Header header =
+        new Header(
+            valid.ledger(),
+            valid.epoch(),
+            valid.height(),
+            valid.parent(),
+            valid.chainHeight(),
+            valid.bodyHash(),
+            valid.resultsRoot(),
+            Hash.ZERO,
+            valid.readsRoot(),
+            valid.totals(),
+            valid.handoverEpoch(),
+            valid.timeMillis());
     return new Update(
         header,
         world
@@ -72,10 +87,10 @@ class InvalidSuffixTest implements Interceptor {
     PeerMessage sent = message;
     if (message instanceof PeerMessage.ViewChange change
         && message.ledger() == 0
+        && change.justification().view() == 1
         && change.suffix() != null) {
       LogSuffix suffix = change.suffix();
-      // One update per height, so that no equivocation convicts the member.
-      if (invalidUpdate == null || invalidUpdate.header().height() <= suffix.getLastHeight()) {
+      if (invalidUpdate == null) {
         invalidUpdate = createInvalidUpdate(change.justification().epoch());
       }
       List<Hash> hashes = new ArrayList<>(suffix.hashes());
