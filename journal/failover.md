@@ -58,3 +58,12 @@ on heights, and a member that had led could not vote until an idle ledger had pa
 | A minority kept a restarted operator from the lead until it was deposed for silence, in three ways: certificates without updates, withheld heartbeats, and a retained suspicion that skips its view. | One remedy for the kind: an operator that has not led asks the chain for a new epoch. |
 | An operator was accused for a request that it had to defer, with a wait that had accrued under a dishonest leader. | A deferred request counts for nothing, and its resumption restarts the time that counts against the operator. |
 | Newcomers asked only the last four epoch numbers for data, empty and cancelled ones included. | They look back from the epoch that made the base. |
+
+## What the second review found
+
+| finding | change |
+| --- | --- |
+| The renewal was bypassed: any certificate reset the operator's timer, but only a proposal reset the members'. | A lead counts for the operator only after a block. |
+| One response with 64 invalid updates of an ended epoch cost 64 reloads of the state. | A peer that costs a reload is ignored for such updates for 3 blocks. |
+| An invalid update in a member's suffix froze the new leader alone. | Only an invalid update of the leader, or one that was in the log, freezes. |
+| A view that was shown only to other ledgers drew their deliveries to a dishonest member. | They relay it to the participants, which then enter it. |

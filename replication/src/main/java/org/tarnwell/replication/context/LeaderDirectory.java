@@ -1,5 +1,7 @@
 package org.tarnwell.replication.context;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,7 +16,8 @@ import org.tarnwell.replication.message.ViewCertificate;
 
 /** The leader of every ledger, from the chain's records and the leaders' verified announcements. */
 public final class LeaderDirectory {
-  private record Announced(PeerMessage.Announce message, int leader) {}
+  /** An announcement, and the participants to which this node has yet to relay it. */
+  private record Announced(PeerMessage.Announce message, int leader, Deque<Integer> unrelayed) {}
 
   private final ChainView chain;
   private final StallWatcher stalls;
@@ -63,7 +66,7 @@ public final class LeaderDirectory {
     }
     byLedger.put(
         announce.ledger(),
-        new Announced(announce, ViewCertificate.getLeader(epoch.listParticipants(), view.view())));
+        new Announced(announce, ViewCertificate.getLeader(epoch.listParticipants(), view.view()), new ArrayDeque<>(view.view() == 0 ? List.of() : epoch.listParticipants())));
     return true;
   }
 
@@ -104,6 +107,10 @@ public final class LeaderDirectory {
     tickCount++;
     stalls.onTick(context);
     for (Announced announced : byLedger.values()) {
+      // A view that only outsiders know would attract deliveries to a leader that nobody times.
+      if (!announced.unrelayed().isEmpty()) {
+        context.sendMessage(announced.unrelayed().removeFirst(), announced.message());
+      }
       if (announced.leader() == context.self()) {
         context.broadcastMessage(
             listOperatorIds().stream()

@@ -69,6 +69,7 @@ public final class LeadPolicy {
     wasOperatorLeading = rules.getLeader() == getOperator();
     operatorChangedAtMicros = context.getTimeMicros();
     ledAtMicros = operatorChangedAtMicros;
+    enteredAtMicros = operatorChangedAtMicros;
   }
 
   private int getOperator() {
@@ -233,7 +234,10 @@ public final class LeadPolicy {
 
   /** Records that an update has committed under this node's lead. */
   public void onLed() {
-    ledAtMicros = context.getTimeMicros();
+    // A minority can end a view before the members have seen any proposal of it.
+    if (context.getTimeMicros() - enteredAtMicros >= context.getBlockMicros()) {
+      ledAtMicros = context.getTimeMicros();
+    }
   }
 
   /**

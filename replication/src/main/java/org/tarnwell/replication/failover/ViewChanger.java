@@ -131,7 +131,7 @@ public final class ViewChanger {
   }
 
   /** Enters the view if it is later and valid. Returns whether it is then the current one. */
-  private boolean offerView(ViewCertificate view) {
+  public boolean offerView(ViewCertificate view) {
     if (view.view() > rules.getView().view()
         && view.isValid(rules.getRecord(), context.settings().verifier())) {
       enterView(view);

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.replication.message.ViewCertificate;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -255,6 +256,20 @@ final class EpochSession
             record.listMembers().indexOf(context.self()),
             record.getThresholds())
         : List.of();
+  }
+
+  /**
+   * Returns whether an invalid proposal may have reached the other members. One that a member slipped
+   * into a view change has not, and would freeze this node alone.
+   */
+  boolean concernsEpoch(SignedAttestation proposal) {
+    return rules.isFrozen()
+        || proposal.signer() == rules.getLeader()
+        || proposal.attestation().update().height() <= rules.getState().maxSignedHeight();
+  }
+
+  void offerView(ViewCertificate view) {
+    viewChanger.offerView(view);
   }
 
   /** Handles a verified proposal that the log lacks. */

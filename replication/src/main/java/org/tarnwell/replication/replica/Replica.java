@@ -335,8 +335,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   @Override
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
     EpochSession session = sessions.get(update.header().epoch());
-    if (session != null) {
-      session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
+    if (session != null && session.concernsEpoch(proposal)) { session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
     }
   }
 
@@ -345,7 +344,10 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     if (!isValid) {
       long height = update.header().height();
       SignedAttestation proposal = Objects.requireNonNull(log.findProposal(height));
-      sessions.values().forEach(session -> session.rules.recordTruncation());
+      EpochSession session = sessions.get(update.header().epoch());
+      if (session != null) {
+        session.rules.recordTruncation();
+      }
       rollBack(height - 1);
       ingest.rejectUpdate(update, proposal, false, "an entry's signature is invalid");
     }
@@ -367,6 +369,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
       case PeerMessage.Forward forward when isParticipant && isLeading() ->
           parts.queue().onForward(peer, forward);
       case PeerMessage.Status status -> parts.handoverPolicy().onStatus(peer, status);
+      case PeerMessage.Announce announce -> listSessions().forEach(session -> session.offerView(announce.justification()));
       case PeerMessage.Certified certified -> offerProof(certified.proof());
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);

@@ -72,7 +72,7 @@ public final class Synchronizer {
     EpochRecord epoch = log.getEpochs().findEpoch(update.header().epoch());
     if (epoch != null
         && log.getEpochs().findFinalUpdate(epoch) == null
-        && ingest.offerUpdate(update, proposer, false, tags)) {
+        && ingest.offerUpdate(peer, update, proposer, false, tags)) {
       fetchNow(peer, update.header().height());
     }
   }
@@ -180,13 +180,16 @@ public final class Synchronizer {
     long heightBefore = log.getHeight();
     if (!updates.isEmpty()
         && isUnlinked(updates.getFirst().header())
-        && (committed[0] || isHeadShortOfEnd())) {
+        && (committed[0] || (isHeadShortOfEnd() && !ingest.isDistrusted(peer)))) {
       writer.abandonFork(heightBefore + 1);
       // Responses to earlier requests would seem unlinked too.
       requestedPeers.clear();
+      if (!committed[0]) {
+        ingest.distrustPeer(peer);
+      }
     }
     for (int index = 0; index < updates.size(); index++) {
-      ingest.offerUpdate(updates.get(index), -1, committed[index], Bytes.EMPTY);
+      ingest.offerUpdate(peer, updates.get(index), -1, committed[index], Bytes.EMPTY);
     }
     if (peer == awaitedPeer && (log.getHeight() != heightBefore || ingest.isBusy())) {
       awaitedPeer = NO_PEER;

@@ -37,6 +37,8 @@ public final class UpdateIngest {
   /** After this many ticks below a certificate, updates are taken without one that covers them. */
   private static final int STUCK_TICKS = 3;
 
+  private static final int DISTRUST_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
+
   private enum Stage {
     UNCHECKED,
     VERIFYING,
@@ -53,6 +55,7 @@ public final class UpdateIngest {
     final Update update;
     final SignedAttestation proposal;
     final Bytes tags;
+    int peer;
     Stage stage;
     long meteredBytes;
     List<SignatureCheck> deferredChecks = List.of();
@@ -82,6 +85,9 @@ public final class UpdateIngest {
   /** An invalid update costs a reload of the state, so each proposer gets one per epoch. */
   private final Set<Proposer> invalidProposers = new HashSet<>();
 
+  /** An ended epoch's signatures convict nobody here, so its reloads are limited by sender. */
+  private final Map<Integer, Integer> distrustedTickCounts = new HashMap<>();
+
   private int lastProposer = -1;
   private long certifiedHeightAtTick;
   private int stuckTickCount;
@@ -108,7 +114,7 @@ public final class UpdateIngest {
    * @param proposer the only participant that may have signed it, or -1 for any
    * @param tags see {@link PeerMessage.ProposalTags}
    */
-  boolean offerUpdate(Update update, int proposer, boolean isCommitted, Bytes tags) {
+  boolean offerUpdate(int peer, Update update, int proposer, boolean isCommitted, Bytes tags) {
     Header header = update.header();
     EpochRecord epoch = log.getEpochs().findEpoch(header.epoch());
     if (header.ledger() != log.getLedgerId() || epoch == null || header.height() < 1) {
@@ -138,8 +144,8 @@ public final class UpdateIngest {
     judge.onProposal(proposal, rival == null ? null : rival.proposal);
     Candidate candidate =
         new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
-    if (header.height() <= log.getHeight()
-        || getPermission(candidate) == UpdateJudge.Permission.DROP
+    candidate.peer = peer;
+    if (header.height() <= log.getHeight() || getPermission(candidate) == UpdateJudge.Permission.DROP
         || (rival != null && precedes(rival, candidate))) {
       return false;
     }
@@ -161,9 +167,11 @@ public final class UpdateIngest {
   }
 
   private UpdateJudge.Permission getPermission(Candidate candidate) {
-    if (candidate.stage == Stage.COMMITTED
-        || log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
+    if (candidate.stage == Stage.COMMITTED) {
       return UpdateJudge.Permission.APPEND;
+    }
+    if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
+      return isDistrusted(candidate.peer) ? UpdateJudge.Permission.DROP : UpdateJudge.Permission.APPEND;
     }
     if (invalidProposers.contains(
         new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
@@ -302,6 +310,7 @@ public final class UpdateIngest {
     try {
       execution = ledger.executeUpdate(candidate.update, context.chain());
     } catch (InvalidUpdateException exception) {
+      distrustPeer(candidate.peer);
       writer.reloadState();
       rejectUpdate(
           candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
@@ -350,7 +359,18 @@ public final class UpdateIngest {
     return next != null && next.stage == Stage.VERIFYING;
   }
 
+  /** Records that peer has cost a reload of the state. */
+  void distrustPeer(int peer) {
+    distrustedTickCounts.put(peer, DISTRUST_TICKS);
+  }
+
+  boolean isDistrusted(int peer) {
+    return distrustedTickCounts.containsKey(peer);
+  }
+
   void onTick() {
+    distrustedTickCounts.replaceAll((_, tickCount) -> tickCount - 1);
+    distrustedTickCounts.values().removeIf(tickCount -> tickCount == 0);
     boolean isStuck =
         log.getProvenHeight() > log.getHeight()
             && log.getCertifiedHeight() == certifiedHeightAtTick;
