@@ -66,7 +66,10 @@ public final class LeaderDirectory {
     }
     byLedger.put(
         announce.ledger(),
-        new Announced(announce, ViewCertificate.getLeader(epoch.listParticipants(), view.view()), new ArrayDeque<>(view.view() == 0 ? List.of() : epoch.listParticipants())));
+        new Announced(
+            announce,
+            ViewCertificate.getLeader(epoch.listParticipants(), view.view()),
+            new ArrayDeque<>(view.view() == 0 ? List.of() : epoch.listParticipants())));
     return true;
   }
 

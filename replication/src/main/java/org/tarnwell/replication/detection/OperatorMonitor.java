@@ -86,7 +86,7 @@ public final class OperatorMonitor {
     leaderMicros += watchedMicros;
     boolean isCongested =
         quorum.isSlow() || context.host().getLoadPercent() >= NodeHost.OVERLOADED_PERCENT;
-    long waitMicros = escalations.advanceTimers(isCongested ? watchedMicros / 2 : watchedMicros);
+    long waitMicros = escalations.advanceTimers(watchedMicros);
     isWorkOverdue = waitMicros > escalations.getTimeoutMicros() || isHandoverOverdue;
     // An operator that is unheard, distant or overloaded may be honest, so it only loses the lead.
     PeerMessage.Status status = heartbeats.findRecentStatus(operator);

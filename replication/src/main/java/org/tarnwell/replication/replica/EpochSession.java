@@ -1,6 +1,5 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.replication.message.ViewCertificate;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +34,7 @@ import org.tarnwell.replication.failover.ViewChanger;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.sync.UpdateJudge;
@@ -259,8 +259,8 @@ final class EpochSession
   }
 
   /**
-   * Returns whether an invalid proposal may have reached the other members. One that a member slipped
-   * into a view change has not, and would freeze this node alone.
+   * Returns whether an invalid proposal may have reached the other members. One that a member
+   * slipped into a view change has not, and would freeze this node alone.
    */
   boolean concernsEpoch(SignedAttestation proposal) {
     return rules.isFrozen()

@@ -335,7 +335,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   @Override
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
     EpochSession session = sessions.get(update.header().epoch());
-    if (session != null && session.concernsEpoch(proposal)) { session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
+    if (session != null && session.concernsEpoch(proposal)) {
+      session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
     }
   }
 
@@ -369,7 +370,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
       case PeerMessage.Forward forward when isParticipant && isLeading() ->
           parts.queue().onForward(peer, forward);
       case PeerMessage.Status status -> parts.handoverPolicy().onStatus(peer, status);
-      case PeerMessage.Announce announce -> listSessions().forEach(session -> session.offerView(announce.justification()));
+      case PeerMessage.Announce announce ->
+          listSessions().forEach(session -> session.offerView(announce.justification()));
       case PeerMessage.Certified certified -> offerProof(certified.proof());
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);

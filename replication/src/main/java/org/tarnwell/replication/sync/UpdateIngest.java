@@ -145,7 +145,8 @@ public final class UpdateIngest {
     Candidate candidate =
         new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
     candidate.peer = peer;
-    if (header.height() <= log.getHeight() || getPermission(candidate) == UpdateJudge.Permission.DROP
+    if (header.height() <= log.getHeight()
+        || getPermission(candidate) == UpdateJudge.Permission.DROP
         || (rival != null && precedes(rival, candidate))) {
       return false;
     }
@@ -171,7 +172,9 @@ public final class UpdateIngest {
       return UpdateJudge.Permission.APPEND;
     }
     if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
-      return isDistrusted(candidate.peer) ? UpdateJudge.Permission.DROP : UpdateJudge.Permission.APPEND;
+      return isDistrusted(candidate.peer)
+          ? UpdateJudge.Permission.DROP
+          : UpdateJudge.Permission.APPEND;
     }
     if (invalidProposers.contains(
         new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
