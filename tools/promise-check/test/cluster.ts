@@ -48,6 +48,7 @@ export class TestCluster {
   constructor(
     private readonly operatorCount: number,
     private readonly quorumSize: number,
+    private readonly silenceBlocks = 30,
   ) {
     this.names = [...Array(operatorCount).keys(), "chain"];
   }
@@ -61,6 +62,7 @@ export class TestCluster {
       ...directory,
       `--operators=${this.operatorCount}`,
       `--quorum-size=${this.quorumSize}`,
+      `--silence-blocks=${this.silenceBlocks}`,
       "--block-interval=2s",
     );
     await runLauncher("tarnwell", "cluster", "down", ...directory);

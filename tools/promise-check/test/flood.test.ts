@@ -13,9 +13,12 @@ import { requireValue } from "../src/support.js";
 import { TestCluster } from "./cluster.js";
 
 const CONNECTION_COUNT = 40;
+const SILENCE_BLOCKS = 4;
+/** As many as docs/client.md follows at once. */
+const MAX_REDIRECTS = 4;
 const OPTIONS = { timeout: 180_000 };
 
-const cluster = new TestCluster(4, 3);
+const cluster = new TestCluster(4, 3, SILENCE_BLOCKS);
 let session: CheckSession;
 let wallet: Wallet;
 
@@ -74,6 +77,20 @@ async function floodOperator(operator: number, createCall: () => object, signal:
   await Promise.all(Array.from({ length: CONNECTION_COUNT }, floodConnection));
 }
 
+function readOnce(node: number) {
+  const { ledger, signer } = wallet;
+  return exchangeCall(
+    session.chain.getApiUrl(node),
+    {
+      ledger,
+      escalate: false,
+      call: { kind: "read", wallet: signer.key, nonce: randomUUID(), after: "0", limit: 0 },
+      credential: session.client.getReaderCredential(signer.key, ledger, node),
+    },
+    AbortSignal.timeout(60_000),
+  );
+}
+
 const FLOODS = {
   watches: () => ({ kind: "watch", wallet: wallet.signer.key, after: "1000000" }),
   "full history pages": () => ({
@@ -89,11 +106,6 @@ for (const [name, createCall] of Object.entries(FLOODS)) {
   test(`payments go on during a flood of ${name}`, OPTIONS, async () => {
     const { chain } = session;
     const { members, operator } = chain.getCurrentEpoch(wallet.ledger);
-    const credential = session.client.getReaderCredential(
-      wallet.signer.key,
-      wallet.ledger,
-      operator,
-    );
     const controller = new AbortController();
     const flood = floodOperator(operator, createCall, controller.signal);
     try {
@@ -102,23 +114,22 @@ for (const [name, createCall] of Object.entries(FLOODS)) {
       child.kill("SIGSTOP");
       await sleep(1200);
       child.kill("SIGCONT");
-      const endHeight = chain.getHeight() + 5;
+      const endHeight = chain.getHeight() + 2 * SILENCE_BLOCKS;
       while (chain.getHeight() < endHeight) {
         assert.equal((await payOneself()).status, "completed");
-        // One exchange without retries, which a refusal could hide behind.
-        const read = {
-          kind: "read",
-          wallet: wallet.signer.key,
-          nonce: randomUUID(),
-          after: "0",
-          limit: 0,
-        } as const;
-        const answer = await exchangeCall(
-          chain.getApiUrl(operator),
-          { ledger: wallet.ledger, escalate: false, call: read, credential },
-          AbortSignal.timeout(60_000),
-        );
-        assert.notEqual(answer.kind === "problem" && answer.code, "overloaded");
+        // No retries, which a refusal could hide behind. A busy operator may yield the lead.
+        const answers = [await readOnce(operator)];
+        for (
+          let last = answers[0];
+          last?.kind === "problem" &&
+          last.code === "not_operator" &&
+          answers.length <= MAX_REDIRECTS;
+          last = answers.at(-1)
+        ) {
+          session.client.leaders.followRedirect(wallet.ledger, last.operator_url);
+          answers.push(await readOnce(session.client.leaders.getLeader(wallet.ledger)));
+        }
+        assert.equal(answers.at(-1)?.kind, "wallet_page", JSON.stringify(answers));
       }
     } finally {
       controller.abort();
