@@ -81,10 +81,11 @@ export class ChainClient {
     return cache?.route;
   }
 
-  fetchRoute(ledger: number): Promise<ChainFact_Route> {
+  /** Joins the query in flight, or starts one minIntervalMs after the end of the previous query. */
+  fetchRoute(ledger: number, minIntervalMs = this.pollIntervalMs): Promise<ChainFact_Route> {
     const cache = this.#routes.get(ledger) ?? { queriedAtMs: Number.NEGATIVE_INFINITY };
     this.#routes.set(ledger, cache);
-    cache.query ??= this.#queryRoute(ledger, cache)
+    cache.query ??= this.#queryRoute(ledger, cache, minIntervalMs)
       .catch((error) => {
         this.#advanceRouteFromNode(cache);
         throw error;
@@ -182,8 +183,12 @@ export class ChainClient {
     throw lastFailure ?? signal.reason;
   }
 
-  async #queryRoute(ledger: number, cache: RouteCache): Promise<ChainFact_Route> {
-    const delayMs = cache.queriedAtMs + this.pollIntervalMs - performance.now();
+  async #queryRoute(
+    ledger: number,
+    cache: RouteCache,
+    minIntervalMs: number,
+  ): Promise<ChainFact_Route> {
+    const delayMs = cache.queriedAtMs + minIntervalMs - performance.now();
     if (delayMs > 0) await waitForDelay(delayMs);
     const route = await this.#fetchFact(`/v1/ledgers/${ledger}`, "route");
     requireProof(

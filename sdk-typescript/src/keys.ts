@@ -159,7 +159,7 @@ async function createCipher(
   { iterations, salt, nonce }: Omit<EncryptedSeed, "ciphertext">,
   { ledger, wallet_key, role, public_key }: PublicPart,
 ) {
-  if (passphrase === "") throw new PassphraseError("passphrase is empty");
+  if (!passphrase) throw new PassphraseError("passphrase is missing or empty");
   const password = utf8ToBytes(passphrase.normalize("NFKC"));
   // WebCrypto is about 10 times faster, but a page served over HTTP does not have it.
   const { subtle } = globalThis.crypto;

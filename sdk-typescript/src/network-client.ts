@@ -72,7 +72,7 @@ export class NetworkClient {
     // A cached epoch may have ended since, which voids certificates past its end.
     await Promise.all(
       [receipt.debit, receipt.credit].map(({ header }) =>
-        this.chain.fetchRoute(getProvenHeader(header).ledger),
+        this.chain.fetchRoute(getProvenHeader(header).ledger, 0),
       ),
     );
     return this.verifier.verifyReceipt(receipt);

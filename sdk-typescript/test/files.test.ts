@@ -63,6 +63,9 @@ test("a key file is never overwritten, and is refused if others can read it", as
   const directory = mkdtempSync(join(tmpdir(), "tarnwell-keys-"));
   context.after(() => rmSync(directory, { recursive: true }));
   const path = join(directory, "key.json");
+  await assert.rejects(writeKeyFile(path, walletKey, undefined as never), {
+    name: "PassphraseError",
+  });
   await writeKeyFile(path, walletKey, "passphrase");
   await assert.rejects(writeKeyFile(path, createKey(0), null), { code: "EEXIST" });
   assert.deepEqual(await readKeyFile(path, "passphrase"), walletKey);

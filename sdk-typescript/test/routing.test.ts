@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
-import { type ChainFact_Route, NetworkClient, type ProblemCode } from "../src/index.js";
+import { type ChainFact_Route, decodeJson, NetworkClient, type ProblemCode } from "../src/index.js";
 import { runWithTimeout } from "../src/timeouts.js";
 
 const NODE_COUNT = 6;
@@ -125,4 +125,32 @@ test("participants that redirect to each other cause no busy loop", async () => 
   const { calledNodes, sendCall } = createNetwork((node) => redirectTo(1 - node));
   await assert.rejects(sendCall(1000), { name: "TimeoutError" });
   assert.ok(calledNodes.length <= 20, `callCount=${calledNodes.length}`);
+});
+
+test("consecutive verifyReceipt calls query the chain without the poll interval between them", async () => {
+  let queryCount = 0;
+  const client = new NetworkClient(
+    {
+      version: 1,
+      networkId: "",
+      chainKey: "",
+      chainUrl: "https://chain.example",
+      blockIntervalMs: 600_000,
+    },
+    {
+      async fetch() {
+        queryCount++;
+        throw new TypeError("fetch failed");
+      },
+    },
+  );
+  const receipt = decodeJson("Receipt", vectors.receipts[0].receipt);
+  await assert.rejects(client.verifyReceipt(receipt));
+  await waitForDelay(1);
+  const firstQueryCount = queryCount;
+  const verification = assert.rejects(client.verifyReceipt(receipt));
+  await waitForDelay(1);
+  assert.ok(firstQueryCount > 0);
+  assert.equal(queryCount, 2 * firstQueryCount);
+  await verification;
 });

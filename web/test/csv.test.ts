@@ -64,3 +64,12 @@ test("a memo survives the statement, and is never a formula", () => {
     }),
   );
 });
+
+test("a batch file has the command line's columns, so an employee's id is no payment id", () => {
+  const id = "01a2f548-b06a-7219-a68a-ca52d3681d2d";
+  const parsePayment = (columns: string) =>
+    parseBatchFile(`address,amount,${columns}\n${address},5,salary,${id}\n`, 1)[0]?.payment;
+  const expected = { to: address, amount: 5n, memo: "salary" };
+  assert.deepEqual(parsePayment("memo,id"), expected);
+  assert.deepEqual(parsePayment("reference,payment_id"), { ...expected, id });
+});

@@ -7,8 +7,8 @@ const STATEMENT_COLUMNS = "sequence,chain_height,type,amount,fee,balance,id,coun
 const BATCH_COLUMNS = {
   to: ["address", "recipient", "to"],
   amount: ["amount"],
-  memo: ["memo"],
-  id: ["id"],
+  memo: ["memo", "reference"],
+  id: ["payment_id"],
 };
 
 export interface BatchRow {
@@ -98,7 +98,7 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
   });
   if (toIndex < 0 || amountIndex < 0)
     throw new InputError(
-      "The first line must name the columns address and amount, and may name memo and id.",
+      "The first line must name the columns address and amount, and may name memo and payment_id.",
     );
   if (records.length === 0) throw new InputError("The file has no payments.");
   const hasSplitAmount = (cells: string[]) => {

@@ -9,9 +9,11 @@ public final class ConflictException extends ClientException {
   private final transient ResultProof proof;
 
   ConflictException(UUID id, ResultProof proof) {
-    super(
-        ProblemCode.CONFLICT,
-        "id=" + id + " was already used for different content; choose a new id");
+    this("id=" + id + " was already used for different content; choose a new id", proof);
+  }
+
+  ConflictException(String message, ResultProof proof) {
+    super(ProblemCode.CONFLICT, message);
     this.proof = proof;
   }
 

@@ -227,23 +227,33 @@ public final class Wallet {
    * or tries again after a failed one. Its memo is "refund " and the credit's id.
    */
   public CompletableFuture<RequestResult> refundPayment(Result.Posting credit, long amount) {
-    if (credit.type() != EntryType.CREDIT
-        || !credit.wallet().equals(getAddress().key())
-        || amount > credit.amount()) {
+    if (credit.type() != EntryType.CREDIT || !credit.wallet().equals(getAddress().key())) {
+      throw new IllegalArgumentException("the entry must be a CREDIT of wallet=" + getAddress());
+    }
+    if (amount > credit.amount()) {
       throw new IllegalArgumentException(
-          "the entry must be a CREDIT of wallet=" + getAddress() + " of at least amount=" + amount);
+          "amount=" + amount + " exceeds the payment's amount=" + credit.amount());
     }
     Address payer = Objects.requireNonNull(credit.counterparty());
     long deadlineNs = client.computeDeadlineNs();
     return sendTransfer(
-        RequestIds.deriveRefundId(credit.id(), payer, 0),
-        new Payment(payer, amount, "refund " + credit.id()),
-        transfer ->
-            sender.sendNextAttempt(
-                attempt -> RequestIds.deriveRefundId(credit.id(), payer, attempt),
-                transfer,
-                () -> Long.MAX_VALUE,
-                deadlineNs));
+            RequestIds.deriveRefundId(credit.id(), payer, 0),
+            new Payment(payer, amount, "refund " + credit.id()),
+            transfer ->
+                sender.sendNextAttempt(
+                    attempt -> RequestIds.deriveRefundId(credit.id(), payer, attempt),
+                    transfer,
+                    () -> Long.MAX_VALUE,
+                    deadlineNs))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure.getCause() instanceof ConflictException conflict
+                        ? new ConflictException(
+                            "payment id=%s was already refunded with an amount other than %d, and is refunded at most once"
+                                .formatted(credit.id(), amount),
+                            conflict.getProof())
+                        : failure));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */

@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -109,6 +110,10 @@ class CheckoutTest extends NetworkFixture {
     assertThat(refund.getCredit().memo()).isEqualTo("refund " + ID);
     assertThat(merchant.refundPayment(ID).join()).isEqualTo(refund);
     assertFailsWith(merchant.refundPayment(received.getCredit(), 100), ProblemCode.CONFLICT);
+    assertThatThrownBy(merchant.refundPayment(received.getCredit(), 100)::join)
+        .hasMessageContaining("payment id=" + ID + " was already refunded");
+    assertThatThrownBy(() -> merchant.refundPayment(received.getCredit(), 1_000_000))
+        .hasMessage("amount=1000000 exceeds the payment's amount=" + received.getCredit().amount());
     assertFailsWith(merchant.refundPayment(request.id()), ProblemCode.NOT_FOUND);
     assertThat(source.getState(SENDER.getPublicKey()).balance())
         .isEqualTo(FakeLedger.OPENING_BALANCE - 1);

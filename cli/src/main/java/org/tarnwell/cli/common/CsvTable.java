@@ -134,7 +134,7 @@ public final class CsvTable {
 
   /** Invalid UTF-8 is an error only in a column of layout. */
   public static CsvTable readTable(Path file, Layout layout) throws IOException {
-    if (!Files.isRegularFile(file) || Files.size(file) > MAX_FILE_BYTES) {
+    if (Files.size(file) > MAX_FILE_BYTES || !Files.isRegularFile(file)) {
       throw new CommandException(
           "%s is not a regular file of at most %d MiB".formatted(file, MAX_FILE_BYTES >> 20));
     }

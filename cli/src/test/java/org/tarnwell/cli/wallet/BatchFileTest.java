@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.common.CsvTable;
@@ -52,5 +55,11 @@ class BatchFileTest {
   void namesTheLineOfAnInvalidRow(String row) {
     assertThatThrownBy(() -> parseTemplate(CLEAN + row.replace("MEMO", "m".repeat(129)) + "\n"))
         .hasMessageContaining("f.csv:4: ");
+  }
+
+  @Test
+  void reportsMissingFileAsMissing(@TempDir Path directory) {
+    assertThatThrownBy(() -> CsvTable.readTable(directory.resolve("absent.csv"), BatchFile.LAYOUT))
+        .isInstanceOf(NoSuchFileException.class);
   }
 }
