@@ -23,6 +23,8 @@ import org.tarnwell.protocol.wallet.EntryType;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PaymentWatcher {
+  private static final int GRACE_BLOCKS = 3;
+
   /** The clocks of two leaders can differ by this much. */
   private static final long CLOCK_MARGIN_MS = 2 * Limits.MAX_CLOCK_SKEW_MILLIS;
 
@@ -59,11 +61,11 @@ final class PaymentWatcher {
       throws InterruptedException {
     PaymentRequest request = waiter.request;
     Instant expiry = request.expiry();
-    // A payment signed just before the expiry needs some time to arrive.
+    // A payment debited just before the expiry can take GRACE_BLOCKS to be credited.
     long endMs =
         expiry == null
             ? Long.MAX_VALUE
-            : expiry.toEpochMilli() + client.getNetwork().blockIntervalMs();
+            : expiry.toEpochMilli() + GRACE_BLOCKS * client.getNetwork().blockIntervalMs();
     // The follower's start precedes the read below, so no entry falls between the two.
     boolean isFollowing = awaitValue(current.start, deadlineNs) != null;
     while (isFollowing) {

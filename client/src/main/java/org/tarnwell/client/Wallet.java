@@ -183,7 +183,7 @@ public final class Wallet {
 
   /**
    * Returns COMPLETED with the receipt once request is paid, even if that was before this call;
-   * EXPIRED if it is unpaid one block after its expiry; or UNKNOWN after timeout.
+   * EXPIRED if it is unpaid 3 blocks after its expiry; or UNKNOWN after timeout.
    */
   public CompletableFuture<RequestResult> waitForPayment(PaymentRequest request, Duration timeout) {
     if (!request.recipient().equals(getAddress())) {

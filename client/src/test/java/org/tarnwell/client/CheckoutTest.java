@@ -97,6 +97,18 @@ class CheckoutTest extends NetworkFixture {
   }
 
   @Test
+  void merchantWaitsThreeBlocksPastTheExpiry() {
+    Instant expiry = Instant.ofEpochSecond(destination.timeMillis / 1000);
+    PaymentRequest expiring = PaymentRequest.createRequest(RECIPIENT, 5, "", expiry);
+    long blockMs = client.getNetwork().blockIntervalMs();
+    destination.timeMillis = expiry.toEpochMilli() + 3 * blockMs;
+    assertThat(merchant.waitForPayment(expiring, Duration.ofMillis(500)).join().status())
+        .isEqualTo(Status.UNKNOWN);
+    destination.timeMillis++;
+    assertThat(merchant.waitForPayment(expiring).join().status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
   void payeeGetsTheStatusAndRefundsOnce() {
     RequestResult paid = wallet.sendPayment(ID, RECIPIENT, 500, "").join();
     RequestResult received = merchant.getStatus(ID).join();
