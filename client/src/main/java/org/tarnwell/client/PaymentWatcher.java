@@ -23,7 +23,7 @@ import org.tarnwell.protocol.wallet.EntryType;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PaymentWatcher {
-  private static final int GRACE_BLOCKS = 3;
+  private static final long GRACE_BLOCKS = 3;
 
   /** The clocks of two leaders can differ by this much. */
   private static final long CLOCK_MARGIN_MS = 2 * Limits.MAX_CLOCK_SKEW_MILLIS;
