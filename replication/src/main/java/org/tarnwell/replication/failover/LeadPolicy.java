@@ -168,7 +168,7 @@ public final class LeadPolicy {
             ? overloadedPollCount + 1
             : 0;
     Integer successor =
-        overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(SPARE_CAPACITY_PERCENT);
+        overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(WARMING_UP_PERCENT - 1);
     if (successor != null) {
       long now = context.getTimeMicros();
       yieldCount =
