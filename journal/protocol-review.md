@@ -75,6 +75,10 @@ member's timers, by a caller without a signature, or by a member that lags.
 | A member that lagged behind a key rotation answered `UNAUTHORIZED`. With two Byzantine members that is a majority, so the client reported a failure while the payment applied. | The answer follows a linearizable read. | `CallScenariosTest` |
 | A leader with a stolen signing key could consume the id of every recovery with a `Cancel`, which ends its escalation without blame. | An id prefix that only the recovery key may sign. | `WalletKeysTest` |
 | One unproven `RATIONED` made the SDKs sign a key change again under a new id. The leader could apply the first signature later, for example to restore a revoked view key. | A key change is signed once. | `NetworkClientTest` |
+| Ordinary payments had an honest operator's stake seized. Credits from two sources competed for headroom, which the payee freed in every tick. Members found room for the second credit at their ticks, but the first source had taken it whenever the leader tried. Of 8 seeds, 2 more had accusations. | A member restarts a delivery's timer if it did not fit at some point of an update. | `HeadroomContentionTest` |
+| A reused id overwrote its index row, and the rollback of that update deleted it. The member would then state that a paid id is absent. | The index keeps the earliest result. That costs every replica one lookup per request and credit. | `LedgerLogTest` |
+| While a destination was unavailable, a forged request got `BAD_SIGNATURE` only if its id was used. | It gets `DESTINATION_UNAVAILABLE` either way. The two answers still differ in latency. | `CallScenariosTest` |
+| A node that served one block per request, slowly, kept the chain's recovery from asking any other. | A node's turn lasts 2 s per round. | `ChainRecoveryTest` |
 
 ## Fuzzing
 
@@ -91,4 +95,5 @@ the code before the unanimous path, and 40 after it, found no exception, no unan
 | Censorship timers do not check whether updates had room. | Escalations and deliveries go first in every update, so only more than a block's backlog of deliveries alone could blame an honest operator. |
 | Members that can block a lock can vote just late enough to avoid a stall. | It cannot be told from a slow link. |
 | The successor of a resigning operator can displace that operator's proposals in members' buffers. | The result is a blameless freeze. |
+| By reading, a source without an honest majority can give the leader a delivery that must wait, and the members one that need not. They would then time the leader. | It is outside the fault model, and a fix needs the leader to hold several deliveries per source. |
 | Pushed messages have no rate limit. | They are the commit path, and a limit needs figures for its peak. |

@@ -46,6 +46,17 @@ final class Books {
   /** The highest recent netPosition: the headroom that incoming payments have used at once. */
   private long peakNetPosition;
 
+  /** The minimum of getCreditLimit during the newest update. It is not part of the state. */
+  private long lowestCreditLimit;
+
+  long getLowestCreditLimit() {
+    return Math.min(lowestCreditLimit, getCreditLimit());
+  }
+
+  void beginUpdate() {
+    lowestCreditLimit = getCreditLimit();
+  }
+
   long getPeakNetPosition() {
     return peakNetPosition;
   }
@@ -151,6 +162,7 @@ final class Books {
   void bookCredit(long amount) {
     balances += amount;
     netPosition += amount;
+    lowestCreditLimit = getLowestCreditLimit();
   }
 
   void bookDraw(long amount) {
@@ -184,6 +196,7 @@ final class Books {
   void bookRelease(PublicKey provider, long amount) {
     balances += amount;
     setDebt(provider, getDebt(provider) - amount);
+    lowestCreditLimit = getLowestCreditLimit();
   }
 
   Hash computeDebtsDigest() {

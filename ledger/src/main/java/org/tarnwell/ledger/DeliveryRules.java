@@ -65,15 +65,17 @@ final class DeliveryRules {
    *
    * @param messages from the channel's next expected message
    * @param overdueSequence messages up to this one have waited long enough
+   * @param creditLimit the value that credits may have before the first of messages
    */
   static int countReadyMessages(
       LedgerState state,
       int source,
       List<ChannelMessage> messages,
       long chainHeight,
-      long overdueSequence) {
-    long limit = state.books.getCreditLimit();
-    long liquidity = limit + state.books.getTotals().netPosition();
+      long overdueSequence,
+      long creditLimit) {
+    long limit = creditLimit;
+    long liquidity = state.books.getCreditLimit() + state.books.getTotals().netPosition();
     Channel channel = state.channels.getChannel(source);
     Iterator<ChannelMessage> outbox = channel.iterateOutbound();
     long acknowledged = channel.getAcknowledgedSequence();

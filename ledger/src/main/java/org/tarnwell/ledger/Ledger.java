@@ -210,6 +210,12 @@ public final class Ledger {
         : admission;
   }
 
+  /** Returns whether request's destination defers debits, whatever its wallet, signer and id. */
+  public boolean isDestinationUnavailable(Request request, ChainReader chain) {
+    return RequestRules.isBacklogFull(state, request)
+        || !RequestRules.isDestinationServing(state, request, chain);
+  }
+
   /** Returns whether the request's signer may sign its action now. Checks no signature. */
   public boolean isAuthorized(SignedRequest signed) {
     Request request = signed.request();
@@ -240,7 +246,15 @@ public final class Ledger {
    */
   public int countReadyMessages(
       int source, List<ChannelMessage> messages, long chainHeight, long overdueSequence) {
-    return DeliveryRules.countReadyMessages(state, source, messages, chainHeight, overdueSequence);
+    return DeliveryRules.countReadyMessages(
+        state, source, messages, chainHeight, overdueSequence, state.books.getCreditLimit());
+  }
+
+  /** As {@link #countReadyMessages}, with the lowest headroom during the newest update. */
+  public int countMessagesReadyThroughoutUpdate(
+      int source, List<ChannelMessage> messages, long chainHeight, long overdueSequence) {
+    return DeliveryRules.countReadyMessages(
+        state, source, messages, chainHeight, overdueSequence, state.books.getLowestCreditLimit());
   }
 
   /**

@@ -50,8 +50,7 @@ final class RequestRules {
     if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request)) {
       return Admission.UNAUTHORIZED;
     }
-    if (countPendingCredits(state, request) >= Limits.MAX_CHANNEL_BACKLOG
-        || state.replayWindow.getFingerprintCount() >= LedgerLimits.MAX_REPLAY_FINGERPRINTS) {
+    if (isBacklogFull(state, request)) {
       return Admission.DESTINATION_UNAVAILABLE;
     }
     return isWithinRations(signed, fingerprint) ? Admission.APPLIED : Admission.RATIONED;
@@ -65,22 +64,33 @@ final class RequestRules {
   Admission checkProposedRequest(SignedRequest signed, UUID fingerprint) {
     Admission admission = checkRequest(signed, fingerprint);
     // RATIONED depends on the balance, which DESTINATION_UNAVAILABLE must not reveal.
-    if ((admission != Admission.APPLIED && admission != Admission.RATIONED)
-        || !(signed.request().action() instanceof Action.Transfer transfer)
+    return (admission == Admission.APPLIED || admission == Admission.RATIONED)
+            && !isDestinationServing(state, signed.request(), chain)
+        ? Admission.DESTINATION_UNAVAILABLE
+        : admission;
+  }
+
+  /** Returns whether request's channel or the replay window is at its limit. */
+  static boolean isBacklogFull(LedgerState state, Request request) {
+    return countPendingCredits(state, request) >= Limits.MAX_CHANNEL_BACKLOG
+        || state.replayWindow.getFingerprintCount() >= LedgerLimits.MAX_REPLAY_FINGERPRINTS;
+  }
+
+  /** Returns false only if request pays to another ledger that is frozen or still forming. */
+  static boolean isDestinationServing(LedgerState state, Request request, ChainReader chain) {
+    if (!(request.action() instanceof Action.Transfer transfer)
         || transfer.recipient().ledger() == state.ledgerId) {
-      return admission;
+      return true;
     }
     LedgerRecord destination = chain.findLedger(transfer.recipient().ledger());
     if (destination == null) {
-      return admission;
+      return true;
     }
     EpochRecord epoch = chain.findEpoch(destination.id(), destination.currentEpoch());
-    boolean isServing =
-        destination.createdAt() <= state.chainHeight
-            && epoch != null
-            && epoch.state() != EpochRecord.State.FROZEN
-            && epoch.state() != EpochRecord.State.FORMING;
-    return isServing ? admission : Admission.DESTINATION_UNAVAILABLE;
+    return destination.createdAt() <= state.chainHeight
+        && epoch != null
+        && epoch.state() != EpochRecord.State.FROZEN
+        && epoch.state() != EpochRecord.State.FORMING;
   }
 
   /** Returns why an admitted request is saved without effect, or null if it takes effect. */

@@ -40,6 +40,7 @@ final class UpdateContext {
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch.getAccountKey());
     openingBalances = state.books.getTotals().balances();
+    state.books.beginUpdate();
   }
 
   void advanceChainHeight(long chainHeight) {

@@ -11,13 +11,17 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -126,6 +130,35 @@ class ChainRecoveryTest {
     assertThat(fixture.sendGet(fixture.chainPort, "/v1/chain").statusCode()).isEqualTo(503);
     startLastNode(0);
     requireOneGrowingHistory();
+  }
+
+  @Test
+  void nodeThatServesBlocksSlowlyLosesItsTurn() throws Exception {
+    replaceDirectory(false);
+    int missingCount = blocks.size();
+    // The other nodes have nothing to offer until the slow one has the turn.
+    long oldestKeptHeight = fixture.node.oldestKeptHeight;
+    fixture.node.oldestKeptHeight = missingCount;
+    startLastNode(missingCount);
+    AtomicInteger pageCount = new AtomicInteger();
+    lastNode.createContext(
+        "/v1/blocks",
+        exchange -> {
+          fixture.node.oldestKeptHeight = oldestKeptHeight;
+          pageCount.incrementAndGet();
+          LockSupport.parkNanos(Duration.ofMillis(400).toNanos());
+          int height = Integer.parseInt(exchange.getRequestURI().getQuery().replace("from=", ""));
+          byte[] body =
+              Encoding.encodeValue(
+                  BlockPage.class, new BlockPage(missingCount, List.of(blocks.get(height - 1))));
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+
+    fixture.launchChain();
+    requireOneGrowingHistory();
+    assertThat(pageCount.get()).isBetween(1, 2 * missingCount / 3);
   }
 
   @Test

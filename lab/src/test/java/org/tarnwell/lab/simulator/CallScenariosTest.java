@@ -329,6 +329,30 @@ class CallScenariosTest {
     answers.forEach(answer -> assertProblem(answer, ProblemCode.BAD_SIGNATURE));
   }
 
+  @Test
+  void forgedRequestLearnsNothingAboutAnIdWhileItsDestinationIsStalled() {
+    Address payer = scenario.getWallet(5);
+    SimulatedRequest payment = scenario.sendPayment(5, 5, 1);
+    scenario.awaitOutcome(payment, 2);
+    List.of(2, 3, 4).forEach(member -> scenario.faults.killNode(member, Scenario.UNTIL_HEALED));
+    scenario.simulation.runBlocks(2);
+    scenario.sendPayment(5, 0, 100);
+    scenario.simulation.runBlocks(1);
+
+    List<Answer> answers = new ArrayList<>();
+    for (UUID id : List.of(payment.getRequest().id(), new UUID(14, 1))) {
+      Request request = new Request(payer, id, 30, new Action.Transfer(wallet, 1, 10, ""));
+      Call submit = new Call.Submit(new SignedRequest(request, stranger.signRecord(request)));
+      scenario
+          .world
+          .getNode(5)
+          .postInput(events -> events.onCall(new LedgerCall(5, true, submit), answers::add));
+    }
+    scenario.simulation.runUntil("both answers", 1, () -> answers.size() == 2);
+
+    answers.forEach(answer -> assertProblem(answer, ProblemCode.DESTINATION_UNAVAILABLE));
+  }
+
   /** With two Byzantine members, one such denial is a majority, on which a client gives up. */
   @Test
   void laggingMemberDoesNotDenyANewSigningKey() {

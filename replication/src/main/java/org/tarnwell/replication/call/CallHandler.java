@@ -249,14 +249,27 @@ public final class CallHandler {
                 Answer answer =
                     passed.get(index)
                         ? submitRequest(batch.get(index))
-                        : Answer.Problem.createProblem(
-                            ProblemCode.BAD_SIGNATURE,
-                            "the signature is not the signer's, for this request on this network");
+                        : refuseForgery(batch.get(index).request());
                 if (answer != null) {
                   batch.get(index).reply().accept(answer);
                 }
               }
             });
+  }
+
+  /**
+   * Answers a request with an invalid signature. While its destination is unavailable, reaching the
+   * signature check shows that its id is used or its signer replaced, so the answer hides that.
+   */
+  private Answer refuseForgery(SignedRequest signed) {
+    Ledger ledger = log.findLedger();
+    return queue.hasStalledDestination(signed)
+            || (ledger != null
+                && ledger.isDestinationUnavailable(signed.request(), context.chain()))
+        ? PendingCalls.createProblem(signed.request(), Admission.DESTINATION_UNAVAILABLE)
+        : Answer.Problem.createProblem(
+            ProblemCode.BAD_SIGNATURE,
+            "the signature is not the signer's, for this request on this network");
   }
 
   /** Returns the answer, or null if the call now waits for a certificate. */

@@ -100,6 +100,7 @@ public final class Escalations {
   }
 
   public void onExecuted(Execution execution) {
+    inbound.restartTimersWithoutHeadroom();
     if (EntryChecks.isMostlyFull(execution.body().entries())) {
       ticksSinceFullUpdate = 0;
       inbound.onFullUpdate(execution.body().entries());

@@ -81,6 +81,14 @@ final class HeldDelivery {
             >= timedCount;
   }
 
+  /** Returns whether the messages up to timedSequence had headroom throughout the newest update. */
+  boolean wasTimedPartReady(Ledger ledger, long chainHeight) {
+    int source = delivery.getSource();
+    return ledger.countMessagesReadyThroughoutUpdate(
+            source, listUnprocessed(ledger), chainHeight, overdueSequence)
+        >= timedSequence - ledger.getInboundSequence(source);
+  }
+
   private List<ChannelMessage> listUnprocessed(Ledger ledger) {
     List<ChannelMessage> messages = delivery.messages();
     long processedCount =

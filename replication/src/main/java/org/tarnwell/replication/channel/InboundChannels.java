@@ -333,6 +333,20 @@ public final class InboundChannels {
     }
   }
 
+  /**
+   * Restarts the timer of each delivery that lacked headroom at some point of the newest update.
+   * The leader may have tried it just then, whatever headroom this member finds at its ticks.
+   */
+  public void restartTimersWithoutHeadroom() {
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
+    for (HeldDelivery waiting : held.values()) {
+      if (waiting.watchedMicros > 0
+          && !waiting.wasTimedPartReady(ledger, context.chain().getHeight())) {
+        waiting.watchedMicros = 0;
+      }
+    }
+  }
+
   /** Adds to the time that each held delivery has waited, and returns the longest. */
   public long advanceTimers(long watchedMicros) {
     Ledger ledger = log.findLedger();

@@ -92,11 +92,14 @@ public final class HistoryIndex {
     credits = new SequenceIndex<>(store, source -> Table.CHANNEL_INDEX.createKey(ledger, source));
   }
 
-  /** Indexes the outcomes of requests and the incoming payments by id, which are stored at once. */
+  /**
+   * Indexes the outcomes of requests and the incoming payments by id, which are stored at once. A
+   * reused id keeps its earliest result, so that the rollback of a later one cannot make it absent.
+   */
   void addRequests(long height, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
       byte[] key = findIdKey(results.get(index));
-      if (key != null) {
+      if (key != null && !isIndexedBefore(key, new Location(height, index))) {
         store.putValue(
             key,
             ByteBuffer.allocate(Long.BYTES)
@@ -136,8 +139,13 @@ public final class HistoryIndex {
     credits.storeRunsBefore(Long.MAX_VALUE);
   }
 
-  /** Removes the results of the newest update. No run may be open. */
-  void removeResults(List<Result> results) {
+  private boolean isIndexedBefore(byte[] key, Location location) {
+    byte[] value = store.getValue(key);
+    return value != null && decodeLocation(value).packBits() < location.packBits();
+  }
+
+  /** Removes the results of the newest update, which is at height. No run may be open. */
+  void removeResults(long height, List<Result> results) {
     Set<PublicKey> wallets = new HashSet<>();
     Set<Integer> sources = new HashSet<>();
     for (Result result : results) {
@@ -149,7 +157,7 @@ public final class HistoryIndex {
         credits.removeFrom(credit.source(), credit.sequence());
       }
       byte[] key = findIdKey(result);
-      if (key != null) {
+      if (key != null && !isIndexedBefore(key, new Location(height, 0))) {
         store.deleteKey(key);
       }
     }

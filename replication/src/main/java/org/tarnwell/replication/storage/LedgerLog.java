@@ -130,7 +130,7 @@ public final class LedgerLog {
     headerProofs.clearEntries();
     for (long removed = state.headHeight(); removed > height; removed--) {
       List<Result> removedResults = results.listResults(removed);
-      index.removeResults(removedResults);
+      index.removeResults(removed, removedResults);
       results.deleteResults(removed, removedResults.size());
       for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
         rows.deleteRow(table.createKey(ledger, removed));

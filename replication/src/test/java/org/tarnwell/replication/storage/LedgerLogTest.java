@@ -87,6 +87,63 @@ final class LedgerLogTest {
         .allMatch(row -> (findIncoming(row) == null) == (row.location().height() > 15));
   }
 
+  /** A dishonest leader can apply a second signature of an id once the state has forgotten it. */
+  @Test
+  void keepsTheEarliestResultOfAReusedIdAcrossARollback() {
+    ExecutedUpdate first = createUpdate(32);
+    appendUpdate(first);
+    appendUpdate(repeatIds(first));
+    checkIdsResolveTo(first);
+
+    log.truncateLog(1);
+    checkIdsResolveTo(first);
+  }
+
+  @Test
+  void backfillFindsTheEarliestResultOfAReusedId() {
+    ExecutedUpdate first = createUpdate(32);
+    log.skipTo(first.update().header());
+    appendUpdate(repeatIds(first));
+    log.backfillUpdate(first, ResultStore.createTree(first.results()));
+    checkIdsResolveTo(first);
+  }
+
+  /** Returns the next update, whose entries are those of original with later sequences. */
+  private ExecutedUpdate repeatIds(ExecutedUpdate original) {
+    List<Result> results = new ArrayList<>();
+    Map<PublicKey, Long> sequences = new HashMap<>();
+    for (Result result : original.results()) {
+      Result.WalletEntry entry = (Result.WalletEntry) result;
+      results.add(
+          new Result.WalletEntry(
+              entry.wallet(),
+              histories.get(entry.wallet()).size() + sequences.merge(entry.wallet(), 1L, Long::sum),
+              Hash.ZERO,
+              0,
+              entry.type(),
+              1,
+              0,
+              0,
+              entry.id(),
+              entry.counterparty(),
+              0,
+              ""));
+    }
+    return new ExecutedUpdate(createUpdate(0).update(), results);
+  }
+
+  private void checkIdsResolveTo(ExecutedUpdate expected) {
+    for (int index = 0; index < expected.results().size(); index++) {
+      Result.WalletEntry entry = (Result.WalletEntry) expected.results().get(index);
+      Location location = new Location(expected.update().header().height(), index);
+      assertThat(
+              entry.type() == EntryType.DEBIT
+                  ? log.getIndex().findRequest(new RequestKey(entry.wallet(), entry.id()))
+                  : findIncoming(new HistoryRow(location, entry)))
+          .isEqualTo(location);
+    }
+  }
+
   private Location findIncoming(HistoryRow row) {
     return log.getIndex()
         .findIncoming(

@@ -26,6 +26,12 @@ import org.tarnwell.server.runtime.Log;
 final class BlockRecovery {
   private static final int HEIGHT_TIMEOUT_MS = 2000;
   private static final int PAGE_TIMEOUT_MS = 10_000;
+
+  /**
+   * A node is asked for further pages for this long per round, so a slow one cannot keep the turn.
+   */
+  private static final long TURN_NS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int RETRY_DELAY_MS = 250;
   private static final int MAX_HEIGHT_BYTES = 1024;
 
@@ -96,19 +102,23 @@ final class BlockRecovery {
 
   private void finishQuery() {
     if (--pendingCount == 0) {
-      downloadPage();
+      startTurn();
     }
   }
 
-  private void downloadPage() {
+  private void startTurn() {
     downloads.removeIf(operator -> heights.getOrDefault(operator.id(), 0L) <= log.getHeight());
     if (downloads.isEmpty()) {
       finishRound();
-      return;
+    } else {
+      downloadPage(downloads.remove(), System.nanoTime() + TURN_NS);
     }
+  }
+
+  private void downloadPage(OperatorRecord operator, long turnEndNs) {
     long heightBefore = log.getHeight();
     requestValue(
-        downloads.element(),
+        operator,
         "/v1/blocks?from=" + (heightBefore + 1),
         BlockPage.class,
         HttpClientConnection.MAX_PAGE_BYTES,
@@ -117,10 +127,13 @@ final class BlockRecovery {
           if (page != null) {
             applyBlocks(page.blocks());
           }
-          if (log.getHeight() == heightBefore) {
-            downloads.remove();
+          if (log.getHeight() > heightBefore
+              && log.getHeight() < heights.getOrDefault(operator.id(), 0L)
+              && System.nanoTime() - turnEndNs < 0) {
+            downloadPage(operator, turnEndNs);
+          } else {
+            startTurn();
           }
-          downloadPage();
         });
   }
 
