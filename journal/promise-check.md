@@ -119,6 +119,40 @@ started, or that has one core.
 Wrong guesses: pages of a shorter chain's first blocks did not reproduce it, in JSON or binary, and the chain's own
 snapshots are too rare to matter. Nodes have the same collector: see [storage.md](storage.md#where-a-nodes-memory-goes).
 
+## Format 2 and failover
+
+The checker was ported from the pages alone. Its first run verified format 2's blocks, credentials and redacted entries
+unchanged, so no page needed a correction.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| The deadline's start | The debit; the submission | The debit's height hides any wait before it. Both are now checked. |
+| The deadline's clock | Chain heights; the client's clock | Heights allow almost 4 blocks, and stop with the chain. The client's clock allows exactly 3. |
+| "Live" for that deadline | No slow read; fast reads without a gap | A censor makes some reads slow, and would excuse itself. For the same reason the probes no longer wait for each other. |
+| "Load exceeds capacity" | A rate; an `overloaded` answer | The answer, and only from an operator that has never cheated. |
+| Separated ledgers | All replicas on different sides; the quorums' majorities | A ledger now commits without its operator, and a stale replica on the far side can deliver nothing. This excuses more, and was fixed before any run. |
+| A write's position | The outcome; the final history | A redacted entry has no sequence, so its leaf hash finds it. |
+| Withdrawals | Submit the proof; only poll | Submitting hid whether the nodes pay. The proof is still sent afterwards, to test that it pays once. |
+
+Defects that it found:
+
+| Defect | Evidence | Why it was missed |
+| --- | --- | --- |
+| The chain's clock stepped 4 h ahead and back. Header times stayed ahead, and deliveries waited for a time that was 4 h away. | 342 of 834 requests were debited and never credited. | The host test is skipped without libfaketime. |
+| A damaged `SYNCED` file stopped the node for good, which then lost its ledgers. | Seeds 54993830 and 962653507 | The version's check value was its complement, so inverting the same bytes of both passed. |
+| A wiped member and a lagging one froze a ledger for 30 blocks, although all five had reported. | Seed 543740968, round 21 | It was the documented rule, and no check bounds an outage below 40 blocks. |
+| A flood of history reads from one address made the operator yield four times and resign. | `flood.test.ts`, within 25 s | The test looked only for a seized stake. |
+
+Wrong guesses:
+
+- The first takeover round chose its lying members without counting the absent operator. Two of 3 were then faulty, which
+  is outside the fault model, and their ledgers stalled until the operator returned.
+- With 340 calls stuck, the checker's own retries took its whole core and starved its probes. Retries now back off with age.
+
+Two tests were replaced. A restored operator no longer stalls its ledger, so the test now waits until that node leads again,
+and requires a later epoch. A flooded operator may yield the lead, so the read follows up to four redirects, and must then be
+served; before, any answer but `overloaded` passed.
+
 ## Separate machines
 
 20 operators, the chain and the checker each had a virtual machine, with one core for each server and 3 s blocks. The
