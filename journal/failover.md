@@ -47,6 +47,7 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | `reassignment.json` on a machine with three runnable threads per core | 150 leader changes, and two honest operators deposed for censorship | With 2 s blocks, slow commits alone made escalations overdue, and each new leader got 0.6 s. The allowance now doubles, and an operator that shows overload only loses the lead. Counting congested time half was tried and dropped: a dishonest leader causes congestion at will, and missed P2's deadline in 1 of 3,000 seeds. A censor can fake that and keep its stake; it still cannot delay anything for longer. |
 | A rolling restart of 40 one-core machines | Waits of 3.4 to 4.2 s after 3 restarts | A JVM that had run for 6 to 9 s got a lead while it was still compiling. It now reports a high load for 25 ticks. |
 | `peak-mixed.json` on 400 machines | A saturated leader did not yield for 9 s | Probably no member was under 65% busy, since the median machine was at 60%. The bound for a successor is now 80%; that change was not measured by itself. |
+| One client floods an operator with history reads | The operator yielded four times and resigned, as designed for one that is too small, in 25 s | Anyone could evict any operator that way, so the automatic resignation was deleted. |
 
 Sending a proposal before the leader's sync was priced at 8 ms of 201 at the median, and not built. A restarted leader would need a lease
 on heights, and a member that had led could not vote until an idle ledger had passed it.

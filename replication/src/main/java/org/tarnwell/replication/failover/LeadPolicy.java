@@ -28,11 +28,7 @@ public final class LeadPolicy {
   /** A leader that has yielded reports itself as fully loaded for this long, doubled each time. */
   private static final int YIELD_BLOCKS = 2;
 
-  /**
-   * An operator resigns when it has yielded this often in a row to a member that can carry the
-   * load.
-   */
-  private static final int RESIGNING_YIELDS = 4;
+  private static final int MAX_YIELD_COUNT = 4;
 
   /**
    * A process that has just started runs interpreted code, and reports this load so that others
@@ -174,7 +170,7 @@ public final class LeadPolicy {
       yieldCount =
           now - yieldedAtMicros > getSilenceMicros()
               ? 1
-              : Math.min(yieldCount + 1, RESIGNING_YIELDS);
+              : Math.min(yieldCount + 1, MAX_YIELD_COUNT);
       yieldedAtMicros = now;
       overloadedPollCount = 0;
     }
@@ -206,17 +202,7 @@ public final class LeadPolicy {
         : Math.max(context.host().getLoadPercent(), isWarmingUp ? WARMING_UP_PERCENT : 0);
   }
 
-  /** Returns whether this node is an operator that cannot carry a load which its leader can. */
-  public boolean isTooSmall() {
-    PeerMessage.Status leader = heartbeats.findLiveStatus(rules.getLeader());
-    long sinceYieldMicros = context.getTimeMicros() - yieldedAtMicros;
-    return context.self() == getOperator()
-        && yieldCount == RESIGNING_YIELDS
-        && sinceYieldMicros > context.getBlockMicros()
-        && getLoadPercent() == 100
-        && leader != null
-        && leader.loadPercent() < NodeHost.OVERLOADED_PERCENT;
-  }
+
 
   /** Returns whether this node is the operator and should ask for the lead. */
   public boolean shouldRequestLead() {

@@ -57,6 +57,7 @@ final class EpochSession
   final FraudMonitor fraud;
   final TakeoverCoordinator takeover;
   final Failover failover;
+  final AppendPolicy appendPolicy;
 
   private final ReplicaParts parts;
   private final NodeContext context;
@@ -111,6 +112,7 @@ final class EpochSession
         new Failover(
             context, rules, leaderMonitor, parts.operatorMonitor(), leadPolicy, viewChanger);
     member = new MemberSession(parts, rules);
+    appendPolicy = new AppendPolicy(context, log, rules, parts.timeBounds());
     leader = rules.isChangingView() ? null : createLeaderSession();
   }
 
@@ -204,69 +206,9 @@ final class EpochSession
     return isServing && !rules.isFrozen() ? rules.getLeader() : Leadership.NO_LEADER;
   }
 
-  UpdateJudge.Permission getPermission(Update update, SignedAttestation proposal) {
-    Header header = update.header();
-    if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
-      return proposal.signer() == rules.getLeader()
-          ? UpdateJudge.Permission.HOLD
-          : UpdateJudge.Permission.DROP;
-    }
-    if (header.handoverEpoch() != 0 && !mayHandOver(header.handoverEpoch())) {
-      return UpdateJudge.Permission.HOLD;
-    }
-    Header head = log.findHeader(log.getHeight());
-    long parentMillis = head == null ? 0 : head.timeMillis();
-    long nowMillis = context.clock().getEpochMillis();
-    if (rules.isFrozen()
-        ? TimeBounds.isAhead(update, parentMillis, nowMillis)
-        : !parts.timeBounds().isTimely(update, parentMillis, nowMillis)) {
-      return UpdateJudge.Permission.HOLD;
-    }
-    // This bounds what a dishonest leader can make this node store, also over epochs that commit
-    // nothing.
-    long maxHeight =
-        Math.max(
-            rules.getCertifiedHeight() + 1,
-            Math.max(log.getFinalHeight(), log.getProvenHeight()) + LedgerHead.WINDOW);
-    return header.height() <= maxHeight
-        ? UpdateJudge.Permission.APPEND
-        : UpdateJudge.Permission.HOLD;
-  }
 
-  /**
-   * The chain cancels a pending epoch only when the current one ends, so this stays true until
-   * then.
-   */
-  private boolean mayHandOver(int successor) {
-    EpochRecord next = log.getEpochs().findEpoch(successor);
-    return log.getEpochs().getRecord().currentEpoch() == epoch
-        && next != null
-        && next.state() == EpochRecord.State.REGISTERED;
-  }
 
-  List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
-    EpochRecord record = rules.getRecord();
-    return rules.isMember()
-            && !rules.isFrozen()
-            && !rules.needsVote(header.height())
-            && context.settings().tuning().sharedChecks()
-        ? UncheckedSignatures.takeDeferrable(
-            checks,
-            header.height(),
-            record.listMembers().indexOf(context.self()),
-            record.getThresholds())
-        : List.of();
-  }
 
-  /**
-   * Returns whether an invalid proposal may have reached the other members. One that a member
-   * slipped into a view change has not, and would freeze this node alone.
-   */
-  boolean concernsEpoch(SignedAttestation proposal) {
-    return rules.isFrozen()
-        || proposal.signer() == rules.getLeader()
-        || proposal.attestation().update().height() <= rules.getState().maxSignedHeight();
-  }
 
   void offerView(ViewCertificate view) {
     viewChanger.offerView(view);
@@ -626,9 +568,7 @@ final class EpochSession
     if (leader != null) {
       leader.onTick();
     }
-    if (leadPolicy.isTooSmall()) {
-      rules.markResigning();
-    }
+    
     takeover.onTick(elapsedMicros, isHeartbeat, leadPolicy.isKeptFromLead());
     applyHandshake();
   }

@@ -55,7 +55,7 @@ import org.tarnwell.replication.takeover.CertificateSubmitter;
  * A node's copy of one ledger. It is the only writer of the log, and routes events to its parts and
  * epochs.
  */
-public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochSession.Owner {
+public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owner {
   final LedgerHead log;
   final Snapshotter snapshotter;
   final OutboundChannels outbound;
@@ -75,8 +75,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   private final CertificateSubmitter certificateSubmitter;
   private final PayoutSubmitter payouts;
   private final LiquidityKeeper liquidity;
-  private final NavigableMap<Integer, EpochSession> sessions = new TreeMap<>();
-  private Lead knownLead = new Lead(0, 0, NO_LEADER);
+  private final EpochSessions sessions;
+  private Lead knownLead = new Lead(0, 0, Leadership.NO_LEADER);
   private boolean isLeadCheckScheduled;
   private boolean isStopping;
   private int tickCount;
@@ -88,20 +88,21 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     this.context = context;
     this.id = id;
     log = new LedgerHead(context, id);
+    sessions = new EpochSessions(context, id);
     snapshotter = new Snapshotter(context, log);
-    outbound = new OutboundChannels(context, log, this);
-    inbound = new InboundChannels(context, log, this);
+    outbound = new OutboundChannels(context, log, sessions);
+    inbound = new InboundChannels(context, log, sessions);
     deliveryChecks = new DeliveryChecks(context, log, inbound);
     pendingCalls = new PendingCalls(context, log);
-    escalations = new Escalations(context, log, this, inbound);
-    RequestQueue queue = new RequestQueue(context, log, this, pendingCalls);
-    calls = new CallHandler(context, log, this, inbound, pendingCalls, escalations, queue);
+    escalations = new Escalations(context, log, sessions, inbound);
+    RequestQueue queue = new RequestQueue(context, log, sessions, pendingCalls);
+    calls = new CallHandler(context, log, sessions, inbound, pendingCalls, escalations, queue);
     InboundTags inboundTags = new InboundTags(context);
     download = new SnapshotDownload(context, log, this);
     backfill = new Backfill(context, log, this);
     synchronizer = new Synchronizer(context, log, this, download, inboundTags, this);
     ingest = synchronizer.getIngest();
-    certificateSubmitter = new CertificateSubmitter(context, log, this);
+    certificateSubmitter = new CertificateSubmitter(context, log, sessions);
     payouts =
         new PayoutSubmitter(
             context.settings(),
@@ -134,11 +135,10 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   public void onChainAdvanced() {
     List<EpochRecord> open = context.chain().listOpenEpochs(id);
     boolean isResigning =
-        sessions.values().stream().anyMatch(session -> session.rules.getState().isResigning());
-    for (EpochSession session : listSessions()) {
+        sessions.listSessions().stream().anyMatch(session -> session.rules.getState().isResigning());
+    for (EpochSession session : sessions.listSessions()) {
       if (open.stream().noneMatch(epoch -> epoch.epoch() == session.rules.getRecord().epoch())) {
-        session.closeSession();
-        sessions.remove(session.rules.getRecord().epoch());
+        sessions.closeSession(session);
       }
     }
     log.getCertificatesAhead().discardVoid(log.getEpochs());
@@ -151,14 +151,12 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     parts.handoverPolicy().onChainAdvanced();
     for (EpochRecord epoch : open) {
       if (LedgerEpochs.isParticipant(epoch, context.self())) {
-        boolean isNew = !sessions.containsKey(epoch.epoch());
-        EpochSession session =
-            sessions.computeIfAbsent(epoch.epoch(), _ -> new EpochSession(parts, epoch, this));
+        EpochSession existing = sessions.findSession(epoch.epoch());
+        EpochSession session = existing != null ? existing : sessions.addSession(new EpochSession(parts, epoch, this));
         if (isResigning && epoch.operator() == context.self()) {
           session.rules.markResigning();
         }
-        if (isNew) {
-          session.broadcastStatus();
+        if (existing == null) { session.broadcastStatus();
         }
         session.onChainAdvanced(epoch);
       }
@@ -166,14 +164,11 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     ingest.drainCandidates();
     synchronizer.fetchIfBehindChain();
     download.onChainAdvanced();
-    EpochSession current = sessions.get(open.getFirst().epoch());
+    EpochSession current = sessions.findSession(open.getFirst().epoch());
     certificateSubmitter.onChainAdvanced(current == null ? null : current.rules.getState().proof());
     inbound.onChainAdvanced();
   }
 
-  private List<EpochSession> listSessions() {
-    return List.copyOf(sessions.values());
-  }
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
   private void discardVoidUpdates() {
@@ -193,7 +188,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   @Override
   public void abandonFork(long conflictHeight) {
     EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
-    EpochSession session = sessions.get(log.getId().epoch());
+    EpochSession session = sessions.findSession(log.getId().epoch());
     // Without a session, or after the chain has decided the epoch, no report depends on the fork.
     if (epoch != null
         && log.getFinalHeight() < log.getHeight()
@@ -212,7 +207,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     log.truncateLog(height);
     pendingCalls.failAll("the node rolled back uncommitted updates");
     reloadState();
-    listSessions().forEach(EpochSession::advanceRules);
+    sessions.listSessions().forEach(EpochSession::advanceRules);
   }
 
   @Override
@@ -248,7 +243,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     inbound.onExecuted(execution);
     escalations.onExecuted(execution);
     pendingCalls.onExecuted(execution);
-    EpochSession session = sessions.get(execution.header().epoch());
+    EpochSession session = sessions.findSession(execution.header().epoch());
     if (session != null) {
       session.onAppended(execution, proposal);
     }
@@ -261,7 +256,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   @Override
   public void offerProof(QuorumProof proof) {
     Header header = proof.header();
-    EpochSession session = sessions.get(header.epoch());
+    EpochSession session = sessions.findSession(header.epoch());
     boolean isNew =
         proof instanceof Certificate
             ? header.height() > log.getCertifiedHeight()
@@ -290,7 +285,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     // A header below a snapshot is missing, which shows no fork.
     boolean showsFork = isNew && own != null && !isHeld && header.epoch() >= log.getId().epoch();
     if (isNew && isHeld) {
-      List<Execution> committed = log.applyCertificate(certificate, isLeading());
+      List<Execution> committed = log.applyCertificate(certificate, sessions.isLeading());
       outbound.onCertified();
       pendingCalls.onCertified(committed);
       snapshotter.commitIfSaved();
@@ -298,7 +293,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
       log.getCertificatesAhead().addCertificate(certificate);
       ingest.markCommitted(Hashing.hashRecord(header));
     }
-    EpochSession session = sessions.get(header.epoch());
+    EpochSession session = sessions.findSession(header.epoch());
     if (session != null) {
       session.onProof(certificate);
     }
@@ -308,25 +303,25 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     }
     if (header.handoverEpoch() != 0) {
       certificateSubmitter.onHandover(certificate);
-      listSessions().forEach(EpochSession::advanceRules);
+      sessions.listSessions().forEach(EpochSession::advanceRules);
     }
   }
 
   @Override
   public Permission getPermission(Update update, SignedAttestation proposal) {
-    EpochSession session = sessions.get(update.header().epoch());
-    return session == null ? Permission.HOLD : session.getPermission(update, proposal);
+    EpochSession session = sessions.findSession(update.header().epoch());
+    return session == null ? Permission.HOLD : session.appendPolicy.getPermission(update, proposal);
   }
 
   @Override
   public List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
-    EpochSession session = sessions.get(header.epoch());
-    return session == null ? List.of() : session.takeDeferrable(header, checks);
+    EpochSession session = sessions.findSession(header.epoch());
+    return session == null ? List.of() : session.appendPolicy.takeDeferrable(header, checks);
   }
 
   @Override
   public void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival) {
-    EpochSession session = sessions.get(proposal.attestation().update().epoch());
+    EpochSession session = sessions.findSession(proposal.attestation().update().epoch());
     if (session != null) {
       session.onProposal(proposal, rival);
     }
@@ -334,8 +329,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
 
   @Override
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
-    EpochSession session = sessions.get(update.header().epoch());
-    if (session != null && session.concernsEpoch(proposal)) {
+    EpochSession session = sessions.findSession(update.header().epoch());
+    if (session != null && session.appendPolicy.concernsEpoch(proposal)) {
       session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
     }
   }
@@ -345,14 +340,14 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     if (!isValid) {
       long height = update.header().height();
       SignedAttestation proposal = Objects.requireNonNull(log.findProposal(height));
-      EpochSession session = sessions.get(update.header().epoch());
+      EpochSession session = sessions.findSession(update.header().epoch());
       if (session != null) {
         session.rules.recordTruncation();
       }
       rollBack(height - 1);
       ingest.rejectUpdate(update, proposal, false, "an entry's signature is invalid");
     }
-    listSessions().forEach(EpochSession::advanceRules);
+    sessions.listSessions().forEach(EpochSession::advanceRules);
   }
 
   public void onMessage(int peer, PeerMessage message) {
@@ -367,11 +362,11 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
       }
       case PeerMessage.ProposalTags tags when isParticipant ->
           parts.inboundTags().onProposalTags(peer, tags.tags());
-      case PeerMessage.Forward forward when isParticipant && isLeading() ->
+      case PeerMessage.Forward forward when isParticipant && sessions.isLeading() ->
           parts.queue().onForward(peer, forward);
       case PeerMessage.Status status -> parts.handoverPolicy().onStatus(peer, status);
       case PeerMessage.Announce announce ->
-          listSessions().forEach(session -> session.offerView(announce.justification()));
+          sessions.listSessions().forEach(session -> session.offerView(announce.justification()));
       case PeerMessage.Certified certified -> offerProof(certified.proof());
       case PeerMessage.Updates updates -> synchronizer.onUpdates(peer, updates);
       case PeerMessage.SnapshotChunk chunk -> download.onChunk(peer, chunk);
@@ -385,7 +380,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
       default -> {}
     }
     if (isParticipant) {
-      listSessions().forEach(session -> session.onMessage(peer, message));
+      sessions.listSessions().forEach(session -> session.onMessage(peer, message));
     }
   }
 
@@ -395,7 +390,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
 
   public void onPeerReset(int peer) {
     outbound.onPeerReset(peer);
-    listSessions().forEach(session -> session.onPeerReset(peer));
+    sessions.listSessions().forEach(session -> session.onPeerReset(peer));
   }
 
   /** Reacts to a change of any ledger's epoch. */
@@ -410,7 +405,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
 
   /** Runs the failover timers. elapsedMicros excludes time in which the process did not run. */
   public void onPoll(long elapsedMicros) {
-    listSessions().forEach(session -> session.onPoll(elapsedMicros));
+    sessions.listSessions().forEach(session -> session.onPoll(elapsedMicros));
     inbound.onPoll();
     calls.expireHeldCalls(context.getTimeMicros());
     onLeadershipChanged();
@@ -424,8 +419,8 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     boolean isHeartbeat = ++tickCount % 2 == 0;
     parts.timeBounds().onTick();
     parts.handoverPolicy().onTick();
-    listSessions().forEach(session -> session.onTick(elapsedMicros));
-    EpochSession live = Objects.requireNonNull(findLiveSession());
+    sessions.listSessions().forEach(session -> session.onTick(elapsedMicros));
+    EpochSession live = Objects.requireNonNull(sessions.findLiveSession());
     parts
         .operatorMonitor()
         .onTick(
@@ -463,14 +458,14 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
     Ledger ledger = log.findLedger();
     Certificate certificate = log.findCertificate();
     if (ledger != null && certificate != null) {
-      payouts.submitPayouts(certificate.header(), isLeading());
+      payouts.submitPayouts(certificate.header(), sessions.isLeading());
       liquidity.topUpLiquidity(ledger);
     }
   }
 
   /** Only the current epoch's members can accuse, also a newcomer of a pending one. */
   private void submitAccusations() {
-    EpochSession current = sessions.get(log.getEpochs().getRecord().currentEpoch());
+    EpochSession current = sessions.findSession(log.getEpochs().getRecord().currentEpoch());
     if (current == null || current.rules.hasHandedOver()) {
       return;
     }
@@ -500,19 +495,19 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   }
 
   private Lead getLead() {
-    EpochSession session = findLiveSession();
+    EpochSession session = sessions.findLiveSession();
     return session == null
-        ? new Lead(0, 0, NO_LEADER)
+        ? new Lead(0, 0, Leadership.NO_LEADER)
         : new Lead(
             session.rules.getRecord().epoch(), session.rules.getView().view(), session.getLeader());
   }
 
   private void applyLead() {
     isLeadCheckScheduled = false;
-    EpochSession session = findLiveSession();
+    EpochSession session = sessions.findLiveSession();
     int previousLeader = knownLead.leader();
     knownLead = getLead();
-    if (session != null && isLeading() && session.hasBegun()) {
+    if (session != null && sessions.isLeading() && session.hasBegun()) {
       context
           .leaders()
           .announceLead(
@@ -531,7 +526,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
    */
   public boolean prepareStop() {
     boolean isDone = true;
-    for (EpochSession session : listSessions()) {
+    for (EpochSession session : sessions.listSessions()) {
       isDone &= !session.failover.prepareStop();
       if (!isStopping) {
         session.broadcastStatus();
@@ -542,7 +537,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   }
 
   public boolean resignLedger() {
-    EpochSession session = sessions.get(log.getEpochs().getRecord().currentEpoch());
+    EpochSession session = sessions.findSession(log.getEpochs().getRecord().currentEpoch());
     if (session == null || session.rules.getRecord().operator() != context.self()) {
       return false;
     }
@@ -553,8 +548,7 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
 
   public void closeReplica() {
     log.closeLog();
-    sessions.values().forEach(EpochSession::closeSession);
-    sessions.clear();
+    sessions.listSessions().forEach(sessions::closeSession);
     download.stopDownload();
     snapshotter.resetSnapshot();
     calls.expireHeldCalls(Long.MAX_VALUE);
@@ -562,62 +556,15 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
   }
 
   public boolean hasSession(int epoch) {
-    return sessions.containsKey(epoch);
+    return sessions.findSession(epoch) != null;
   }
 
-  /** Returns the session that the next update belongs to, or else the oldest one. */
-  private @Nullable EpochSession findLiveSession() {
-    if (sessions.size() > 1) {
-      for (EpochSession session : sessions.descendingMap().values()) {
-        if (session.hasBegun()) {
-          return session;
-        }
-      }
-    }
-    return sessions.isEmpty() ? null : sessions.firstEntry().getValue();
-  }
 
-  @Override
-  public @Nullable EpochRecord findLiveEpoch() {
-    EpochSession session = findLiveSession();
-    return session == null ? null : session.rules.getRecord();
-  }
 
-  @Override
-  public int getLeader() {
-    EpochSession session = findLiveSession();
-    if (session != null && session.hasBegun() && !session.rules.hasHandedOver()) {
-      return session.getLeader();
-    }
-    // This node has no part in the epoch of the next update.
-    int announced = context.leaders().getLeader(id);
-    return announced == context.self() ? NO_LEADER : announced;
-  }
 
-  @Override
-  public boolean isLeading() {
-    return getLeader() == context.self();
-  }
 
-  @Override
-  public boolean isFrozen() {
-    EpochSession session = findLiveSession();
-    return session != null && session.rules.isFrozen();
-  }
 
-  @Override
-  public boolean isReady() {
-    EpochSession session = findLiveSession();
-    return session != null && session.isReady();
-  }
 
-  @Override
-  public void scheduleProposal() {
-    EpochSession session = findLiveSession();
-    if (session != null) {
-      session.scheduleProposal();
-    }
-  }
 
   /** Returns the state at the head, which the caller must not modify. */
   public @Nullable Ledger findLedger() {
@@ -626,6 +573,6 @@ public final class Replica implements Leadership, LogWriter, UpdateJudge, EpochS
 
   public NodeStatus.ReplicaStatus getStatus() {
     return StatusReader.createStatus(
-        context, log, Objects.requireNonNull(findLiveSession()), getLeader());
+        context, log, Objects.requireNonNull(sessions.findLiveSession()), sessions.getLeader());
   }
 }
