@@ -97,3 +97,12 @@ the code before the unanimous path, and 40 after it, found no exception, no unan
 | The successor of a resigning operator can displace that operator's proposals in members' buffers. | The result is a blameless freeze. |
 | By reading, a source without an honest majority can give the leader a delivery that must wait, and the members one that need not. They would then time the leader. | It is outside the fault model, and a fix needs the leader to hold several deliveries per source. |
 | Pushed messages have no rate limit. | They are the commit path, and a limit needs figures for its peak. |
+
+## Backfill and truncation
+
+A later review read the storage code against the redacted entries.
+
+| finding | change |
+| --- | --- |
+| A redacted entry hashes like its full form, so one dishonest holder could serve a redacted history. Newcomers stored it unindexed, attested that a committed id was absent, and never submitted its payout. The hash check was right until a second form with the same hash appeared. | Backfill refuses redacted results. |
+| A second snapshot deleted every height that the first had skipped: 3 million deletes in one event at height 1 million. | Truncation stops at the gap. |

@@ -202,8 +202,6 @@ public final class LeadPolicy {
         : Math.max(context.host().getLoadPercent(), isWarmingUp ? WARMING_UP_PERCENT : 0);
   }
 
-
-
   /** Returns whether this node is the operator and should ask for the lead. */
   public boolean shouldRequestLead() {
     long now = context.getTimeMicros();

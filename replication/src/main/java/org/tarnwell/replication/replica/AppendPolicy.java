@@ -1,19 +1,21 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.update.Header;
-import org.tarnwell.replication.log.LedgerHead;
 import java.util.List;
-import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
-import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.sync.UpdateJudge;
+
 /** Decides which of an epoch's uncommitted updates enter the log, and with which checks. */
-record AppendPolicy(NodeContext context, LedgerHead log, SigningRules rules, TimeBounds timeBounds) {
+record AppendPolicy(
+    NodeContext context, LedgerHead log, SigningRules rules, TimeBounds timeBounds) {
   UpdateJudge.Permission getPermission(Update update, SignedAttestation proposal) {
     Header header = update.header();
     if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
@@ -77,5 +79,4 @@ record AppendPolicy(NodeContext context, LedgerHead log, SigningRules rules, Tim
         || proposal.signer() == rules.getLeader()
         || proposal.attestation().update().height() <= rules.getState().maxSignedHeight();
   }
-
 }

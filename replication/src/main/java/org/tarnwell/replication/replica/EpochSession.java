@@ -7,21 +7,18 @@ import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Verdict;
-import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
-import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.consensus.Handshake;
 import org.tarnwell.replication.consensus.Ready;
 import org.tarnwell.replication.consensus.SignatureCollector;
 import org.tarnwell.replication.consensus.SigningRules;
-import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.FraudMonitor;
@@ -37,7 +34,6 @@ import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
-import org.tarnwell.replication.sync.UpdateJudge;
 import org.tarnwell.replication.takeover.TakeoverCoordinator;
 
 /**
@@ -205,10 +201,6 @@ final class EpochSession
             : !failover.isLeaderSuspected();
     return isServing && !rules.isFrozen() ? rules.getLeader() : Leadership.NO_LEADER;
   }
-
-
-
-
 
   void offerView(ViewCertificate view) {
     viewChanger.offerView(view);
@@ -568,7 +560,7 @@ final class EpochSession
     if (leader != null) {
       leader.onTick();
     }
-    
+
     takeover.onTick(elapsedMicros, isHeartbeat, leadPolicy.isKeptFromLead());
     applyHandshake();
   }

@@ -1,12 +1,13 @@
 package org.tarnwell.replication.replica;
 
-import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.replication.context.Leadership;
 import java.util.List;
 import java.util.NavigableMap;
-import org.tarnwell.replication.context.NodeContext;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+
 /** A replica's sessions, one per open epoch that names this node, and who leads the next update. */
 final class EpochSessions implements Leadership {
   private final NodeContext context;
@@ -89,5 +90,4 @@ final class EpochSessions implements Leadership {
   List<EpochSession> listSessions() {
     return List.copyOf(sessions.values());
   }
-
 }

@@ -1,10 +1,8 @@
 package org.tarnwell.replication.replica;
 
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,7 @@ import org.tarnwell.replication.takeover.CertificateSubmitter;
  * A node's copy of one ledger. It is the only writer of the log, and routes events to its parts and
  * epochs.
  */
-public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owner {
+public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner {
   final LedgerHead log;
   final Snapshotter snapshotter;
   final OutboundChannels outbound;
@@ -135,7 +133,8 @@ public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owne
   public void onChainAdvanced() {
     List<EpochRecord> open = context.chain().listOpenEpochs(id);
     boolean isResigning =
-        sessions.listSessions().stream().anyMatch(session -> session.rules.getState().isResigning());
+        sessions.listSessions().stream()
+            .anyMatch(session -> session.rules.getState().isResigning());
     for (EpochSession session : sessions.listSessions()) {
       if (open.stream().noneMatch(epoch -> epoch.epoch() == session.rules.getRecord().epoch())) {
         sessions.closeSession(session);
@@ -152,11 +151,13 @@ public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owne
     for (EpochRecord epoch : open) {
       if (LedgerEpochs.isParticipant(epoch, context.self())) {
         EpochSession existing = sessions.findSession(epoch.epoch());
-        EpochSession session = existing != null ? existing : sessions.addSession(new EpochSession(parts, epoch, this));
+        EpochSession session =
+            existing != null ? existing : sessions.addSession(new EpochSession(parts, epoch, this));
         if (isResigning && epoch.operator() == context.self()) {
           session.rules.markResigning();
         }
-        if (existing == null) { session.broadcastStatus();
+        if (existing == null) {
+          session.broadcastStatus();
         }
         session.onChainAdvanced(epoch);
       }
@@ -168,7 +169,6 @@ public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owne
     certificateSubmitter.onChainAdvanced(current == null ? null : current.rules.getState().proof());
     inbound.onChainAdvanced();
   }
-
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
   private void discardVoidUpdates() {
@@ -225,6 +225,7 @@ public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owne
 
   @Override
   public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
+    pendingCalls.failAll("the node replaced its state by a snapshot");
     snapshotter.resetSnapshot();
     outbound.resetChannels();
     if (manifest.proof() != null) {
@@ -558,13 +559,6 @@ public final class Replica implements  LogWriter, UpdateJudge, EpochSession.Owne
   public boolean hasSession(int epoch) {
     return sessions.findSession(epoch) != null;
   }
-
-
-
-
-
-
-
 
   /** Returns the state at the head, which the caller must not modify. */
   public @Nullable Ledger findLedger() {

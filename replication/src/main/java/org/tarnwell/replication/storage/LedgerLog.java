@@ -146,7 +146,8 @@ public final class LedgerLog {
   /** Moves the head forward to a snapshot's header, leaving a gap for {@link #backfillUpdate}. */
   public void skipTo(Header header) {
     long floor = state.backfillHeight() > 0 ? state.backfillFloor() : state.certifiedHeight();
-    truncateLog(state.certifiedHeight());
+    // Nothing is stored in an earlier gap, which may span millions of heights.
+    truncateLog(Math.max(state.certifiedHeight(), state.backfillHeight()));
     rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, header.height()),

@@ -8,6 +8,7 @@ import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
@@ -92,6 +93,8 @@ public final class Backfill {
     for (ExecutedUpdate executed : history.updates()) {
       MerkleTree tree = ResultStore.createTree(executed.results());
       if (storage.getState().backfillHeight() == 0
+          // A redacted entry has its full form's hash, but cannot be indexed or served.
+          || executed.results().stream().anyMatch(Result.RedactedEntry.class::isInstance)
           || !isExpected(executed.update(), tree, storage.getState())) {
         break;
       }
