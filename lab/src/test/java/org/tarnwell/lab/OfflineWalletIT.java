@@ -112,7 +112,7 @@ class OfflineWalletIT {
                                   index - ORIGINAL_COUNT, OPERATOR_COUNT - ORIGINAL_COUNT))
                   .toList()));
     }
-    return ClusterSpec.createSpec(ledgers).withBlockIntervalMs(2000);
+    return ClusterSpec.createSpec(ledgers).withBlockIntervalMs(2000).withSilenceBlocks(8);
   }
 
   /** Pays the wallet once in every epoch, and returns the payer's address. */
