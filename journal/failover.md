@@ -14,7 +14,6 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | planned | built | why |
 | --- | --- | --- |
 | Signed heads, checked by every member | Unsigned suffixes, seen only by the leader | Safety never depended on them. They stop a dishonest leader from splitting the members only together with new evidence on the chain, because two `NewView`s with different valid bases split them just as well. Without either, the attack needs the lead at a moment when heads differ, and gains one blameless freeze. |
-| A view starts with a vote threshold of heads | After half a timeout, a majority suffices | Two of five could otherwise withhold their heads from the operator's views only. It would never lead, and be deposed for silence with no network fault. |
 | A request justifies a view | Only a majority of suspicions does; members answer a request with one | One kind of justification. It costs a planned transfer half a round trip. |
 | Suspicions name one view | A suspicion supports every view up to its target | Members that disagree on who is alive still move, and a minority cannot steer the operator's grant to an accomplice for good. |
 | Probe, then suspect; redial, then suspect | The leader sends beacons; a closed connection is suspected at once | A majority is needed anyway, so one member's false suspicion costs nothing. |
@@ -48,6 +47,7 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | A rolling restart of 40 one-core machines | Waits of 3.4 to 4.2 s after 3 restarts | A JVM that had run for 6 to 9 s got a lead while it was still compiling. It now reports a high load for 25 ticks. |
 | `peak-mixed.json` on 400 machines | A saturated leader did not yield for 9 s | Probably no member was under 65% busy, since the median machine was at 60%. The bound for a successor is now 80%; that change was not measured by itself. |
 | One client floods an operator with history reads | The operator yielded four times and resigned, as designed for one that is too small, in 25 s | Anyone could evict any operator that way, so the automatic resignation was deleted. |
+| 31 of 400 machines killed | Two ledgers, each with a dead operator, a dead member and a slow one, were still frozen 7 and 14 blocks later | A view could start with a majority of heads after half a timeout, so that two of five could not keep the operator from the lead. That strands a slow member whose vote is needed, and its fork makes the report window a disputed one of 30 blocks. The cause is inferred from the logs. A view now needs a vote threshold, as first planned; the operator has the renewal instead. |
 
 Sending a proposal before the leader's sync was priced at 8 ms of 201 at the median, and not built. A restarted leader would need a lease
 on heights, and a member that had led could not vote until an idle ledger had passed it.

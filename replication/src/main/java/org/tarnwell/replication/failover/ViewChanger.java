@@ -37,10 +37,7 @@ public final class ViewChanger {
   /** A new leader waits this fraction of the timeout for a live member's suffix. */
   private static final int STRAGGLER_WAIT_DIVISOR = 8;
 
-  /**
-   * It waits this fraction for the vote threshold, which a minority could withhold, or for updates.
-   */
-  private static final int THRESHOLD_WAIT_DIVISOR = 2;
+  
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -236,10 +233,9 @@ public final class ViewChanger {
             .allMatch(
                 member ->
                     suffixes.containsKey(member) || heartbeats.findLiveStatus(member) == null);
+    // With fewer nothing could commit, and a member that is left out could be stranded for the epoch.
     return base.supportCount() >= thresholds.voteThreshold()
-        ? haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR
-        : base.supportCount() >= thresholds.majority()
-            && waitedMicros >= getTimeoutMicros() / THRESHOLD_WAIT_DIVISOR;
+        && (haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR);
   }
 
   private void fetchBase(BaseChoice base) {
