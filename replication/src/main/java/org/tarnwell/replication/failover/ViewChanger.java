@@ -37,8 +37,6 @@ public final class ViewChanger {
   /** A new leader waits this fraction of the timeout for a live member's suffix. */
   private static final int STRAGGLER_WAIT_DIVISOR = 8;
 
-  
-
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
@@ -176,7 +174,7 @@ public final class ViewChanger {
     } else if (suffix != null
         && suffix.isWellFormed()
         && rules.getRecord().findSeat(peer) != null
-        && !excludedMembers.contains(peer)) {
+        && (!excludedMembers.contains(peer) || isHeld(suffix))) {
       suffixes.put(peer, suffix);
       offerCertificate(suffix);
       if (log.getProvenHeight() > log.getHeight() && suffix.firstHeight() > log.getHeight() + 1) {
@@ -184,6 +182,12 @@ public final class ViewChanger {
       }
       tryStartView();
     }
+  }
+
+  /** A slow member's updates may arrive after it was excluded. */
+  private boolean isHeld(LogSuffix suffix) {
+    UpdateId own = log.findId(suffix.getLastHeight());
+    return own != null && own.hash().equals(suffix.findHash(own.height()));
   }
 
   private void offerCertificate(LogSuffix suffix) {
@@ -233,7 +237,8 @@ public final class ViewChanger {
             .allMatch(
                 member ->
                     suffixes.containsKey(member) || heartbeats.findLiveStatus(member) == null);
-    // With fewer nothing could commit, and a member that is left out could be stranded for the epoch.
+    // With fewer nothing could commit, and a member that is left out could be stranded for the
+    // epoch.
     return base.supportCount() >= thresholds.voteThreshold()
         && (haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR);
   }
