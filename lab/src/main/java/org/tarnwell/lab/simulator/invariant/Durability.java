@@ -95,6 +95,7 @@ public final class Durability implements SimulationObserver {
         updates.updates().forEach(this::recordProposal);
         recordCertificate(updates.certificate());
       }
+      case PeerMessage.Invalid invalid -> recordProposal(invalid.update());
       case PeerMessage.Attest attest -> {
         Attestation attestation = attest.attestation().attestation();
         if (attestation.kind() == Attestation.Kind.COSIGN
