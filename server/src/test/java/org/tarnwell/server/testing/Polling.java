@@ -3,6 +3,8 @@ package org.tarnwell.server.testing;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -10,6 +12,8 @@ import java.util.function.BooleanSupplier;
 /** Helpers for tests with real sockets. */
 public final class Polling {
   public static final int TIMEOUT_SECONDS = 60;
+
+  private static final Set<Integer> RETURNED_PORTS = ConcurrentHashMap.newKeySet();
 
   private Polling() {}
 
@@ -23,9 +27,14 @@ public final class Polling {
     }
   }
 
+  /** Never returns a port twice, which the kernel may do while the first is not yet bound. */
   public static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    while (true) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        if (RETURNED_PORTS.add(socket.getLocalPort())) {
+          return socket.getLocalPort();
+        }
+      }
     }
   }
 }
