@@ -48,6 +48,7 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | `peak-mixed.json` on 400 machines | A saturated leader did not yield for 9 s | Probably no member was under 65% busy, since the median machine was at 60%. The bound for a successor is now 80%; that change was not measured by itself. |
 | One client floods an operator with history reads | The operator yielded four times and resigned, as designed for one that is too small, in 25 s | Anyone could evict any operator that way, so the automatic resignation was deleted. |
 | 31 of 400 machines killed | Two ledgers, each with a dead operator, a dead member and a slow one, were still frozen 7 and 14 blocks later | A view could start with a majority of heads after half a timeout, so that two of five could not keep the operator from the lead. That strands a slow member whose vote is needed, and its fork makes the report window a disputed one of 30 blocks. The cause is inferred from the logs. A view now needs a vote threshold, as first planned; the operator has the renewal instead. |
+| The same three faults on 10 operators | The window was disputed without any fork | A slow leader that holds a seat reported proposals that nobody else had. It now votes for its own proposal only after another member, so it can leave the others out of its report. That adds one trip to the locked path while a member leads and another is dead. |
 
 Sending a proposal before the leader's sync was priced at 8 ms of 201 at the median, and not built. A restarted leader would need a lease
 on heights, and a member that had led could not vote until an idle ledger had passed it.

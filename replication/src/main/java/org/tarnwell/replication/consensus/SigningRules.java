@@ -54,6 +54,12 @@ public final class SigningRules {
   private long certifiedHeight;
   private long lockRequestedHeight;
 
+  /**
+   * This node's newest proposals, above this height, have no other member's vote yet. It neither
+   * votes for them nor reports them, since updates that only it holds would dispute a freeze's base.
+   */
+  private long supportedHeight = Long.MAX_VALUE;
+
   /** Updates fetched since the start explain no signature until this process has signed them. */
   private long explainedHeight;
 
@@ -208,9 +214,21 @@ public final class SigningRules {
         || (height == getProofHeight() && isCertificate)) {
       state = state.withProof(proof);
     }
-    if (isCertificate) {
-      certifiedHeight = Math.max(certifiedHeight, height);
+    if (isCertificate) { certifiedHeight = Math.max(certifiedHeight, height); }
+    raiseSupportedHeight(height);
+  }
+
+  /** Applies another member's prevote, vote or co-signature. Returns whether this node may now sign more. */
+  public boolean applyPeerVote(UpdateId update) {
+    return update.height() > supportedHeight && update.equals(log.findId(update.height())) && raiseSupportedHeight(update.height());
+  }
+
+  private boolean raiseSupportedHeight(long height) {
+    if (height <= supportedHeight) {
+      return false;
     }
+    supportedHeight = height >= getAttestedHeight(Attestation.Kind.PROPOSE) ? Long.MAX_VALUE : height;
+    return true;
   }
 
   public void requestLock(long throughHeight) {
@@ -250,6 +268,7 @@ public final class SigningRules {
 
   /** Must precede, in the same event, any removal of this epoch's updates from the log. */
   public void recordTruncation() {
+    supportedHeight = Long.MAX_VALUE;
     state = state.withMaxSignedHeight(Math.max(state.maxSignedHeight(), explainedHeight));
   }
 
@@ -330,6 +349,9 @@ public final class SigningRules {
     Update update =
         new Update(header, signAttestation(Attestation.Kind.PROPOSE, id).signature(), body);
     proposals.add(update);
+    if (isMember) {
+      supportedHeight = Math.min(supportedHeight, id.height() - 1);
+    }
     return update;
   }
 
@@ -338,6 +360,10 @@ public final class SigningRules {
     List<SignedAttestation> attestations = new ArrayList<>();
     SignedReport report = null;
     boolean needsChecks = false;
+    // A later leader has extended this node's proposals.
+    if (log.getId().height() > getAttestedHeight(Attestation.Kind.PROPOSE)) {
+      supportedHeight = Long.MAX_VALUE;
+    }
     if (stage instanceof Stage.Frozen frozen) {
       needsChecks = log.getCheckedHeight() < log.getId().height();
       if (frozen.isReportDue() && !needsChecks && canReport()) {
@@ -373,6 +399,7 @@ public final class SigningRules {
             Math.min(
                 proofHeight + Limits.MAX_UNCERTIFIED_UPDATES,
                 getCertifiedHeight() + MAX_UPDATES_PAST_CERTIFICATE));
+    lastHeight = Math.min(lastHeight, supportedHeight);
     long voteHeight = Math.min(lastHeight, lockRequestedHeight);
     signThrough(Attestation.Kind.VOTE, Math.min(voteHeight, log.getCheckedHeight()), signed);
     if (!needsVote(lastHeight)) {
@@ -428,8 +455,7 @@ public final class SigningRules {
     List<Hash> hashes = new ArrayList<>();
     while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
       Header header = log.findHeader(getProofHeight() + hashes.size() + 1);
-      if (header == null
-          || header.epoch() != record.epoch()
+      if (header == null || header.height() > supportedHeight || header.epoch() != record.epoch()
           || (parent != null && !header.parent().equals(parent.hash()))) {
         break;
       }

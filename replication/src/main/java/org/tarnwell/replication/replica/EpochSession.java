@@ -339,6 +339,9 @@ final class EpochSession
         parts.synchronizer().recordClaim(peer, update.height());
       }
       parts.outbound().tags.addTags(signed, attest.tags());
+      if (rules.applyPeerVote(update)) {
+        advanceRules();
+      }
       collectAttestation(signed, false);
       // A member that is stuck needs the votes of the others.
       // A convicted one could keep the ledger on the locked path until its seat is redrawn.
