@@ -56,7 +56,8 @@ public final class SigningRules {
 
   /**
    * This node's newest proposals, above this height, have no other member's vote yet. It neither
-   * votes for them nor reports them, since updates that only it holds would dispute a freeze's base.
+   * votes for them nor reports them, since updates that only it holds would dispute a freeze's
+   * base.
    */
   private long supportedHeight = Long.MAX_VALUE;
 
@@ -214,20 +215,28 @@ public final class SigningRules {
         || (height == getProofHeight() && isCertificate)) {
       state = state.withProof(proof);
     }
-    if (isCertificate) { certifiedHeight = Math.max(certifiedHeight, height); }
+    if (isCertificate) {
+      certifiedHeight = Math.max(certifiedHeight, height);
+    }
     raiseSupportedHeight(height);
   }
 
-  /** Applies another member's prevote, vote or co-signature. Returns whether this node may now sign more. */
+  /**
+   * Applies another member's prevote, vote or co-signature. Returns whether this node may now sign
+   * more.
+   */
   public boolean applyPeerVote(UpdateId update) {
-    return update.height() > supportedHeight && update.equals(log.findId(update.height())) && raiseSupportedHeight(update.height());
+    return update.height() > supportedHeight
+        && update.equals(log.findId(update.height()))
+        && raiseSupportedHeight(update.height());
   }
 
   private boolean raiseSupportedHeight(long height) {
     if (height <= supportedHeight) {
       return false;
     }
-    supportedHeight = height >= getAttestedHeight(Attestation.Kind.PROPOSE) ? Long.MAX_VALUE : height;
+    supportedHeight =
+        height >= getAttestedHeight(Attestation.Kind.PROPOSE) ? Long.MAX_VALUE : height;
     return true;
   }
 
@@ -455,7 +464,9 @@ public final class SigningRules {
     List<Hash> hashes = new ArrayList<>();
     while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
       Header header = log.findHeader(getProofHeight() + hashes.size() + 1);
-      if (header == null || header.height() > supportedHeight || header.epoch() != record.epoch()
+      if (header == null
+          || header.height() > supportedHeight
+          || header.epoch() != record.epoch()
           || (parent != null && !header.parent().equals(parent.hash()))) {
         break;
       }

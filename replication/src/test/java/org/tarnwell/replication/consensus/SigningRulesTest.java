@@ -296,6 +296,21 @@ class SigningRulesTest {
   }
 
   @Test
+  void votesForAndReportsItsOwnProposalsOnlyAfterAnotherMember() {
+    rules.enterView(createView(1));
+    rules.startView(rules.createSuffix());
+    for (int count = 0; count < 3; count++) {
+      signProposal(log.createNext(1, 0, 0));
+      log.appendUpdates(1, 0);
+    }
+    assertThat(takeHeights(PREVOTE)).isEmpty();
+    assertThat(rules.applyPeerVote(createForkedHeader(2).computeId())).isFalse();
+    assertThat(rules.applyPeerVote(log.getHeader(2).computeId())).isTrue();
+    assertThat(takeHeights(PREVOTE)).containsExactly(1L, 2L);
+    assertThat(requireReport().hashes()).hasSize(2);
+  }
+
+  @Test
   void entersOnlyLaterViewsAndResumesNoneAfterARestart() {
     assertThat(rules.enterView(createView(7))).isTrue();
     assertThat(rules.enterView(createView(7))).isFalse();
