@@ -2,7 +2,8 @@ import { randomInt } from "node:crypto";
 import { parseArgs } from "node:util";
 
 export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
-       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--absent I,I] [--partitions F]
+       bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--absent I,I]
+                         [--resigning I,I] [--partitions F]
 Checks the promises of docs/promises.md on a temporary network under faults.
   --minutes N      Rolling faults for N minutes (default: two rounds)
   --seed N         Seeds the keys, traffic and faults (default: random)
@@ -13,6 +14,7 @@ Checks the promises of docs/promises.md on a temporary network under faults.
                    instead. You start its servers and inject its faults.
   --byzantine I,I  With --shared, the operators that you make cheat (default: none)
   --absent I,I     With --shared, those that you keep away for silence_blocks or more (default: none)
+  --resigning I,I  With --shared, those that you tell to resign (default: none)
   --partitions F   With --shared, a JSON file of your partitions, read when the load ends
 Exit code: 0 no violation, 1 a violation, 2 invalid arguments.`;
 
@@ -28,6 +30,7 @@ export function parseOptions() {
       shared: text,
       byzantine: text,
       absent: text,
+      resigning: text,
       partitions: text,
       help: { type: "boolean" },
     },
@@ -51,10 +54,10 @@ export function parseOptions() {
     if (minutes === 0) throw new Error("--shared requires --minutes of at least 1");
     if (values.operators ?? values["block-ms"])
       throw new Error("--shared excludes --operators and --block-ms, which its network fixes");
-  } else if (values.byzantine ?? values.absent ?? values.partitions) {
-    throw new Error("--byzantine, --absent and --partitions require --shared");
+  } else if (values.byzantine ?? values.absent ?? values.resigning ?? values.partitions) {
+    throw new Error("--byzantine, --absent, --resigning and --partitions require --shared");
   }
-  const getOperators = (name: "byzantine" | "absent") => {
+  const getOperators = (name: "byzantine" | "absent" | "resigning") => {
     const list = values[name];
     if (list !== undefined && !/^\d+(,\d+)*$/.test(list))
       throw new Error(`--${name}=${list} must be a list of operator indexes`);
@@ -64,6 +67,7 @@ export function parseOptions() {
     sharedDirectory: values.shared,
     partitionsFile: values.partitions,
     byzantineOperators: getOperators("byzantine"),
+    resigningOperators: getOperators("resigning"),
     absentOperators: getOperators("absent"),
     minutes,
     seed: getInteger("seed", 0, randomInt(1e9)),

@@ -93,6 +93,7 @@ export class RunRecord {
   streams = new Map<string, WalletEntry[]>();
   invalidAnswers: { node: number; detail: string }[] = [];
   byzantineOperators = new Set<number>();
+  resigningOperators = new Set<number>();
   longAbsences: LongAbsence[] = [];
   accessAttempts: AccessAttempt[] = [];
   /** The leaf hashes of the withdrawals that the chain paid before the checker sent any proof. */

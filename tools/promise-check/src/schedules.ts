@@ -4,6 +4,7 @@ import {
   drawRound,
   listByzantineOperators,
   listLongAbsentOperators,
+  listTargets,
   ROUND_KINDS,
   type RoundKind,
 } from "./faults/rounds.js";
@@ -67,6 +68,8 @@ export async function runRounds(
     const maxOverlapCount = options.minutes || kind !== "disk" ? 2 : 0;
     const faults = drawRound(kind, ledger, chain, random, maxOverlapCount);
     for (const operator of listByzantineOperators(faults)) record.byzantineOperators.add(operator);
+    for (const operator of listTargets(faults.filter(({ action }) => action === "resign")))
+      record.resigningOperators.add(operator);
     const startMs = performance.now();
     console.log(
       `${new Date().toISOString()} round ${round} (${kind}), block ${chain.getHeight()}, ledger ${ledger}: ${JSON.stringify(faults)}`,
@@ -103,6 +106,7 @@ export async function observeExternalFaults(
   for (const operator of options.byzantineOperators) record.byzantineOperators.add(operator);
   for (const operator of options.absentOperators)
     record.longAbsences.push({ operator, startHeight: 0, endHeight: Number.POSITIVE_INFINITY });
+  for (const operator of options.resigningOperators) record.resigningOperators.add(operator);
   console.log("The wallets are funded. Faults may start.");
   const endMs = performance.now() + options.minutes * 60_000;
   while (performance.now() < endMs) {

@@ -177,6 +177,11 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
       for (const entry of findEntry(record, "credit").history) entry.time_millis = "1";
     },
   ],
+  [
+    "checkLedgersKept",
+    "a resignation that nobody requested",
+    (record) => vacateLedger(record, "resignation"),
+  ],
   ["checkWithdrawalsPaid", "an unpaid withdrawal", (record) => record.paidLeaves.clear()],
   [
     "checkReadsNeedCredentials",

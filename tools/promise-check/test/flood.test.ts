@@ -7,6 +7,7 @@ import { request } from "node:http";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { exchangeCall } from "../src/api/transport.js";
+import { listVacancies } from "../src/checks/operators.js";
 import { executeRequest, type Wallet } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue } from "../src/support.js";
@@ -142,6 +143,7 @@ for (const [name, createCall] of Object.entries(FLOODS)) {
       .flatMap((block) => block.stake_events)
       .filter((event) => event.kind === "seized");
     assert.deepEqual(seizures, []);
+    assert.deepEqual(listVacancies(session.record), []);
   });
 }
 

@@ -42,7 +42,7 @@ export function listVacancies(record: RunRecord): VacancyEvent[] {
 
 /**
  * Only a declared long absence justifies a vacancy for silence, even of an operator that has
- * cheated. An operator may resign by itself when it cannot carry its load.
+ * cheated. Only an operator that was told to resign may do so.
  */
 export function* checkLedgersKept(record: RunRecord): Iterable<string> {
   for (const { ledger, operator, cause, height } of listVacancies(record)) {
@@ -54,7 +54,9 @@ export function* checkLedgersKept(record: RunRecord): Iterable<string> {
               absence.startHeight <= height &&
               height <= absence.endHeight,
           )
-        : cause === "resignation" || record.byzantineOperators.has(operator);
+        : (cause === "resignation" ? record.resigningOperators : record.byzantineOperators).has(
+            operator,
+          );
     if (!isJustified)
       yield `operator ${operator} lost ledger ${ledger} for ${cause} in block ${height}`;
   }

@@ -31,7 +31,7 @@ export const ROUND_KINDS = [
 ] as const;
 export type RoundKind = (typeof ROUND_KINDS)[number];
 
-function listTargets(faults: Fault[]): number[] {
+export function listTargets(faults: Fault[]): number[] {
   return faults.flatMap(({ target = [] }) =>
     target.map((selector) => Number(selector.split(":")[1])),
   );
