@@ -69,6 +69,8 @@ class TakeoverScenariosTest {
             recipient == 2
                 && (message instanceof PeerMessage.Attest
                     || message instanceof PeerMessage.Certified
+                    || message instanceof PeerMessage.ViewChange
+                    || message instanceof PeerMessage.NewView
                     || message instanceof PeerMessage.Updates));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
     UpdateId savedHead = scenario.getSavedHead();
@@ -82,7 +84,7 @@ class TakeoverScenariosTest {
     assertThat(scenario.listOutcomes()).isEmpty();
 
     scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
-    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(savedHead);
     scenario.world.getNode(memberReturns ? 0 : 1).addPause(-1);
     scenario.finishScenario();
   }
