@@ -68,7 +68,7 @@ before the timeout of 270 s, and each time the load generator was out of file de
 report and no verdict, and higher rates were not tried. Start, 4,600 transfers and the unfinished check took 7,089 to 7,695
 CPU seconds; a whole run of `543c651`, with over 600,000 transfers, took 5,179 to 5,562.
 
-`543c651` used the ramp of [docs/performance.md](../docs/performance.md#one-machine). Cells are completed/s, p99 in ms and server
+`543c651` used the ramp of [docs/performance.md](first-release-performance.md#one-machine). Cells are completed/s, p99 in ms and server
 CPU in ms per transfer. A p99 is unbounded once over 1% of the arrivals are not sent. The checker passed in each run.
 
 | offered/s | run 1 | run 2 | run 3 |
@@ -142,7 +142,7 @@ across syncs.
 
 ## efficiency.json with a warm-up that both survive
 
-The rounds were repeated with `39cdf19` and the commands of [docs/performance.md](../docs/performance.md#efficiency). Both
+The rounds were repeated with `39cdf19` and the commands of [docs/performance.md](first-release-performance.md#efficiency). Both
 versions got the same ramp, which ended at 28,000/s for `baseline`. Cells are as above. The checker passed in every run.
 
 | offered/s | `baseline` run 1 | run 2 | run 3 | `39cdf19` run 1 | run 2 | run 3 |

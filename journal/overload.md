@@ -19,7 +19,7 @@ The changes were measured together, on a machine with a load average of 50 to 16
 assigned to one of them. A wrong guess: the quadratic copying in `InboundChannels` was suspected first, and never showed
 in a profile.
 
-The result is in [docs/performance.md](../docs/performance.md#overload).
+The result is in [docs/performance.md](first-release-performance.md#overload).
 
 ## Against the baseline
 
