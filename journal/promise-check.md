@@ -134,7 +134,31 @@ unchanged, so no page needed a correction.
 | A write's position | The outcome; the final history | A redacted entry has no sequence, so its leaf hash finds it. |
 | Withdrawals | Submit the proof; only poll | Submitting hid whether the nodes pay. The proof is still sent afterwards, to test that it pays once. |
 
-Defects that it found:
+Runs, all with 2 s blocks. The local ones had 8 operators on a busy machine, and so one round of fraud each.
+
+| Commit | Seed | Where | Minutes | Requests | Slowest recovery (blocks) | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 440dc14 | 543740968 | Local, 80 rounds | 42 | 114,798 | 30 | Passed |
+| 8207b83 | 54993830 | Local, 8 rounds | 4 | 5,582 | 30 | A node did not restart |
+| 538ca31 | 962653507 | Local, 18 rounds | 9 | 13,758 | | The same |
+| 44b9415 | 513131894 | Local, 34 rounds | 16 | 26,250 | 7 | Passed |
+| 617ba2c | 238030961 | 18 operators, the chain and the checker on separate machines | 10 | 26,801 | 15, fault included | Passed |
+
+The last had a round trip of 30 ms and 1% loss throughout; three cheaters, a resignation, and a wiped, a corrupted and a rolled-back
+disk; power loss of single nodes, of five with slow disks, of the chain, and of everything during a partition; a two-way and a
+one-way partition; four paused nodes; 10% loss on five; and absences of 22 and 43 blocks. It had no full disks or clock steps.
+The operator that was away for 43 blocks kept its ledger, which froze twice meanwhile. Whether the new members' timers explain
+that was not established, and no check requires a vacancy.
+
+The 42 minutes do not show flat memory: no node stayed up for over 24 minutes, and the chain, whose epochs accumulate,
+was still growing after 29 minutes without a restart. Largest RSS in MiB, sampled every 20 s:
+
+| Quarter | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Nodes | 251 | 264 | 304 | 305 |
+| Chain | 155 | 228 | 239 | 277 |
+
+Defects that it found, all since changed:
 
 | Defect | Evidence | Why it was missed |
 | --- | --- | --- |
