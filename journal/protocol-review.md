@@ -79,6 +79,9 @@ member's timers, by a caller without a signature, or by a member that lags.
 | A reused id overwrote its index row, and the rollback of that update deleted it. The member would then state that a paid id is absent. | The index keeps the earliest result. That costs every replica one lookup per request and credit. | `LedgerLogTest` |
 | While a destination was unavailable, a forged request got `BAD_SIGNATURE` only if its id was used. | It gets `DESTINATION_UNAVAILABLE` either way. The two answers still differ in latency. | `CallScenariosTest` |
 | A node that served one block per request, slowly, kept the chain's recovery from asking any other. | A node's turn lasts 2 s per round. | `ChainRecoveryTest` |
+| A partial payout approval counted against its lowest signer, so a flooding member had an honest approval evicted by signing it too. | It takes the lowest round among its signers. | `ApprovalFloodTest` |
+| The incoming index held 16 bytes of each key, and a deposit opens a wallet with any key. One wallet's credit could shadow another's. | The index holds the whole keys of recipient and sender. | `IncomingKeyPrefixTest` |
+| 128 forged snapshot chunks retained 935 MB before the root check. Densely packed outbox messages and colliding fingerprints take many times their encoded size. | The reader refuses a chunk with more items than the writer packs. A valid state can hold colliding fingerprints, so those are indexed after the root check. | `SnapshotMemoryTest` |
 
 ## Fuzzing
 

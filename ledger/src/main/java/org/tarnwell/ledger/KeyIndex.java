@@ -53,6 +53,12 @@ final class KeyIndex<K extends Comparable<K>> {
     }
   }
 
+  /** Returns whether one of the slots that key can occupy is empty. */
+  boolean hasFreeSlot(K key) {
+    long hash = hashFunction.applyAsLong(key);
+    return getShard(hash).findFreeSlot(hash) != ABSENT;
+  }
+
   /** The key must be absent. */
   void insertKey(K key, int reference) {
     long hash = hashFunction.applyAsLong(key);
@@ -125,15 +131,23 @@ final class KeyIndex<K extends Comparable<K>> {
     }
 
     void storeKey(K key, long hash, int reference) {
+      int slot = findFreeSlot(hash);
+      if (slot == ABSENT) {
+        overflow.put(key, reference);
+      } else {
+        tags[slot] = getTag(hash);
+        references[slot] = reference;
+      }
+    }
+
+    int findFreeSlot(long hash) {
       for (int probe = 0; probe < PROBE_COUNT; probe++) {
         int slot = getSlot(hash, probe);
         if (tags[slot] == 0) {
-          tags[slot] = getTag(hash);
-          references[slot] = reference;
-          return;
+          return slot;
         }
       }
-      overflow.put(key, reference);
+      return ABSENT;
     }
 
     /** After a removal it scans past empty slots, so that no tombstones are needed. */

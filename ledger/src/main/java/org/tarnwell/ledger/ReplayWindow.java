@@ -67,6 +67,7 @@ final class ReplayWindow {
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
   private final KeyIndex<UUID> index =
       new KeyIndex<>(UUID::getMostSignificantBits, this::readFingerprint);
+  private PagedArray deferredReferences = new PagedArray(Long.BYTES);
   private int fingerprintCount;
   private @Nullable Hash cachedDigest;
 
@@ -92,6 +93,33 @@ final class ReplayWindow {
 
   /** The fingerprint must be absent. */
   void addFingerprint(UUID fingerprint, long expiry) {
+    index.insertKey(fingerprint, appendFingerprint(fingerprint, expiry));
+  }
+
+  /**
+   * Adds an unverified fingerprint. One that would enter the index's overflow tree, at five times
+   * its size, is not found until {@link #indexDeferredFingerprints}.
+   */
+  void restoreFingerprint(UUID fingerprint, long expiry) {
+    int reference = appendFingerprint(fingerprint, expiry);
+    if (index.hasFreeSlot(fingerprint)) {
+      index.insertKey(fingerprint, reference);
+    } else {
+      deferredReferences.setLong(deferredReferences.appendRow(), 0, reference);
+    }
+  }
+
+  /** Completes the index. The digest must have been verified, which excludes duplicates. */
+  void indexDeferredFingerprints() {
+    for (int row = 0; row < deferredReferences.getRowCount(); row++) {
+      int reference = (int) deferredReferences.getLong(row, 0);
+      index.insertKey(readFingerprint(reference), reference);
+    }
+    deferredReferences = new PagedArray(Long.BYTES);
+  }
+
+  /** Returns the index reference of the appended row. */
+  private int appendFingerprint(UUID fingerprint, long expiry) {
     Bucket bucket = ring[getRingSlot(expiry)];
     if (bucket == null) {
       bucket = new Bucket(expiry);
@@ -105,9 +133,9 @@ final class ReplayWindow {
     bucket.rows.setLong(row, 0, fingerprint.getMostSignificantBits());
     bucket.rows.setLong(row, Long.BYTES, fingerprint.getLeastSignificantBits());
     bucket.digest = Hashing.hashRecord(new BucketLink(bucket.digest, expiry, fingerprint));
-    index.insertKey(fingerprint, bucket.getReference(row));
     fingerprintCount++;
     cachedDigest = null;
+    return bucket.getReference(row);
   }
 
   /** Removes the fingerprints whose expiry is below chainHeight. */

@@ -15,7 +15,7 @@ import org.tarnwell.protocol.update.Header;
  */
 public final class SnapshotReader {
   private final Header header;
-  private final LedgerState state;
+  final LedgerState state;
   private final List<ChannelState> declaredChannels = new ArrayList<>();
 
   private int remainingChunkCount;
@@ -43,6 +43,15 @@ public final class SnapshotReader {
     }
     SnapshotChunk chunk = Encoding.decodeValue(SnapshotChunk.class, bytes.getArray());
     requireEqual("version", SnapshotChunk.VERSION, chunk.version());
+    // Densely packed small items would retain many times the chunk's length in heap.
+    long estimatedBytes = chunk.items().stream().mapToLong(SnapshotWriter::estimateBytes).sum();
+    if (estimatedBytes > SnapshotChunk.MAX_BYTES) {
+      throw new MalformedException(
+          "snapshot chunk has estimatedBytes="
+              + estimatedBytes
+              + ", expected at most "
+              + SnapshotChunk.MAX_BYTES);
+    }
     remainingChunkCount--;
     chunk.items().forEach(this::readItem);
     // The tree keeps these hashes, so the final root costs no pass over all wallets.
@@ -56,6 +65,7 @@ public final class SnapshotReader {
    */
   public Ledger createLedger() {
     verifyState();
+    state.replayWindow.indexDeferredFingerprints();
     Ledger ledger = new Ledger(state);
     ledger.setHead(header);
     return ledger;
@@ -116,7 +126,7 @@ public final class SnapshotReader {
         throw new MalformedException(
             "snapshot has a repeated or excess fingerprint=" + fingerprint);
       }
-      window.addFingerprint(fingerprint, expiry);
+      window.restoreFingerprint(fingerprint, expiry);
     }
   }
 

@@ -88,7 +88,8 @@ public final class SnapshotWriter {
                             .toList())));
   }
 
-  private static int estimateBytes(SnapshotChunk.Item item) {
+  /** {@link SnapshotReader} enforces these estimates, so raising one refuses stored snapshots. */
+  static int estimateBytes(SnapshotChunk.Item item) {
     return switch (item) {
       case SnapshotChunk.Wallet wallet ->
           wallet.state().keys() == null ? ROW_BYTES : ROW_WITH_KEYS_BYTES;

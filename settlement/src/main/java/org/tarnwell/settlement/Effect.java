@@ -2,25 +2,24 @@ package org.tarnwell.settlement;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a validated transaction would do in the next block. It is stale after any state change.
  *
  * @param urgency orders the transactions of one priority, highest first
  * @param deferredLedgers the ledgers whose deadlines wait while the transaction is queued
- * @param sender whom the transaction counts against, in a priority whose senders take turns
+ * @param senders whom the transaction counts against, in a priority whose senders take turns
  * @param readiness false while the transaction waits for another one
  */
 record Effect(
     Priority priority,
     long urgency,
     List<Integer> deferredLedgers,
-    @Nullable Object sender,
+    List<?> senders,
     BooleanSupplier readiness,
     Runnable action) {
   static Effect createEffect(Priority priority, long urgency, Runnable action) {
-    return new Effect(priority, urgency, List.of(), null, () -> true, action);
+    return new Effect(priority, urgency, List.of(), List.of(), () -> true, action);
   }
 
   static Effect createDeferring(Priority priority, int ledger, Runnable action) {
@@ -28,15 +27,19 @@ record Effect(
   }
 
   static Effect createDeferring(Priority priority, List<Integer> ledgers, Runnable action) {
-    return new Effect(priority, 0, ledgers, null, () -> true, action);
+    return new Effect(priority, 0, ledgers, List.of(), () -> true, action);
   }
 
   Effect withSender(Object id) {
-    return new Effect(priority, urgency, deferredLedgers, id, readiness, action);
+    return withSenders(List.of(id));
+  }
+
+  Effect withSenders(List<?> ids) {
+    return new Effect(priority, urgency, deferredLedgers, ids, readiness, action);
   }
 
   Effect withReadiness(BooleanSupplier condition) {
-    return new Effect(priority, urgency, deferredLedgers, sender, condition, action);
+    return new Effect(priority, urgency, deferredLedgers, senders, condition, action);
   }
 
   boolean isReady() {

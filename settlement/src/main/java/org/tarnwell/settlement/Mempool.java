@@ -45,7 +45,7 @@ final class Mempool {
           .thenComparingInt(Turn::round)
           .thenComparing(turn -> turn.entry().effect().urgency(), Comparator.reverseOrder());
 
-  /** round is the number of earlier entries of the same sender and priority. */
+  /** round is the minimum, over entry's senders, of their earlier entries of the same priority. */
   private record Turn(Queued entry, int round) {}
 
   /** queuedAt is the chain height at the first submission; a replacement keeps it. */
@@ -137,14 +137,14 @@ final class Mempool {
     List<Turn> turns = new ArrayList<>();
     for (Queued entry : entries.values()) {
       Priority priority = entry.effect().priority();
-      Object sender = entry.effect().sender();
       if (filter.test(priority)) {
-        turns.add(
-            new Turn(
-                entry,
-                sender == null
-                    ? 0
-                    : senderCounts.merge(List.of(priority, sender), 1, Integer::sum) - 1));
+        List<?> senders = entry.effect().senders();
+        int round = senders.isEmpty() ? 0 : Integer.MAX_VALUE;
+        for (Object sender : senders) {
+          round =
+              Math.min(round, senderCounts.merge(List.of(priority, sender), 1, Integer::sum) - 1);
+        }
+        turns.add(new Turn(entry, round));
       }
     }
     return turns;

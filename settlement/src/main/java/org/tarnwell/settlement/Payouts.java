@@ -72,7 +72,10 @@ final class Payouts {
     return payout.approvals().size() >= epoch.getThresholds().majority()
         ? effect
         : effect
-            .withSender(List.of(ledger.id, payout.approvals().getFirst().signer()))
+            .withSenders(
+                payout.approvals().stream()
+                    .map(signed -> List.of(ledger.id, signed.signer()))
+                    .toList())
             .withReadiness(() -> false);
   }
 

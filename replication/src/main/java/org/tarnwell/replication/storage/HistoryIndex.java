@@ -25,7 +25,7 @@ public final class HistoryIndex {
 
   private static final int UPDATE_WORK = 32;
   private static final int WALLET_PREFIX_BYTES = 16;
-  private static final int COUNTERPARTY_BYTES = Integer.BYTES + WALLET_PREFIX_BYTES;
+  private static final int COUNTERPARTY_BYTES = Integer.BYTES + PublicKey.LENGTH;
 
   private static final Address FIRST_ADDRESS =
       new Address(0, PublicKey.wrapArray(new byte[PublicKey.LENGTH]));
@@ -238,13 +238,13 @@ public final class HistoryIndex {
   private byte[] createIncomingKey(
       PublicKey wallet, UUID id, EntryType type, Address counterparty) {
     return Table.INCOMING_INDEX
-        .beginKey(ledger, 2 * Long.BYTES + WALLET_PREFIX_BYTES + 1 + COUNTERPARTY_BYTES)
+        .beginKey(ledger, 2 * Long.BYTES + PublicKey.LENGTH + 1 + COUNTERPARTY_BYTES)
         .putLong(id.getMostSignificantBits())
         .putLong(id.getLeastSignificantBits())
-        .put(wallet.getArray(), 0, WALLET_PREFIX_BYTES)
+        .put(wallet.getArray())
         .put((byte) (type == EntryType.CREDIT ? 0 : 1))
         .putInt(counterparty.ledger())
-        .put(counterparty.key().getArray(), 0, WALLET_PREFIX_BYTES)
+        .put(counterparty.key().getArray())
         .array();
   }
 }
