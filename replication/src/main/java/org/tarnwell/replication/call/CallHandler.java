@@ -88,8 +88,8 @@ public final class CallHandler {
   public void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
     Call call = ledgerCall.call();
     boolean escalate = ledgerCall.escalate();
-    Answer saved = findSavedAnswer(call);
-    if (saved == null
+    Answer committed = findCommittedAnswer(call);
+    if (committed == null
         && !escalate
         && leadership.getLeader() == Leadership.NO_LEADER
         && !leadership.isFrozen()
@@ -100,7 +100,7 @@ public final class CallHandler {
       heldCalls.add(new HeldCall(ledgerCall, reply, context.getTimeMicros() + holdMicros));
       return;
     }
-    Answer refusal = saved != null ? saved : findRefusal(escalate, call);
+    Answer refusal = committed != null ? committed : findRefusal(escalate, call);
     if (refusal != null) {
       reply.accept(refusal);
       return;
@@ -148,7 +148,7 @@ public final class CallHandler {
   }
 
   /** Returns an answer that any replica may give, whatever its role. */
-  private @Nullable Answer findSavedAnswer(Call call) {
+  private @Nullable Answer findCommittedAnswer(Call call) {
     HistoryIndex index = log.getStorage().getIndex();
     Ledger ledger = log.findLedger();
     QuorumProof.Certificate certificate = log.findCertificate();
@@ -184,7 +184,8 @@ public final class CallHandler {
     if (log.findLedger() == null) {
       return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
     }
-    // A credit's debit is already saved, so waiting for it is never refused for queued requests.
+    // A credit's debit is already committed, so waiting for it is never refused for queued
+    // requests.
     // A cached read takes no escalation slot, so a flood cannot hide an expiry from its sender.
     boolean isNewWork =
         call instanceof Call.Submit
@@ -394,9 +395,9 @@ public final class CallHandler {
     if (isIndexing) {
       return createUnavailable("this node is indexing the history of ledger=" + log.getLedgerId());
     }
-    Answer saved = findSavedAnswer(get);
-    return saved != null
-        ? saved
+    Answer committed = findCommittedAnswer(get);
+    return committed != null
+        ? committed
         : createNotFound("this node holds no committed " + get.type() + " with id=" + get.id());
   }
 

@@ -31,7 +31,7 @@ import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
 import org.tarnwell.replication.storage.Location;
 
-/** Answers calls, with proofs, when the update that they wait for is saved. */
+/** Answers calls, with proofs, when the update that they wait for is committed. */
 public final class PendingCalls {
   private static final int WATCH_PAGE_ENTRIES = 100;
 
@@ -60,7 +60,7 @@ public final class PendingCalls {
     }
   }
 
-  /** A read whose update at height is saved, and whose page is not built yet. */
+  /** A read whose update at height is committed, and whose page is not built yet. */
   private record DuePage(long height, Waiter<CapturedRead> waiter) {
     long getCost() {
       return PAGE_BASE_COST + waiter.value().getEntryCount();
@@ -133,7 +133,7 @@ public final class PendingCalls {
     }
   }
 
-  /** Captures an open wallet's state at the head, and answers once the head is saved. */
+  /** Captures an open wallet's state at the head, and answers once the head is committed. */
   public void readAtHead(Call.Read read, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     CapturedRead capture =
@@ -182,8 +182,8 @@ public final class PendingCalls {
         ProblemCode.NOT_FOUND, "the wallet is not open on ledger=" + log.getLedgerId());
   }
 
-  public void onCertified(List<Execution> saved) {
-    for (Execution execution : saved) {
+  public void onCertified(List<Execution> committed) {
+    for (Execution execution : committed) {
       List<Result> results = execution.results();
       for (int index = 0;
           index < results.size() && requests.getCount() + credits.getCount() > 0;
@@ -239,7 +239,7 @@ public final class PendingCalls {
     }
   }
 
-  /** Returns the outcome at location without any balance, or null if it is not saved yet. */
+  /** Returns the outcome at location without any balance, or null if it is not committed yet. */
   public @Nullable Answer findOutcome(Location location) {
     ResultProof proof = log.findProof(location.height(), location.index());
     if (proof == null) {

@@ -30,7 +30,7 @@ public final class InboundChannels {
   /** An expectation that no source satisfies is dropped after this many ticks. */
   private static final int EXPECTATION_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
-  /** The unverified belief that a source has saved messages up to sequence. */
+  /** The unverified belief that a source has committed messages up to sequence. */
   private static final class Expectation {
     long sequence;
     int preferredPeer;

@@ -24,9 +24,9 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * Gets a ledger's saved channel messages to their destinations. The operator pushes each once. Each
- * block the members tell the destination's members how far the channel has got, and every replica
- * answers pulls, so a lost or withheld push needs no acknowledgements to be noticed.
+ * Gets a ledger's committed channel messages to their destinations. The operator pushes each once.
+ * Each block the members tell the destination's members how far the channel has got, and every
+ * replica answers pulls, so a lost or withheld push needs no acknowledgements to be noticed.
  */
 public final class OutboundChannels {
   /** Notices for a channel that stays unacknowledged are repeated after this many blocks. */
@@ -39,7 +39,7 @@ public final class OutboundChannels {
   private record Head(int destination, long sequence, long height, int index, int epoch) {}
 
   private static final class Channel {
-    @Nullable Head saved;
+    @Nullable Head committed;
     long pushedSequence;
     long noticedSequence;
     long noticedAtHeight;
@@ -49,7 +49,7 @@ public final class OutboundChannels {
   private final NodeContext context;
   private final LedgerHead log;
   private final Leadership leadership;
-  private final Deque<Head> unsaved = new ArrayDeque<>();
+  private final Deque<Head> uncommitted = new ArrayDeque<>();
   private final Map<Integer, Channel> channels = new TreeMap<>();
   private int tickCount;
 
@@ -61,7 +61,7 @@ public final class OutboundChannels {
   }
 
   public void resetChannels() {
-    unsaved.clear();
+    uncommitted.clear();
     tags.clearTags();
     channels.clear();
   }
@@ -72,7 +72,7 @@ public final class OutboundChannels {
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof Result.ChannelHead head) {
         tags.onChannelHead(header.height(), head);
-        unsaved.add(
+        uncommitted.add(
             new Head(head.destination(), head.sequence(), header.height(), index, header.epoch()));
       }
     }
@@ -80,15 +80,15 @@ public final class OutboundChannels {
 
   public void onCertified() {
     Set<Channel> changed = new LinkedHashSet<>();
-    while (!unsaved.isEmpty() && unsaved.getFirst().height() <= log.getCertifiedHeight()) {
-      Head head = unsaved.removeFirst();
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= log.getCertifiedHeight()) {
+      Head head = uncommitted.removeFirst();
       Channel channel = channels.computeIfAbsent(head.destination(), _ -> new Channel());
-      if (channel.saved != null && channel.saved.epoch() != head.epoch()) {
+      if (channel.committed != null && channel.committed.epoch() != head.epoch()) {
         // The earlier epoch's certificates no longer count, so the backlog is proven again.
         channel.pushedSequence = 0;
         channel.noticedSequence = 0;
       }
-      channel.saved = head;
+      channel.committed = head;
       changed.add(channel);
     }
     if (leadership.isLeading()) {
@@ -98,7 +98,7 @@ public final class OutboundChannels {
   }
 
   private void pushMessages(Channel channel) {
-    Head head = channel.saved;
+    Head head = channel.committed;
     if (head == null || head.sequence() <= channel.pushedSequence) {
       return;
     }
@@ -114,7 +114,7 @@ public final class OutboundChannels {
 
   public @Nullable PeerMessage findDelivery(PeerMessage.ChannelPull pull) {
     Channel channel = channels.get(pull.destination());
-    Head head = channel == null ? null : channel.saved;
+    Head head = channel == null ? null : channel.committed;
     return head != null && pull.afterSequence() >= 0 && pull.afterSequence() < head.sequence()
         ? findDelivery(head, pull.afterSequence())
         : null;
@@ -146,7 +146,7 @@ public final class OutboundChannels {
     long chainHeight = context.chain().getHeight();
     channels.forEach(
         (destination, channel) -> {
-          Head head = channel.saved;
+          Head head = channel.committed;
           if (head == null || head.sequence() <= ledger.getAcknowledgedSequence(destination)) {
             return;
           }
@@ -226,8 +226,8 @@ public final class OutboundChannels {
   /** Repeats the pushes that a failed leader, of this ledger or of destination, may have lost. */
   public void repeatPush(int destination) {
     Channel channel = channels.get(destination);
-    if (channel != null && channel.saved != null && leadership.isLeading()) {
-      channel.pushedSequence = Math.max(0, channel.saved.sequence() - REPEATED_MESSAGES);
+    if (channel != null && channel.committed != null && leadership.isLeading()) {
+      channel.pushedSequence = Math.max(0, channel.committed.sequence() - REPEATED_MESSAGES);
       pushMessages(channel);
     }
   }

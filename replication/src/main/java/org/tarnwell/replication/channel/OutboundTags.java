@@ -37,7 +37,7 @@ public final class OutboundTags {
 
   private record Tagged(Signature signature, Map<Integer, Bytes> byDestination) {}
 
-  /** An unsaved update that appended to the channels to destinations. */
+  /** An uncommitted update that appended to the channels to destinations. */
   private record Pending(Set<Integer> destinations, Map<Origin, Tagged> received) {}
 
   private final NodeContext context;

@@ -35,8 +35,8 @@ public final class LedgerHead implements LogView {
   /** How far the head may pass the highest proof, and the most updates in one response. */
   public static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  private static final int MAX_SAVED_UPDATES = 8;
-  private static final int MAX_SAVED_RESULTS = 8192;
+  private static final int MAX_COMMITTED_UPDATES = 8;
+  private static final int MAX_COMMITTED_RESULTS = 8192;
 
   private final NodeContext context;
   private final int ledgerId;
@@ -49,15 +49,17 @@ public final class LedgerHead implements LogView {
   /** The uncertified executions and the newest certified one. */
   private final NavigableMap<Long, Execution> recent = new TreeMap<>();
 
-  /** The leader's newest saved results, for the calls for credits that arrive just after them. */
-  private final NavigableMap<Long, SavedResults> saved = new TreeMap<>();
+  /**
+   * The leader's newest committed results, for the calls for credits that arrive just after them.
+   */
+  private final NavigableMap<Long, CommittedResults> committed = new TreeMap<>();
 
   private @Nullable Ledger ledger;
   private @Nullable Certificate certificate;
-  private int savedResultCount;
+  private int committedResultCount;
   private boolean isClosed;
 
-  private record SavedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
+  private record CommittedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
 
   public LedgerHead(NodeContext context, int ledgerId) {
     this.context = context;
@@ -147,17 +149,19 @@ public final class LedgerHead implements LogView {
   private void cacheResults(Execution execution) {
     long height = execution.id().height();
     HeaderProof header = Objects.requireNonNull(findHeaderProof(height));
-    saved.put(height, new SavedResults(execution.results(), execution.resultsTree(), header));
-    savedResultCount += execution.results().size();
-    while (saved.size() > MAX_SAVED_UPDATES || savedResultCount > MAX_SAVED_RESULTS) {
-      savedResultCount -= saved.pollFirstEntry().getValue().results().size();
+    committed.put(
+        height, new CommittedResults(execution.results(), execution.resultsTree(), header));
+    committedResultCount += execution.results().size();
+    while (committed.size() > MAX_COMMITTED_UPDATES
+        || committedResultCount > MAX_COMMITTED_RESULTS) {
+      committedResultCount -= committed.pollFirstEntry().getValue().results().size();
     }
   }
 
   private void clearCaches() {
     recent.clear();
-    saved.clear();
-    savedResultCount = 0;
+    committed.clear();
+    committedResultCount = 0;
   }
 
   /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
@@ -218,7 +222,7 @@ public final class LedgerHead implements LogView {
     return log.getState().certifiedHeight();
   }
 
-  /** Returns the height up to which the log is known to be saved. */
+  /** Returns the height up to which the log is known to be committed. */
   public long getFinalHeight() {
     SnapshotManifest manifest = snapshots.findManifest();
     return Math.max(getCertifiedHeight(), manifest == null ? 0 : manifest.header().height());
@@ -259,7 +263,7 @@ public final class LedgerHead implements LogView {
       return false;
     }
     UpdateId own = findId(update.height());
-    // A missing header lies below a snapshot, whose header is saved.
+    // A missing header lies below a snapshot, whose header is committed.
     return own == null || own.equals(update);
   }
 
@@ -337,16 +341,18 @@ public final class LedgerHead implements LogView {
     return new HeaderProof(ancestors, certificate);
   }
 
-  /** Returns the proof of a saved result, or null if it is not saved or not yet backfilled. */
+  /**
+   * Returns the proof of a committed result, or null if it is not committed or not yet backfilled.
+   */
   public @Nullable ResultProof findProof(long height, int index) {
-    SavedResults cached = saved.get(height);
+    CommittedResults cached = committed.get(height);
     HeaderProof header = cached == null ? findHeaderProof(height) : cached.header();
     Execution execution = recent.get(height);
     if (header == null) {
       return null;
     }
     if (cached == null && execution != null) {
-      cached = new SavedResults(execution.results(), execution.resultsTree(), header);
+      cached = new CommittedResults(execution.results(), execution.resultsTree(), header);
     }
     if (cached == null) {
       return log.getResults().findProof(new Location(height, index), header);

@@ -37,7 +37,7 @@ public final class Snapshotter {
 
   private static final long URGENT_CHUNK_PAUSE_MICROS = 2_000;
 
-  /** A snapshot that is being written, or waits for its header to be saved. */
+  /** A snapshot that is being written, or waits for its header to be committed. */
   private static final class Pending {
     final Header header;
     final SnapshotWriter writer;
@@ -154,12 +154,14 @@ public final class Snapshotter {
               () -> writeChunk(snapshot));
     } else {
       snapshotBytes = snapshot.byteCount;
-      commitIfSaved();
+      commitIfCertified();
     }
   }
 
-  /** Commits the pending snapshot once its header is saved; before that it could be rolled back. */
-  public void commitIfSaved() {
+  /**
+   * Commits the pending snapshot once its header is committed; before that it could be rolled back.
+   */
+  public void commitIfCertified() {
     if (pending == null || pending.writer.hasNextChunk()) {
       return;
     }

@@ -85,7 +85,9 @@ public sealed interface PeerMessage {
   @Tag(5)
   record FetchUpdates(int ledger, long fromHeight) implements PeerMessage {}
 
-  /** Consecutive updates, saved or not, and their last certificate or else the sender's newest. */
+  /**
+   * Consecutive updates, committed or not, and their last certificate or else the sender's newest.
+   */
   @Tag(6)
   record Updates(int ledger, List<Update> updates, QuorumProof.@Nullable Certificate certificate)
       implements PeerMessage {}
@@ -126,7 +128,7 @@ public sealed interface PeerMessage {
   @Tag(51)
   record KeyGrant(int ledger, Hash key) implements PeerMessage {}
 
-  /** An unverified hint that source has saved messages up to sequence for ledger. */
+  /** An unverified hint that source has committed messages up to sequence for ledger. */
   @Tag(12)
   record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {}
 

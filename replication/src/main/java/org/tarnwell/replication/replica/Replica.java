@@ -142,7 +142,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
     }
     log.getCertificatesAhead().discardVoid(log.getEpochs());
     discardVoidUpdates();
-    snapshotter.commitIfSaved();
+    snapshotter.commitIfCertified();
     UpdateId start = open.getFirst().start();
     if (start != null && log.containsUpdate(start)) {
       log.getUncheckedSignatures().discardThrough(start.height());
@@ -289,7 +289,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
       List<Execution> committed = log.applyCertificate(certificate, sessions.isLeading());
       outbound.onCertified();
       pendingCalls.onCertified(committed);
-      snapshotter.commitIfSaved();
+      snapshotter.commitIfCertified();
     } else if (header.height() > log.getHeight() || showsFork) {
       log.getCertificatesAhead().addCertificate(certificate);
       ingest.markCommitted(Hashing.hashRecord(header));

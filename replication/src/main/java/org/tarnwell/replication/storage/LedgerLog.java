@@ -232,7 +232,7 @@ public final class LedgerLog {
         limit);
   }
 
-  /** Returns proof that the update at height is saved, or null if a part of it is missing. */
+  /** Returns proof that the update at height is committed, or null if a part of it is missing. */
   public @Nullable HeaderProof findHeaderProof(long height) {
     return headerProofs.loadValue(height, () -> readHeaderProof(height));
   }

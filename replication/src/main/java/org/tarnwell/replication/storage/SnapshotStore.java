@@ -9,8 +9,8 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.SnapshotManifest;
 
 /**
- * One ledger's newest snapshot of a saved state. A successor is written chunk by chunk to another
- * slot, and replaces it only in {@link Draft#commitSnapshot}.
+ * One ledger's newest snapshot of a committed state. A successor is written chunk by chunk to
+ * another slot, and replaces it only in {@link Draft#commitSnapshot}.
  */
 public final class SnapshotStore {
   /** The committed snapshot, and the slot that holds its chunks. */

@@ -18,7 +18,7 @@ final class CatchUpPolicy {
   /** On a busy ledger each snapshot could be old enough on arrival to call for the next one. */
   private boolean hasInstalledSnapshot;
 
-  /** Records an executed update, after which missingCount saved updates are still missing. */
+  /** Records an executed update, after which missingCount committed updates are still missing. */
   void onAppended(int resultCount, long missingCount) {
     meanResultCount += (resultCount - meanResultCount) / AVERAGING_UPDATES;
     hasInstalledSnapshot &= missingCount > 0;
