@@ -45,7 +45,7 @@ rules, which were kept. The rest was simplified by reasoning, before any of it w
 | `failover.json`, a delay of 1.5 s on one operator | It regained the lead after 5 s, and transfers waited 3.3 s | Beacons arrive regularly however late they are. Heartbeats now measure round trips, and a node that is much more distant than its peers yields and does not ask for the lead. |
 | `reassignment.json` on a machine with three runnable threads per core | 150 leader changes, and two honest operators deposed for censorship | With 2 s blocks, slow commits alone made escalations overdue, and each new leader got 0.6 s. The allowance now doubles, and an operator that shows overload only loses the lead. Counting congested time half was tried and dropped: a dishonest leader causes congestion at will, and missed P2's deadline in 1 of 3,000 seeds. A censor can fake that and keep its stake; it still cannot delay anything for longer. |
 | A rolling restart of 40 one-core machines | Waits of 3.4 to 4.2 s after 3 restarts | A JVM that had run for 6 to 9 s got a lead while it was still compiling. It now reports a high load for 25 ticks. |
-| `peak-mixed.json` on 400 machines | A saturated leader did not yield for 9 s | Probably no member was under 65% busy, since the median machine was at 60%. The bound for a successor is now 80%; that change was not measured by itself. |
+| `peak-mixed.json` on 400 machines | A saturated leader did not yield for 9 s | Probably no member was under 65% busy, since the median machine was at 60%. A bound of 80% then flapped: 20 to 27 leader changes per run of `efficiency.json`, where all machines saturate together and a member looks idle until it leads. It is now 50%, so such a leader keeps the lead. |
 | One client floods an operator with history reads | The operator yielded four times and resigned, as designed for one that is too small, in 25 s | Anyone could evict any operator that way, so the automatic resignation was deleted. |
 | 31 of 400 machines killed | Two ledgers, each with a dead operator, a dead member and a slow one, were still frozen 7 and 14 blocks later | A view could start with a majority of heads after half a timeout, so that two of five could not keep the operator from the lead. That strands a slow member whose vote is needed, and its fork makes the report window a disputed one of 30 blocks. The cause is inferred from the logs. A view now needs a vote threshold, as first planned; the operator has the renewal instead. |
 | The same three faults on 10 operators | The window was disputed without any fork | A slow leader that holds a seat reported proposals that nobody else had. It now votes for its own proposal only after another member, so it can leave the others out of its report. That adds one trip to the locked path while a member leads and another is dead. |

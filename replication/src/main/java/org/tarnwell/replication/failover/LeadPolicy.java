@@ -22,6 +22,9 @@ public final class LeadPolicy {
 
   private static final int SPARE_CAPACITY_PERCENT = 65;
 
+  /** Leading costs much more than following, so a busier peer would saturate in turn. */
+  private static final int SUCCESSOR_PERCENT = 50;
+
   /** A leader yields after this many consecutive polls of overload. */
   private static final int OVERLOADED_POLLS = 4;
 
@@ -164,7 +167,9 @@ public final class LeadPolicy {
             ? overloadedPollCount + 1
             : 0;
     Integer successor =
-        overloadedPollCount < OVERLOADED_POLLS ? null : findSuccessor(WARMING_UP_PERCENT - 1);
+        overloadedPollCount < OVERLOADED_POLLS
+            ? null
+            : findSuccessor(isDistant(true) ? WARMING_UP_PERCENT - 1 : SUCCESSOR_PERCENT);
     if (successor != null) {
       long now = context.getTimeMicros();
       yieldCount =
