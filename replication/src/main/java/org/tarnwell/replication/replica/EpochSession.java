@@ -70,6 +70,12 @@ final class EpochSession
   /** Non-null while this node leads a view that has started. */
   private @Nullable LeaderSession leader;
 
+  /**
+   * The highest certificate handled. While the epoch is only registered, the rules follow the
+   * log's.
+   */
+  private long handledHeight;
+
   private boolean wasReady;
   private boolean isIsolated;
   private boolean isClosed;
@@ -81,6 +87,7 @@ final class EpochSession
     this.log = parts.log();
     this.owner = owner;
     epoch = record.epoch();
+    handledHeight = log.getCertifiedHeight();
     rows = new Rows(context.store());
     EpochState stored =
         Objects.requireNonNullElse(rows.findRow(EpochState.class, createKey()), EpochState.INITIAL);
@@ -230,12 +237,9 @@ final class EpochSession
 
   /** Applies a verified lock or certificate of this epoch. */
   void onProof(QuorumProof proof) {
-    long certifiedHeight = rules.getCertifiedHeight();
-    boolean isFirst = !(rules.getState().proof() instanceof Certificate);
     rules.applyProof(proof);
-    if (proof instanceof Certificate certificate
-        && proof.header().height() + (isFirst && rules.getRecord().start() == null ? 1 : 0)
-            > certifiedHeight) {
+    if (proof instanceof Certificate certificate && proof.header().height() > handledHeight) {
+      handledHeight = proof.header().height();
       collector.discardThrough(proof.header().height());
       quorum.onCommitted();
       leaderMonitor.onProgress();
