@@ -36,11 +36,15 @@ Each is a single run on separate machines. The figures are longest waits.
   before `cb8e553` had no graceful transfer and no yield on overload.
 - **A starved operator took its lead back and kept it for 9 s,** probably because no member was under 65% busy. The bound
   became 80%. With that bound a uniformly saturated network flaps: `efficiency.json` had 20 to 27 leader changes, and 0.71
-  to 0.86 of the first release's rate. Without any yield, `f096dfa` had 0.76 to 1.06, on a noisy host.
+  to 0.86 of the first release's rate. Without any yield, `f096dfa` had 0.76 to 1.06, on a noisy host. At `8362a2a`, a bound of
+  40% gave 0, 0 and 2 changes and 28,853, 29,803 and 24,136/s, where 80% gave 8, 13 and 8 changes and 21,716, 28,588 and 35,549/s.
+  So a lower bound stops the flapping, but the rates overlap. The bound is now 50%.
 - **Two of 23 frozen ledgers stayed down** when 31 operators vanished. Each had lost its operator and one member, and then
-  stalled on a slow machine. `disputed-freeze.json` reproduces that, and resumes after 33 blocks, which fits `dispute_blocks`. We
+  stalled on a slow machine. `disputed-freeze.json` reproduces that, and resumed after 33 blocks, which fits `dispute_blocks`. We
   infer that the member that led an abandoned view reports proposals beyond the base, leaving 3 consistent reports where 4
-  are needed. The 400-machine run was ended before its drain, so it has no latencies and no verdict.
+  are needed. The 400-machine run was ended before its drain, so it has no latencies and no verdict. At `8362a2a`, where a view
+  needs a vote threshold of logs and a leading member votes after another, the reproduction resumed after 4.8 blocks twice.
+  Two other runs of that code took 6.9 blocks and, on a starved machine, 41.
 - **One blameless freeze followed a rotation** in `peak-mixed.json`, during the final check's reads. Its logs were not kept.
 
 The floor's first run on the 400 machines had a p99 of 610 ms, with ledgers assigned in the machines' own order. In the
