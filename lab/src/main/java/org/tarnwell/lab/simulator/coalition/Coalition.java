@@ -29,6 +29,7 @@ import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.message.PeerMessage;
@@ -268,10 +269,30 @@ public final class Coalition implements Interceptor {
   RecordMutator createMutator(int signer, long seed, UnaryOperator<Object> adapt) {
     return samples.createMutator(
         seed,
-        record ->
-            strategy.avoidsEvidence()
-                ? forger.renewWithoutEvidence(signer, adapt.apply(record))
-                : forger.renewSignature(signer, adapt.apply(record)));
+        record -> {
+          Object adapted = adapt.apply(record);
+          return strategy.avoidsEvidence() || canCertifyOutsideTargets(adapted)
+              ? forger.renewWithoutEvidence(signer, adapted)
+              : forger.renewSignature(signer, adapted);
+        });
+  }
+
+  /**
+   * Returns whether record attests an update of a non-target ledger, in an epoch whose majority is
+   * in the coalition. {@link FaultModel} counts those seats as honest, so they must not sign it.
+   */
+  private boolean canCertifyOutsideTargets(Object record) {
+    UpdateId id =
+        switch (record) {
+          case SignedAttestation signed -> signed.attestation().update();
+          case QuorumProof proof -> proof.header().computeId();
+          default -> null;
+        };
+    if (id == null || isTarget(id.ledger())) {
+      return false;
+    }
+    EpochRecord epoch = world.getChain().getReader().findEpoch(id.ledger(), id.epoch());
+    return epoch != null && listAccomplices(epoch).size() >= epoch.getThresholds().majority();
   }
 
   void depositFunds(Address wallet, long amount) {

@@ -231,10 +231,17 @@ public final class Durability implements SimulationObserver {
     if (signers.cardinality() >= requiredCount) {
       cosigners.remove(signed.attestation());
       saveCertified(id, epoch, signers.stream());
-    } else if (epoch.listMembers().stream()
+      return;
+    }
+    List<Integer> possibleSigners =
+        epoch.listMembers().stream()
             .filter(member -> signers.get(member) || model.wasCorruptSeat(member, epoch))
-            .count()
-        >= requiredCount) {
+            .toList();
+    // Members that turn Byzantine after an epoch's end can form its majority.
+    boolean needsNoHonestSigner =
+        epoch.end() != null
+            && possibleSigners.stream().filter(model::isByzantine).count() >= requiredCount;
+    if (possibleSigners.size() >= requiredCount && !needsNoHonestSigner) {
       certifiableUpdates.add(id);
     }
   }
