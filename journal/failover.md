@@ -70,3 +70,11 @@ on heights, and a member that had led could not vote until an idle ledger had pa
 | One response with 64 invalid updates of an ended epoch cost 64 reloads of the state. | A peer that costs a reload is ignored for such updates for 3 blocks. |
 | An invalid update in a member's suffix froze the new leader alone. | Only an invalid update of the leader, or one that was in the log, freezes. |
 | A view that was shown only to other ledgers drew their deliveries to a dishonest member. | They relay it to the participants, which then enter it. |
+
+## What 100,000 seeds and the suite found after the reviews
+
+| finding | change |
+| --- | --- |
+| The limit on reloads stalled a ledger for good: a replica on a fork distrusted the base's only honest holder, whose update did not link to that fork. | Rollbacks are rationed by peer, without distrust, and updates that lead to a recorded end count as committed. |
+| Commits of an epoch that the chain had not yet activated were not counted, so its activation looked like a stall. | The session counts certificates itself. |
+| Two members that withheld heartbeats kept a restarted member from ever signing. | It asks for a new epoch after 10 blocks. |

@@ -47,6 +47,8 @@ final class EpochSession
     void onLeadershipChanged();
   }
 
+  private static final int MAX_HANDSHAKE_TICKS = 10 * NodeContext.TICKS_PER_BLOCK;
+
   final SigningRules rules;
   final HeartbeatTracker heartbeats;
   final QuorumMonitor quorum;
@@ -80,6 +82,7 @@ final class EpochSession
   private boolean isIsolated;
   private boolean isClosed;
   private int tickCount;
+  private int blockedTickCount;
 
   EpochSession(ReplicaParts parts, EpochRecord record, Owner owner) {
     this.parts = parts;
@@ -568,7 +571,14 @@ final class EpochSession
       leader.onTick();
     }
 
-    takeover.onTick(elapsedMicros, isHeartbeat, leadPolicy.isKeptFromLead());
+    // Members that withhold their answers would keep this node from signing for the whole epoch.
+    boolean isHandshakeBlocked =
+        heartbeats.isConnected() && !rules.canAttest() && !rules.isFrozen();
+    blockedTickCount = isHandshakeBlocked ? blockedTickCount + 1 : 0;
+    takeover.onTick(
+        elapsedMicros,
+        isHeartbeat,
+        leadPolicy.isKeptFromLead() || blockedTickCount >= MAX_HANDSHAKE_TICKS);
     applyHandshake();
   }
 

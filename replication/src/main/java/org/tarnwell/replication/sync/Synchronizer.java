@@ -1,5 +1,6 @@
 package org.tarnwell.replication.sync;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class Synchronizer {
   private final NavigableMap<Integer, Long> claimedHeights = new TreeMap<>();
 
   private Map<Integer, Long> claimedAtLastTick = Map.of();
+  private final Map<Integer, Long> rolledBackAtMicros = new HashMap<>();
   private int awaitedPeer = NO_PEER;
   private long requestedAtMicros;
   private int continuationPeer = NO_PEER;
@@ -173,6 +175,7 @@ public final class Synchronizer {
       UpdateId id = updates.get(index).header().computeId();
       committed[index] =
           log.getCertificatesAhead().isCertified(id)
+              || log.getEpochs().isRecordedOnChain(id)
               || (index + 1 < committed.length
                   && committed[index + 1]
                   && updates.get(index + 1).header().parent().equals(id.hash()));
@@ -180,13 +183,10 @@ public final class Synchronizer {
     long heightBefore = log.getHeight();
     if (!updates.isEmpty()
         && isUnlinked(updates.getFirst().header())
-        && (committed[0] || (isHeadShortOfEnd() && !ingest.isDistrusted(peer)))) {
+        && (committed[0] || (isHeadShortOfEnd() && admitRollback(peer)))) {
       writer.abandonFork(heightBefore + 1);
       // Responses to earlier requests would seem unlinked too.
       requestedPeers.clear();
-      if (!committed[0]) {
-        ingest.distrustPeer(peer);
-      }
     }
     for (int index = 0; index < updates.size(); index++) {
       ingest.offerUpdate(peer, updates.get(index), -1, committed[index], Bytes.EMPTY);
@@ -205,6 +205,15 @@ public final class Synchronizer {
       continuationPeer = NO_PEER;
       fetchUpdates(peer);
     }
+  }
+
+  /**
+   * An unproven fork costs a reload, so it is rationed. Its sender may be the only honest holder.
+   */
+  private boolean admitRollback(int peer) {
+    long now = context.getTimeMicros();
+    rolledBackAtMicros.values().removeIf(atMicros -> now - atMicros >= context.getBlockMicros());
+    return rolledBackAtMicros.putIfAbsent(peer, now) == null;
   }
 
   private boolean isUnlinked(Header header) {

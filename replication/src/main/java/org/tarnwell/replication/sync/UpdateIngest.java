@@ -363,11 +363,11 @@ public final class UpdateIngest {
   }
 
   /** Records that peer has cost a reload of the state. */
-  void distrustPeer(int peer) {
+  private void distrustPeer(int peer) {
     distrustedTickCounts.put(peer, DISTRUST_TICKS);
   }
 
-  boolean isDistrusted(int peer) {
+  private boolean isDistrusted(int peer) {
     return distrustedTickCounts.containsKey(peer);
   }
 

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator.invariant;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,14 +45,13 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   private final BitSet savingLedgers = new BitSet();
 
   /** Per ledger, the number of consecutive block intervals in which it saved an update. */
-  private final int[] liveIntervalCounts;
+  private final Map<Integer, Integer> liveIntervalCounts = new HashMap<>();
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
   public Atomicity(World world, FaultModel model, BooleanSupplier networkHealthy) {
     this.world = world;
     this.model = model;
     this.networkHealthy = networkHealthy;
-    liveIntervalCounts = new int[world.getNodes().size()];
   }
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
@@ -92,10 +92,10 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
           healthy
               && savingLedgers.get(ledger)
               && world.getChain().getLedger(ledger).takeover() == null;
-      liveIntervalCounts[ledger] = live ? liveIntervalCounts[ledger] + 1 : 0;
+      liveIntervalCounts.put(ledger, live ? liveIntervalCounts.getOrDefault(ledger, 0) + 1 : 0);
     }
     // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
-    block.outcomes().forEach(outcome -> liveIntervalCounts[outcome.base().ledger()] = 0);
+    block.outcomes().forEach(outcome -> liveIntervalCounts.remove(outcome.base().ledger()));
     savingLedgers.clear();
     openTransfers
         .keySet()
@@ -109,8 +109,8 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
               Math.min(
                   block.height() - transfer.savedAtHeight,
                   Math.min(
-                      liveIntervalCounts[position.source()],
-                      liveIntervalCounts[position.destination()]));
+                      liveIntervalCounts.getOrDefault(position.source(), 0),
+                      liveIntervalCounts.getOrDefault(position.destination(), 0)));
           if (intervalCount > DEADLINE_BLOCKS) {
             throw new InvariantViolation(
                 NAME,

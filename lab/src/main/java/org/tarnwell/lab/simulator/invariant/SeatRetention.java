@@ -40,7 +40,7 @@ public final class SeatRetention implements SimulationObserver {
      */
     private final Set<Integer> removableMembers = new HashSet<>();
 
-    private final Set<Integer> deposedOperators = new HashSet<>();
+    private final Set<Integer> seizedEpochs = new HashSet<>();
     private int newestEpoch;
     private long stalledAt = -CONTESTED_PERIOD_BLOCKS - 1;
     private boolean isRedrawDue;
@@ -79,9 +79,9 @@ public final class SeatRetention implements SimulationObserver {
     for (StakeEvent event : block.stakeEvents()) {
       LedgerSeats seats = getSeats(event.ledger());
       if (event.kind() == StakeEvent.Kind.SEIZED) {
-        seats.deposedOperators.add(event.operator());
+        seats.seizedEpochs.add(event.epoch());
       } else if (event.kind() == StakeEvent.Kind.RETURNED) {
-        seats.isRedrawDue |= seats.deposedOperators.remove(event.operator());
+        seats.isRedrawDue |= seats.seizedEpochs.remove(event.epoch());
       }
     }
     seatsByLedger.forEach(this::markRemovableMembers);
