@@ -87,3 +87,16 @@ We found no maintained JVM library that has it. The maintained ones are in Rust 
 and would need a native build of our own. They also use the cofactored equation of ZIP 215, because only that gives a batch
 and a single check the same answer. That is another validity rule than the one that stored signatures and the TypeScript
 SDK follow. Halving 28% would gain 16%, which does not pay for both.
+
+## The rate fell with format 2 and failover
+
+Three alternating runs of the ramp in [docs/performance.md](../docs/performance.md#methods), over its last 10 s:
+
+| commit | completed/s | µs | server cores | leader changes |
+| --- | --- | --- | --- | --- |
+| `0acc51e` | 34,156; 43,320; 45,795 | 327; 285; 273 | 11.2 to 12.5 | |
+| `0483635` | 28,073; 29,479; 34,322 | 360; 339; 311 | 10.0 to 10.7 | 3; 1; 0 |
+
+So flapping is not the cause. The idle cores suggest a serial limit: the busiest ledger's core thread now also computes
+salts and commitments, and reads the store for each request and credit. That is not confirmed by a profile of that thread,
+which is the next step.
