@@ -241,6 +241,9 @@ public final class FaultModel implements SimulationObserver {
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()) {
         listSeats(operator.id()).forEach(epoch -> chargeFault(operator.id(), epoch, true));
+        block.epochs().stream()
+            .filter(epoch -> epoch.end() != null && epoch.findSeat(operator.id()) != null)
+            .forEach(epoch -> chargeFault(operator.id(), epoch, true));
       }
     }
   }

@@ -185,7 +185,7 @@ public final class SimulatedNode {
   public void replaceDisk(SimulatedDisk replacement, boolean restored) {
     disk = replacement;
     genesisPresent = false;
-    restoreMarkerPresent = restored;
+    restoreMarkerPresent |= restored;
   }
 
   /** Pauses nest: the node runs while their sum is zero. */
