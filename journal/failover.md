@@ -78,3 +78,7 @@ on heights, and a member that had led could not vote until an idle ledger had pa
 | The limit on reloads stalled a ledger for good: a replica on a fork distrusted the base's only honest holder, whose update did not link to that fork. | Rollbacks are rationed by peer, without distrust, and updates that lead to a recorded end count as committed. |
 | Commits of an epoch that the chain had not yet activated were not counted, so its activation looked like a stall. | The session counts certificates itself. |
 | Two members that withheld heartbeats kept a restarted member from ever signing. | It asks for a new epoch after 10 blocks. |
+
+Three runs of 100,000 new seeds failed 30, 33 and 15 seeds, the last with these changes. Six traced failures of the safety invariants were faults of the
+simulator: a coalition that was a majority of a ledger that it did not target, members that turned Byzantine after an epoch's end or were convicted in its last block,
+and a lost restore marker. Its fault model now counts those.

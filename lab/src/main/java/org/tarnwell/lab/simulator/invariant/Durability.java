@@ -255,7 +255,8 @@ public final class Durability implements SimulationObserver {
 
   private void saveCertified(UpdateId id, EpochRecord epoch, IntStream signers) {
     // Members that turn Byzantine after an epoch's end can form its majority.
-    if (epoch.end() != null && signers.filter(model::isByzantine).count() >= epoch.getThresholds().majority()) {
+    if (epoch.end() != null
+        && signers.filter(model::isByzantine).count() >= epoch.getThresholds().majority()) {
       model.recordCapture(epoch);
       return;
     }
