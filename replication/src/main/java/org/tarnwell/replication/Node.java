@@ -23,8 +23,8 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.TransactionSubmitter;
 import org.tarnwell.replication.context.LeaderDirectory;
 import org.tarnwell.replication.context.MacKeys;
 import org.tarnwell.replication.context.NetworkClock;
@@ -67,7 +67,7 @@ public final class Node implements NodeEvents {
   private final Rows rows;
   private final NodeHost host;
   private final ChainView chain;
-  private final ChainDuties duties;
+  private final TransactionSubmitter submitter;
   private final LeaderDirectory leaders;
   private final NetworkClock clock;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -89,8 +89,8 @@ public final class Node implements NodeEvents {
     this.rows = new Rows(store);
     this.host = host;
     this.chain = new ChainView(store, settings);
-    this.duties = new ChainDuties(settings, host, chain);
-    duties.setCapacityCheck(_ -> host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT);
+    this.submitter = new TransactionSubmitter(settings, host, chain);
+    submitter.setCapacityCheck(_ -> host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT);
     this.leaders = new LeaderDirectory(chain);
     this.clock = new NetworkClock(host, settings.network().blockIntervalMs());
   }
@@ -212,7 +212,7 @@ public final class Node implements NodeEvents {
     for (Replica replica : replicas.values()) {
       changed.forEach(replica::onEpochChanged);
     }
-    duties.submitOutstanding(current.self());
+    submitter.submitOutstanding(current.self());
   }
 
   private @Nullable NodeContext findContext() {
@@ -225,7 +225,7 @@ public final class Node implements NodeEvents {
                   store,
                   host,
                   chain,
-                  duties,
+                  submitter,
                   new MacKeys(settings.signer()),
                   leaders,
                   clock,

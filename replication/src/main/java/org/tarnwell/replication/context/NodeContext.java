@@ -18,8 +18,8 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
-import org.tarnwell.replication.chain.ChainDuties;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.TransactionSubmitter;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
@@ -37,7 +37,7 @@ public record NodeContext(
     Store store,
     NodeHost host,
     ChainView chain,
-    ChainDuties duties,
+    TransactionSubmitter submitter,
     MacKeys macKeys,
     LeaderDirectory leaders,
     NetworkClock clock,

@@ -133,7 +133,7 @@ public final class FraudMonitor {
     PeerMessage.Conflict conflict =
         new PeerMessage.Conflict(record.ledger(), new Transaction.Equivocation(first, second));
     conflictsByCheater.put(signer, conflict);
-    context.duties().submitEvidence(signer, conflict.evidence());
+    context.submitter().submitEvidence(signer, conflict.evidence());
     context.broadcastMessage(record.listMembers(), conflict);
     listener.onFraud(signer, null);
   }
@@ -211,12 +211,12 @@ public final class FraudMonitor {
       collector.listAttestations(verdict.invalidUpdate()).stream()
           .filter(
               signed ->
-                  !context.duties().isEvidenceSubmitted(signed.signer())
+                  !context.submitter().isEvidenceSubmitted(signed.signer())
                       && context.verifyAttestation(signed))
           .forEach(accused::add);
     }
     if (accused.stream()
-        .allMatch(signed -> context.duties().isEvidenceSubmitted(signed.signer()))) {
+        .allMatch(signed -> context.submitter().isEvidenceSubmitted(signed.signer()))) {
       return;
     }
     List<NodeSignature> signatures =
@@ -230,7 +230,7 @@ public final class FraudMonitor {
     if (signatures.size() == majority) {
       Transaction transaction =
           new Transaction.InvalidUpdate(verdict, signatures, List.copyOf(accused));
-      accused.forEach(signed -> context.duties().submitEvidence(signed.signer(), transaction));
+      accused.forEach(signed -> context.submitter().submitEvidence(signed.signer(), transaction));
     }
   }
 
@@ -240,14 +240,14 @@ public final class FraudMonitor {
     inspectedPeers.clear();
     conflictsByCheater.forEach(
         (cheater, conflict) -> {
-          if (!context.duties().isConvicted(cheater)) {
+          if (!context.submitter().isConvicted(cheater)) {
             context.broadcastMessage(record.listMembers(), conflict);
           }
         });
     PeerMessage.Invalid own = verdicts.get(context.self());
     if (own != null
         && invalidProposal != null
-        && !context.duties().isConvicted(invalidProposal.signer())) {
+        && !context.submitter().isConvicted(invalidProposal.signer())) {
       context.broadcastMessage(record.listMembers(), own);
     }
   }

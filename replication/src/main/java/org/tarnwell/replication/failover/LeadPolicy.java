@@ -99,7 +99,7 @@ public final class LeadPolicy {
     Vacancy vacancy = log.getEpochs().getRecord().vacancy();
     EpochRecord current =
         Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()));
-    return context.duties().isConvicted(participant)
+    return context.submitter().isConvicted(participant)
         || (vacancy != null
             && vacancy.cause() != Vacancy.Cause.RESIGNATION
             && participant == current.operator());

@@ -356,7 +356,7 @@ final class EpochSession
           && !rules.needsVote(update.height())
           && update.height() > rules.getCertifiedHeight()
           && update.height() <= log.getHeight() + LedgerHead.WINDOW
-          && !context.duties().isConvicted(peer)) {
+          && !context.submitter().isConvicted(peer)) {
         rules.requestLock(update.height());
         advanceRules();
       }
@@ -506,7 +506,7 @@ final class EpochSession
     if (cheater == rules.getRecord().operator()
         && (invalidUpdate != null
             || cheater == rules.getLeader()
-            || !context.duties().isConvicted(cheater))) {
+            || !context.submitter().isConvicted(cheater))) {
       takeover.freezeEpoch(Verdict.FRAUD, invalidUpdate);
     } else if (cheater == rules.getLeader() || invalidUpdate != null) {
       takeover.freezeEpoch(Verdict.BLAMELESS, null);

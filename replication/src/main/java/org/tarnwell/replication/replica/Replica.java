@@ -25,7 +25,7 @@ import org.tarnwell.replication.call.CallHandler;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.call.PendingCalls;
 import org.tarnwell.replication.call.RequestQueue;
-import org.tarnwell.replication.chain.LiquidityKeeper;
+import org.tarnwell.replication.chain.LiquidityManager;
 import org.tarnwell.replication.chain.PayoutSubmitter;
 import org.tarnwell.replication.channel.DeliveryChecks;
 import org.tarnwell.replication.channel.InboundChannels;
@@ -72,7 +72,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
   private final CallHandler calls;
   private final CertificateSubmitter certificateSubmitter;
   private final PayoutSubmitter payouts;
-  private final LiquidityKeeper liquidity;
+  private final LiquidityManager liquidity;
   private final EpochSessions sessions;
   private Lead knownLead = new Lead(0, 0, Leadership.NO_LEADER);
   private boolean isLeadCheckScheduled;
@@ -110,7 +110,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
             id,
             context.self());
     liquidity =
-        new LiquidityKeeper(
+        new LiquidityManager(
             context.settings(), context.host(), context.chain(), id, context.self());
     parts =
         new ReplicaParts(

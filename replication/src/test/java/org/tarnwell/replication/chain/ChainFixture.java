@@ -204,16 +204,17 @@ public final class ChainFixture {
     }
   }
 
-  /** Runs blocks in which the running nodes do their duties and every handover completes. */
-  void runDuties(int blockCount, IntPredicate isRunning, IntPredicate hasCapacity) {
+  /** Runs blocks in which the running nodes do their submitter and every handover completes. */
+  void runSubmitters(int blockCount, IntPredicate isRunning, IntPredicate hasCapacity) {
     for (int index = 0; index < blockCount; index++) {
       IntStream.range(0, OPERATOR_COUNT)
           .filter(isRunning)
           .forEach(
               id -> {
-                ChainDuties duties = new ChainDuties(createSettings(id), host, view);
-                duties.setCapacityCheck(_ -> hasCapacity.test(id));
-                duties.submitOutstanding(id);
+                TransactionSubmitter submitter =
+                    new TransactionSubmitter(createSettings(id), host, view);
+                submitter.setCapacityCheck(_ -> hasCapacity.test(id));
+                submitter.submitOutstanding(id);
               });
       submitHandovers();
       createBlock();

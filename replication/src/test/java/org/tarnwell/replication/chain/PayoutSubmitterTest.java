@@ -127,7 +127,7 @@ class PayoutSubmitterTest {
 
   private void retireEpoch() {
     fixture.requestEpoch(0, EpochRequest.Kind.RENEW);
-    fixture.runDuties(Limits.ENDED_EPOCH_BLOCKS + 3, _ -> false, _ -> true);
+    fixture.runSubmitters(Limits.ENDED_EPOCH_BLOCKS + 3, _ -> false, _ -> true);
   }
 
   @Test

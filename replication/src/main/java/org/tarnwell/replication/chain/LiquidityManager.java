@@ -13,7 +13,7 @@ import org.tarnwell.replication.host.NodeSettings;
  * Keeps the operator's own liquidity at what its ledger's traffic requires. Others' liquidity does
  * not count, so a successor replaces its predecessor's, which can then be released.
  */
-public final class LiquidityKeeper {
+public final class LiquidityManager {
   /** A top-up exceeds the requirement by 1/n, so that slow growth takes few transactions. */
   private static final int MARGIN_DIVISOR = 4;
 
@@ -33,7 +33,7 @@ public final class LiquidityKeeper {
 
   private long liquidity = -1;
 
-  public LiquidityKeeper(
+  public LiquidityManager(
       NodeSettings settings, NodeHost host, ChainView chain, int ledgerId, int self) {
     this.signer = settings.signer();
     this.host = host;

@@ -25,7 +25,7 @@ import org.tarnwell.settlement.Lottery;
  * The transactions that a node derives from the chain's records alone. Each is repeated with every
  * block until the records show its effect, so none needs durable state.
  */
-public final class ChainDuties {
+public final class TransactionSubmitter {
   private static final int CONVICTION_RETRY_BLOCKS = 100;
 
   /**
@@ -42,7 +42,7 @@ public final class ChainDuties {
   private final Map<Integer, Conviction> convictions = new TreeMap<>();
   private IntPredicate hasCapacity = _ -> true;
 
-  public ChainDuties(NodeSettings settings, NodeHost host, ChainView chain) {
+  public TransactionSubmitter(NodeSettings settings, NodeHost host, ChainView chain) {
     this.signer = settings.signer();
     this.host = host;
     this.chain = chain;

@@ -14,14 +14,14 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.wallet.Address;
 
-class LiquidityKeeperTest {
+class LiquidityManagerTest {
   private final ChainFixture fixture = new ChainFixture();
   private final Ledger ledger = Ledger.createEmpty(0);
-  private final List<LiquidityKeeper> keepers =
+  private final List<LiquidityManager> managers =
       IntStream.range(0, ChainFixture.OPERATOR_COUNT)
           .mapToObj(
               id ->
-                  new LiquidityKeeper(
+                  new LiquidityManager(
                       fixture.createSettings(id), fixture.host, fixture.view, 0, id))
           .toList();
 
@@ -51,7 +51,7 @@ class LiquidityKeeperTest {
   }
 
   private void runTick() {
-    keepers.forEach(keeper -> keeper.topUpLiquidity(ledger));
+    managers.forEach(manager -> manager.topUpLiquidity(ledger));
   }
 
   @Test
@@ -69,12 +69,12 @@ class LiquidityKeeperTest {
   void retriesSlowlyWhileTheAccountIsEmpty() {
     submitOrder(0, new AccountOrder.Pay(fixture.getKey(7), ChainFixture.ACCOUNT_BALANCE));
     depositFunds(40_000);
-    runBlocks(LiquidityKeeper.RETRY_INTERVAL_BLOCKS);
+    runBlocks(LiquidityManager.RETRY_INTERVAL_BLOCKS);
     fixture.submitted.clear();
-    runBlocks(3 * LiquidityKeeper.RETRY_INTERVAL_BLOCKS);
+    runBlocks(3 * LiquidityManager.RETRY_INTERVAL_BLOCKS);
     assertThat(fixture.submitted).hasSize(3);
     submitOrder(7, new AccountOrder.Pay(fixture.getKey(0), 5000));
-    runBlocks(LiquidityKeeper.RETRY_INTERVAL_BLOCKS + 1);
+    runBlocks(LiquidityManager.RETRY_INTERVAL_BLOCKS + 1);
     assertThat(ledger.getTotals().getHeadroom()).isEqualTo(2500);
   }
 
@@ -82,7 +82,7 @@ class LiquidityKeeperTest {
   void makesASuccessorPostItsOwnLiquidity() {
     depositFunds(8000);
     fixture.requestEpoch(0, EpochRequest.Kind.RESIGN);
-    fixture.runDuties(4, _ -> true, _ -> true);
+    fixture.runSubmitters(4, _ -> true, _ -> true);
     runBlocks(3);
     assertThat(fixture.getEpoch(0).operator()).isNotZero();
     assertThat(ledger.getLiquidity(fixture.getKey(fixture.getEpoch(0).operator()))).isEqualTo(500);

@@ -11,20 +11,20 @@ import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 
-class ChainDutiesTest {
+class TransactionSubmitterTest {
   private final ChainFixture fixture = new ChainFixture();
 
   @Test
   void reassignsAVacatedLedgerInFourBlocksAndRedeemsOnReturn() {
     fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
-    fixture.runDuties(4, id -> id != 0, _ -> true);
+    fixture.runSubmitters(4, id -> id != 0, _ -> true);
     assertThat(fixture.getEpoch(0).operator()).isBetween(1, 5);
     assertThat(fixture.getEpoch(0).members()).allMatch(Seat::hasCommitment);
 
-    fixture.runDuties(30, _ -> true, _ -> true);
+    fixture.runSubmitters(30, _ -> true, _ -> true);
     assertThat(fixture.getBalance(0)).isEqualTo(ChainFixture.ACCOUNT_BALANCE + ChainFixture.STAKE);
     fixture.submitted.clear();
-    fixture.runDuties(1, _ -> true, _ -> true);
+    fixture.runSubmitters(1, _ -> true, _ -> true);
     assertThat(fixture.submitted).isEmpty();
   }
 
@@ -32,10 +32,10 @@ class ChainDutiesTest {
   void keepsTheSeatOfARunningMemberAndEndsAnAbsence() {
     fixture.submitAccusations(0, 4, Accusation.Kind.ABSENCE);
     fixture.submitAccusations(0, 5, Accusation.Kind.ABSENCE);
-    fixture.runDuties(5, id -> id != 5, _ -> true);
+    fixture.runSubmitters(5, id -> id != 5, _ -> true);
     assertThat(fixture.getEpoch(0).listMembers()).contains(4).doesNotContain(5);
     assertThat(fixture.view.listOperators()).filteredOn(OperatorRecord::absent).hasSize(1);
-    fixture.runDuties(1, _ -> true, _ -> true);
+    fixture.runSubmitters(1, _ -> true, _ -> true);
     assertThat(fixture.view.listOperators()).noneMatch(OperatorRecord::absent);
   }
 
@@ -43,7 +43,7 @@ class ChainDutiesTest {
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void passesToTheOnlyMemberWithCapacityInOneBlock(int capable) {
     fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
-    fixture.runDuties(5, id -> id != 0, id -> id == capable);
+    fixture.runSubmitters(5, id -> id != 0, id -> id == capable);
     assertThat(fixture.getEpoch(0).operator()).isEqualTo(capable);
   }
 
@@ -51,7 +51,7 @@ class ChainDutiesTest {
   void takesADeposedOperatorsLedgerButNoResignationWithoutCapacity() {
     fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
     fixture.requestEpoch(1, EpochRequest.Kind.RESIGN);
-    fixture.runDuties(6, _ -> true, _ -> false);
+    fixture.runSubmitters(6, _ -> true, _ -> false);
     assertThat(fixture.getEpoch(0).operator()).isNotZero();
     assertThat(fixture.getEpoch(1).operator()).isEqualTo(1);
   }
@@ -59,7 +59,7 @@ class ChainDutiesTest {
   @Test
   void postsAtMostTwoMoreStakesForResignations() {
     IntStream.range(0, 5).forEach(ledger -> fixture.requestEpoch(ledger, EpochRequest.Kind.RESIGN));
-    fixture.runDuties(15, _ -> true, id -> id == 5);
+    fixture.runSubmitters(15, _ -> true, id -> id == 5);
     assertThat(fixture.getBalance(5))
         .isEqualTo(ChainFixture.ACCOUNT_BALANCE - 2 * ChainFixture.STAKE);
   }
