@@ -9,7 +9,6 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
@@ -136,31 +135,10 @@ public final class ByzantineNode implements NodeEvents {
     return filtered;
   }
 
-  private final class FilteringHost implements NodeHost {
-    private final NodeHost host;
+  private final class FilteringHost extends ForwardingHost {
 
     FilteringHost(NodeHost host) {
-      this.host = host;
-    }
-
-    @Override
-    public long getTimeMicros() {
-      return host.getTimeMicros();
-    }
-
-    @Override
-    public int getLoadPercent() {
-      return host.getLoadPercent();
-    }
-
-    @Override
-    public long getEpochMillis() {
-      return host.getEpochMillis();
-    }
-
-    @Override
-    public void scheduleTask(long delayMicros, Runnable task) {
-      host.scheduleTask(delayMicros, task);
+      super(host);
     }
 
     @Override
@@ -181,11 +159,6 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
-    public void syncStore(Runnable callback) {
-      host.syncStore(callback);
-    }
-
-    @Override
     public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
       host.verifySignatures(
           checks,
@@ -195,21 +168,6 @@ public final class ByzantineNode implements NodeEvents {
             }
             callback.accept(passed);
           });
-    }
-
-    @Override
-    public void updatePeer(OperatorRecord operator) {
-      host.updatePeer(operator);
-    }
-
-    @Override
-    public void updateParticipants(BitSet participants) {
-      host.updateParticipants(participants);
-    }
-
-    @Override
-    public void logEvent(String event, int ledger, String detail) {
-      host.logEvent(event, ledger, detail);
     }
   }
 }

@@ -1,13 +1,10 @@
 package org.tarnwell.lab.fault;
 
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.byzantine.ForwardingHost;
 import org.tarnwell.lab.trace.NodeTracer;
-import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -15,8 +12,8 @@ import org.tarnwell.replication.message.PeerMessage;
  * Delays and drops what a node sends. Peer messages are dropped only here, at the sender, because
  * only the sender can be told afterwards that they were lost.
  */
-final class FaultyHost implements NodeHost {
-  private final NodeHost host;
+final class FaultyHost extends ForwardingHost {
+
   private final DelayLine outbound;
   private final BitSet unreachablePeers = new BitSet();
   private final BitSet lossyPeers = new BitSet();
@@ -24,8 +21,8 @@ final class FaultyHost implements NodeHost {
   private FaultState state;
 
   FaultyHost(NodeHost host, FaultState initialState, @Nullable NodeTracer tracer) {
+    super(host);
     this.tracer = tracer;
-    this.host = host;
     this.outbound = new DelayLine(host);
     this.state = initialState;
     initialState.unreachablePeers().forEach(unreachablePeers::set);
@@ -74,47 +71,7 @@ final class FaultyHost implements NodeHost {
   }
 
   @Override
-  public int getLoadPercent() {
-    return host.getLoadPercent();
-  }
-
-  @Override
-  public long getTimeMicros() {
-    return host.getTimeMicros();
-  }
-
-  @Override
-  public long getEpochMillis() {
-    return host.getEpochMillis();
-  }
-
-  @Override
-  public void scheduleTask(long delayMicros, Runnable task) {
-    host.scheduleTask(delayMicros, task);
-  }
-
-  @Override
   public void syncStore(Runnable callback) {
     host.syncStore(tracer == null ? callback : tracer.traceSync(callback));
-  }
-
-  @Override
-  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
-    host.verifySignatures(checks, callback);
-  }
-
-  @Override
-  public void updatePeer(OperatorRecord operator) {
-    host.updatePeer(operator);
-  }
-
-  @Override
-  public void updateParticipants(BitSet participants) {
-    host.updateParticipants(participants);
-  }
-
-  @Override
-  public void logEvent(String event, int ledger, String detail) {
-    host.logEvent(event, ledger, detail);
   }
 }

@@ -17,11 +17,13 @@ import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.fault.Triggers;
 import org.tarnwell.lab.simulator.invariant.Invariants;
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.OpenLoopLoad;
 import org.tarnwell.lab.simulator.traffic.OperatorJoin;
 import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
@@ -169,6 +171,20 @@ public final class Simulation {
       randomFaults.runRound(false);
     }
     finishSimulation();
+  }
+
+  /**
+   * Offers loadFactor times their capacity to the ledgers in sources during the next blocks. The
+   * capacity follows from the nodes' {@link CpuCosts}.
+   */
+  public OpenLoopLoad startLoad(List<Integer> sources, double loadFactor, double blocks) {
+    OpenLoopLoad load = new OpenLoopLoad(world, wallets, sources, this::findLeader);
+    double transfersPerSecond = loadFactor * load.computeCapacity();
+    world.logEvent(
+        "load",
+        "ledgers=%s transfersPerSecond=%d".formatted(sources, Math.round(transfersPerSecond)));
+    load.offerTransfers(transfersPerSecond, blocks);
+    return load;
   }
 
   /** Returns a running participant that leads ledger by its own account, or else the operator. */

@@ -51,6 +51,12 @@ public interface NodeHost {
    */
   void updateParticipants(BitSet participants);
 
+  /**
+   * Reports that the node has just executed or reloaded entryCount entries. The simulator advances
+   * the node's clock by their cost, which on a real machine has already passed.
+   */
+  default void recordExecution(int entryCount) {}
+
   /** Records a notable event, as a name in snake_case and key=value details. */
   void logEvent(String event, int ledger, String detail);
 

@@ -89,12 +89,14 @@ public final class LedgerHead implements LogView {
       return;
     }
     ledger = restored;
+    context.host().recordExecution(restored.getWalletCount());
     restored.replayUpdates(
         LongStream.rangeClosed(restored.getHeadId().height() + 1, getHeight())
             .mapToObj(this::getStoredUpdate)
             .iterator(),
         context.chain(),
         execution -> {
+          context.host().recordExecution(execution.results().size());
           cacheExecution(execution);
           listener.accept(execution);
         });

@@ -239,6 +239,7 @@ final class LeaderSession {
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
     parts.queue().addOtherRequests(builder);
     Execution execution = builder.finishUpdate(parts.queue().takeNonces(), handoverEpoch);
+    context.host().recordExecution(execution.results().size());
     long height = execution.id().height();
     if (EntryChecks.isMostlyFull(execution.body().entries())) {
       fullUpdateHeights.addLast(height);

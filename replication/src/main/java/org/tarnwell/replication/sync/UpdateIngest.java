@@ -312,6 +312,7 @@ public final class UpdateIngest {
     Execution execution;
     try {
       execution = ledger.executeUpdate(candidate.update, context.chain());
+      context.host().recordExecution(execution.results().size());
     } catch (InvalidUpdateException exception) {
       distrustPeer(candidate.peer);
       writer.reloadState();

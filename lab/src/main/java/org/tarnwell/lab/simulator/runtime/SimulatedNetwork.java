@@ -109,7 +109,9 @@ public final class SimulatedNetwork {
       return false;
     }
     long nowMicros = world.getLoop().getTimeMicros();
-    long latencyMicros = world.drawLatencyMicros(world.getTopology().linkLatencyMicros());
+    long latencyMicros =
+        world.drawLatencyMicros(world.getTopology().linkLatencyMicros())
+            + (sender < nodeCount ? world.getNode(sender).getElapsedMicros() : 0);
     link.lastArrivalMicros =
         Math.max(link.lastArrivalMicros, nowMicros + latencyMicros + link.extraDelayMicros);
     world.getLoop().scheduleTask(link.lastArrivalMicros - nowMicros, arrival);

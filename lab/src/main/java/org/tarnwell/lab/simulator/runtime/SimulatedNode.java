@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -45,6 +44,7 @@ public final class SimulatedNode {
   private final Verifier verifier;
   private final Set<Consumer<Answer>> openCalls = new LinkedHashSet<>();
   private SimulatedDisk disk;
+  private CpuCosts cpuCosts = CpuCosts.ZERO;
   private long syncCount;
   private long signatureCheckCount;
   private @Nullable NodeProcess process;
@@ -66,7 +66,7 @@ public final class SimulatedNode {
     this.id = id;
     this.signer = signer;
     verifier =
-        new Verifier(new FakeSignatureScheme(() -> signatureCheckCount++), signer.getNetworkId());
+        new Verifier(new FakeSignatureScheme(this::chargeSignatureCheck), signer.getNetworkId());
     disk = new SimulatedDisk(world.getRowPool());
   }
 
@@ -88,6 +88,30 @@ public final class SimulatedNode {
 
   public long getSignatureCheckCount() {
     return signatureCheckCount;
+  }
+
+  public CpuCosts getCpuCosts() {
+    return cpuCosts;
+  }
+
+  public void setCpuCosts(CpuCosts costs) {
+    cpuCosts = costs;
+  }
+
+  public int getLoadPercent() {
+    return process == null ? 0 : process.getLoadPercent();
+  }
+
+  /** Returns the processor time of the running event so far, which delays its effects. */
+  long getElapsedMicros() {
+    return process == null ? 0 : process.thread.getElapsedMicros();
+  }
+
+  private void chargeSignatureCheck() {
+    signatureCheckCount++;
+    if (process != null) {
+      process.thread.chargeTime(cpuCosts.signatureMicros());
+    }
   }
 
   public boolean isRunning() {
@@ -191,9 +215,8 @@ public final class SimulatedNode {
   /** Pauses nest: the node runs while their sum is zero. */
   public void addPause(int count) {
     pauseCount += count;
-    NodeProcess resumed = process;
-    while (pauseCount == 0 && resumed != null && !resumed.pausedTasks.isEmpty()) {
-      resumed.runTask(resumed.pausedTasks.removeFirst());
+    if (process != null) {
+      process.thread.runQueuedEvents();
     }
   }
 
@@ -316,11 +339,13 @@ public final class SimulatedNode {
   /** One run of the node's program. Its pending callbacks die with it. */
   private final class NodeProcess implements NodeHost {
 
-    private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
+    private final SimulatedThread thread =
+        new SimulatedThread(world.getLoop(), () -> process == this && pauseCount == 0);
     private final long skewMillis = world.getRandom().nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
     private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
     private final ByzantineNode node;
     private long lastSyncMicros;
+    private long verifierBusyUntilMicros;
     private long syncedBytes = disk.getWrittenBytes();
     private boolean fetchingBlocks;
     private boolean exitRequested;
@@ -340,14 +365,14 @@ public final class SimulatedNode {
     }
 
     void runTask(Runnable task) {
-      if (process != this) {
-        return;
+      if (process == this) {
+        thread.submitEvent(() -> runEvent(task));
       }
-      if (pauseCount > 0) {
-        pausedTasks.add(task);
-        return;
-      }
+    }
+
+    private void runEvent(Runnable task) {
       disk.beginEvent();
+      thread.chargeTime(cpuCosts.eventMicros());
       task.run();
       if (exitRequested) {
         crashNode();
@@ -355,25 +380,39 @@ public final class SimulatedNode {
       }
     }
 
-    /** Simulated events take no time. */
+    /** Returns the event loop's time at the running event's current instruction. */
+    private long getLoopMicros() {
+      return world.getLoop().getTimeMicros() + thread.getElapsedMicros();
+    }
+
+    @Override
+    public void recordExecution(int entryCount) {
+      thread.chargeTime(entryCount * cpuCosts.entryMicros());
+    }
+
     @Override
     public int getLoadPercent() {
-      return 0;
+      return thread.getLoadPercent();
     }
 
     @Override
     public long getTimeMicros() {
-      return clockOriginMicros + clockOffsetMicros + world.getLoop().getTimeMicros();
+      return clockOriginMicros + clockOffsetMicros + getLoopMicros();
     }
 
     @Override
     public long getEpochMillis() {
-      return world.getEpochMillis() + skewMillis + wallOffsetMillis;
+      return world.getEpochMillis()
+          + thread.getElapsedMicros() / 1000
+          + skewMillis
+          + wallOffsetMillis;
     }
 
     @Override
     public void scheduleTask(long delayMicros, Runnable task) {
-      world.getLoop().scheduleTask(delayMicros, () -> runTask(task));
+      world
+          .getLoop()
+          .scheduleTask(thread.getElapsedMicros() + Math.max(0, delayMicros), () -> runTask(task));
     }
 
     @Override
@@ -405,7 +444,7 @@ public final class SimulatedNode {
     public void syncStore(Runnable callback) {
       syncCount++;
       long event = disk.getCurrentEvent();
-      long nowMicros = world.getLoop().getTimeMicros();
+      long nowMicros = getLoopMicros();
       long latencyMicros = world.drawLatencyMicros(world.getTopology().syncLatencyMicros());
       lastSyncMicros = Math.max(lastSyncMicros, nowMicros + latencyMicros + extraSyncMicros);
       lastSyncMicros +=
@@ -423,10 +462,17 @@ public final class SimulatedNode {
     public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
       BitSet passed = new BitSet(checks.size());
       for (int index = 0; index < checks.size(); index++) {
-        passed.set(index, verifier.verifySignature(checks.get(index)));
+        passed.set(index, world.getVerifier().verifySignature(checks.get(index)));
       }
+      signatureCheckCount += checks.size();
+      // Batches queue on a second core.
+      verifierBusyUntilMicros =
+          Math.max(verifierBusyUntilMicros, getLoopMicros())
+              + checks.size() * cpuCosts.signatureMicros();
       scheduleTask(
-          world.drawLatencyMicros(world.getTopology().verifyLatencyMicros()),
+          verifierBusyUntilMicros
+              - getLoopMicros()
+              + world.drawLatencyMicros(world.getTopology().verifyLatencyMicros()),
           () -> callback.accept(passed));
     }
 
@@ -437,7 +483,7 @@ public final class SimulatedNode {
 
     @Override
     public void updateParticipants(BitSet participants) {
-      // Simulated messages take no processor time, so no peer is throttled.
+      // The server's throttling of other peers is not simulated.
     }
 
     @Override

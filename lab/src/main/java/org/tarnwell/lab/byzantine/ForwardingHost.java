@@ -1,0 +1,79 @@
+package org.tarnwell.lab.byzantine;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Passes every effect to another host. A subclass overrides those that it alters. */
+public abstract class ForwardingHost implements NodeHost {
+  protected final NodeHost host;
+
+  protected ForwardingHost(NodeHost host) {
+    this.host = host;
+  }
+
+  @Override
+  public long getTimeMicros() {
+    return host.getTimeMicros();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return host.getEpochMillis();
+  }
+
+  @Override
+  public void scheduleTask(long delayMicros, Runnable task) {
+    host.scheduleTask(delayMicros, task);
+  }
+
+  @Override
+  public void sendMessage(int peer, PeerMessage message) {
+    host.sendMessage(peer, message);
+  }
+
+  @Override
+  public void submitTransaction(Transaction transaction) {
+    host.submitTransaction(transaction);
+  }
+
+  @Override
+  public void syncStore(Runnable callback) {
+    host.syncStore(callback);
+  }
+
+  @Override
+  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    host.verifySignatures(checks, callback);
+  }
+
+  @Override
+  public void updatePeer(OperatorRecord operator) {
+    host.updatePeer(operator);
+  }
+
+  @Override
+  public void updateParticipants(BitSet participants) {
+    host.updateParticipants(participants);
+  }
+
+  @Override
+  public void recordExecution(int entryCount) {
+    host.recordExecution(entryCount);
+  }
+
+  @Override
+  public void logEvent(String event, int ledger, String detail) {
+    host.logEvent(event, ledger, detail);
+  }
+
+  @Override
+  public int getLoadPercent() {
+    return host.getLoadPercent();
+  }
+}
