@@ -46,11 +46,11 @@ groups:
           summary: "The chain signs no blocks until the nodes that its /ready names have answered"
 
       - alert: TarnwellNodeUnreachable
-        expr: tarnwell_node_problem{kind=~"api_unreachable|peer_unreachable"} == 1
+        expr: tarnwell_node_problem{kind=~"api_unreachable|peer_unreachable|isolated"} == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot be reached at a published address: {{ $labels.kind }}"
+          summary: "{{ $labels.instance }} is cut off from wallets or peers: {{ $labels.kind }}"
 
       - alert: TarnwellCertificateExpiry
         expr: tarnwell_node_problem{kind="certificate_expiry"} == 1

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.NodeHealth;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Update;
@@ -42,6 +44,7 @@ import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.server.testing.Polling;
 
 class NodeServerTest {
   private static final List<Update> GENESIS =
@@ -318,6 +321,34 @@ class NodeServerTest {
   private List<String> readProblems() {
     String response = ServerFixture.readPath(fixture.apiPort, "/v1/status");
     return Json.readValue(NodeHealth.class, response.substring(response.indexOf('{'))).problems();
+  }
+
+  @Test
+  void participantThatCannotReachItsPeersIsNotReady() throws Exception {
+    fixture.startChain();
+    fixture.startNode();
+    waitUntil("the node is ready", () -> readReadiness().contains(" 200 "));
+    BitSet participants = new BitSet();
+    participants.set(0, 2);
+    String address = "127.0.0.1:" + Polling.findFreePort();
+    fixture.runtime.postEvent(
+        () -> {
+          fixture.runtime.updatePeer(
+              new OperatorRecord(0, fixture.accountSigner.getPublicKey(), "", "", false, 1, 0));
+          fixture.runtime.updatePeer(
+              new OperatorRecord(1, fixture.chainSigner.getPublicKey(), address, "", false, 1, 0));
+          fixture.runtime.updateParticipants(participants);
+        });
+    waitForProblem("cannot reach most of its peers");
+    assertThat(readReadiness()).contains(" 503 ", "operator=1", "does not answer");
+
+    // A node without a ledger is not expected to have peers.
+    fixture.runtime.postEvent(() -> fixture.runtime.updateParticipants(new BitSet()));
+    waitUntil("the node is ready", () -> readReadiness().contains(" 200 "));
+  }
+
+  private String readReadiness() {
+    return ServerFixture.readPath(fixture.apiPort, "/ready");
   }
 
   private void waitForProblem(String text) {

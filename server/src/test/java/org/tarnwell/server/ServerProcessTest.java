@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,6 +150,39 @@ class ServerProcessTest {
       assertThat(second.errorReader().lines())
           .noneMatch(line -> line.contains("shutdown_timeout") || line.contains("process_halted"));
       assertThat(waitForExit(second)).isEqualTo(143);
+    }
+  }
+
+  private static void setDescriptorLimit(Process process, int limit) throws Exception {
+    Process prlimit =
+        new ProcessBuilder("prlimit", "--nofile=" + limit + ":", "--pid=" + process.pid()).start();
+    assertThat(waitForExit(prlimit)).isZero();
+  }
+
+  @Test
+  void survivesIdleConnectionsAndFailedAcceptsAtTheDescriptorLimit() throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try (ServerFixture fixture = new ServerFixture(directory, 20)) {
+      Process chain = startChain();
+      readLineContaining(chain, "chain_serving");
+      // Loads the classes of the request path, each of which needs a descriptor in this test.
+      assertThat(ServerFixture.readPath(fixture.chainPort, "/health")).startsWith("HTTP/1.1 200");
+      setDescriptorLimit(chain, 512);
+      for (int count = 0; count < 600; count++) {
+        sockets.add(
+            new Socket("127.0.0.1", fixture.chainPort, InetAddress.getByName("127.0.0.2"), 0));
+      }
+      assertThat(ServerFixture.readPath(fixture.chainPort, "/health")).startsWith("HTTP/1.1 200");
+
+      setDescriptorLimit(chain, 3);
+      sockets.add(ServerFixture.openSocket(fixture.chainPort));
+      assertThat(readLineContaining(chain, "accept_failed")).contains("Too many open files");
+      setDescriptorLimit(chain, 512);
+      assertThat(ServerFixture.readPath(fixture.chainPort, "/health")).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

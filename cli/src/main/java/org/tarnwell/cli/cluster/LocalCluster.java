@@ -36,6 +36,7 @@ import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.peer.PeerTransport;
 
 /**
  * The processes of a cluster directory. All state is on disk, so any program can open the directory
@@ -255,7 +256,9 @@ public final class LocalCluster {
             .build();
     try {
       HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-      return response.statusCode() == 200 ? null : response.body().strip();
+      // A node's peers may be on machines that start later.
+      boolean lacksOnlyPeers = response.body().contains('"' + PeerTransport.ISOLATION_PREFIX);
+      return response.statusCode() == 200 || lacksOnlyPeers ? null : response.body().strip();
     } catch (IOException unreachable) {
       return unreachable.toString();
     }

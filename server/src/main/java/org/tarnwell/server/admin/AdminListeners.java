@@ -19,6 +19,7 @@ import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.storage.RocksStore;
 
 /** Serves a process's admin routes, each listener behind its own bearer token. */
@@ -67,7 +68,13 @@ public final class AdminListeners {
       throws IOException {
     byte[] expectedHeader = ("Bearer " + token).getBytes(StandardCharsets.UTF_8);
     HttpListener.Settings settings =
-        new HttpListener.Settings(address, tls, ResourceLimits.DEFAULTS, MAX_BODY_BYTES, false);
+        new HttpListener.Settings(
+            address,
+            tls,
+            ResourceLimits.DEFAULTS,
+            DescriptorBudget.ADMIN_CONNECTIONS,
+            MAX_BODY_BYTES,
+            false);
     return new HttpListener(
             loop,
             settings,

@@ -26,6 +26,7 @@ import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.DurableFiles;
@@ -86,6 +87,7 @@ public final class ChainRuntime {
                 config.listen(),
                 HttpListener.loadTls(configFile, config.tls()),
                 Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS),
+                DescriptorBudget.API_CONNECTIONS,
                 MAX_BODY_BYTES,
                 true),
             this::handleExchange);

@@ -31,6 +31,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.HandshakeThrottle;
 import org.tarnwell.server.runtime.Sockets;
 
@@ -53,6 +54,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
       String address,
       @Nullable SslContext tls,
       ResourceLimits limits,
+      DescriptorBudget descriptors,
       int maxBodyBytes,
       boolean crossOrigin) {}
 
@@ -129,11 +131,14 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
         quotas.computeIfAbsent(
             Sockets.getClientAddress(channel),
             address -> new ClientQuota(address, limits.getCallsPerSecondPerAddress()));
-    int excess =
-        Math.max(
-            connections.size() - limits.getMaxConnections(),
-            quota.connectionCount - limits.getMaxConnectionsPerAddress());
-    if (excess >= MAX_REFUSED_CONNECTIONS) {
+    // Too few file descriptors lower all three limits in proportion.
+    long configuredCount = (long) limits.getMaxConnections() + MAX_REFUSED_CONNECTIONS;
+    double scale = settings.descriptors().limitCount(configuredCount) / (double) configuredCount;
+    long maxCount = Math.round(Math.ceil(scale * limits.getMaxConnections()));
+    long maxCountPerAddress = Math.round(Math.ceil(scale * limits.getMaxConnectionsPerAddress()));
+    long excess =
+        Math.max(connections.size() - maxCount, quota.connectionCount - maxCountPerAddress);
+    if (excess >= scale * MAX_REFUSED_CONNECTIONS) {
       Sockets.abortConnection(channel);
       return;
     }
@@ -164,9 +169,9 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
                   new ApiException(
                       ProblemCode.OVERLOADED,
                       "too many connections: max_connections="
-                          + limits.getMaxConnections()
+                          + maxCount
                           + " max_connections_per_address="
-                          + limits.getMaxConnectionsPerAddress())));
+                          + maxCountPerAddress)));
     }
   }
 

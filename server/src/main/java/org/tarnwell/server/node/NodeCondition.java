@@ -24,6 +24,7 @@ final class NodeCondition {
     CHAIN_UNREACHABLE,
     API_UNREACHABLE,
     PEER_UNREACHABLE,
+    ISOLATED,
     CERTIFICATE_EXPIRY
   }
 
@@ -74,6 +75,10 @@ final class NodeCondition {
           "the chain cannot reach %s; check that address, peer_listen and the firewall"
               .formatted(observed.peerFailure()));
     }
+    String isolation = transport.findIsolation();
+    if (isolation != null) {
+      problems.put(Problem.ISOLATED, isolation);
+    }
     if (certificateExpiry != null
         && Instant.now().plus(CERTIFICATE_NOTICE).isAfter(certificateExpiry)) {
       problems.put(
@@ -86,6 +91,12 @@ final class NodeCondition {
 
   /** Returns why the node is not ready, or null. */
   @Nullable String findUnreadyReason() {
+    String reason = findLocalReason();
+    String isolation = transport.findIsolation();
+    return reason == null ? isolation : isolation == null ? reason : reason + "; " + isolation;
+  }
+
+  private @Nullable String findLocalReason() {
     NodeStatus status = node.getStatus();
     if (status.chainHeight() == 0) {
       return "no block has been received from the chain";

@@ -38,6 +38,7 @@ import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
@@ -108,7 +109,13 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.api =
         new HttpListener(
             loop,
-            new HttpListener.Settings(config.apiListen(), tls, limits, MAX_BODY_BYTES, true),
+            new HttpListener.Settings(
+                config.apiListen(),
+                tls,
+                limits,
+                DescriptorBudget.API_CONNECTIONS,
+                MAX_BODY_BYTES,
+                true),
             apiRouter::dispatchExchange);
     // After the listener, so that a request is parsed and started within one turn.
     this.calls =

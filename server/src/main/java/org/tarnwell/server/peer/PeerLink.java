@@ -42,6 +42,7 @@ final class PeerLink {
   /** The delay of the next dial that no message needs; 0 until the link was first established. */
   private int redialDelayMs;
 
+  private @Nullable String dialFailure;
   private long probeCount;
   private volatile boolean throttled;
 
@@ -83,6 +84,17 @@ final class PeerLink {
 
   boolean isConnected() {
     return active != null;
+  }
+
+  /** Returns why the last dial failed, or null if a connection has been established since. */
+  @Nullable String findDialFailure() {
+    return dialFailure;
+  }
+
+  private void setDialFailure(String cause) {
+    dialFailure =
+        "operator=%d at peer_address=%s %s"
+            .formatted(id, Objects.requireNonNull(operator).peerAddress(), cause);
   }
 
   /** Thread-safe. */
@@ -146,6 +158,7 @@ final class PeerLink {
       address = Sockets.parseAddress(operator.peerAddress());
     } catch (IllegalArgumentException exception) {
       transport.reportRejection("peer=" + id + " reason=" + exception.getMessage());
+      setDialFailure("has an invalid address");
       handleLoss();
       return;
     }
@@ -157,6 +170,7 @@ final class PeerLink {
         channel -> dialing = new PeerConnection(transport, channel, this));
     // No channel exists if the process is out of file descriptors.
     if (dialing == null) {
+      setDialFailure("cannot be dialed, because this process has no free file descriptor");
       handleLoss();
     }
   }
@@ -228,6 +242,11 @@ final class PeerLink {
       dropping = true;
     } else if (connection == dialing) {
       dialing = null;
+      setDialFailure(
+          connection.isHelloSent()
+              ? "refused the hello; check that it runs the same release, with peer protocol version="
+                  + Hello.VERSION
+              : "does not answer; check that node, the network and the firewall");
     } else {
       return;
     }
@@ -247,6 +266,7 @@ final class PeerLink {
     }
     closeCandidate();
     active = connection;
+    dialFailure = null;
     backoffMs = MIN_BACKOFF_MS;
     redialDelayMs = MIN_BACKOFF_MS;
     connection.markEstablished();

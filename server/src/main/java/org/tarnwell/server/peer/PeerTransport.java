@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,16 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.HandshakeThrottle;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.Sockets;
 
 /** Authenticated, encrypted, ordered messages between operators. Confined to the core loop. */
 public final class PeerTransport implements AutoCloseable {
+  /** The start of the text of {@link #findIsolation}. */
+  public static final String ISOLATION_PREFIX = "this node cannot reach most of its peers";
+
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
 
   /** For all links together. It exceeds the largest frame to every member of a quorum of 7. */
@@ -74,6 +79,7 @@ public final class PeerTransport implements AutoCloseable {
   private final LinkedHashSet<PeerConnection> unauthenticated = new LinkedHashSet<>();
   private final Map<Class<?>, long[]> sentMessages = new HashMap<>();
   private int ownId = -1;
+  private boolean isParticipant;
   private @Nullable PeerMessage lastMessage;
   private byte[] lastFrame = new byte[0];
   private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
@@ -118,7 +124,9 @@ public final class PeerTransport implements AutoCloseable {
 
   private void acceptChannel(EpollSocketChannel channel) {
     // Evicting the oldest, not refusing the newest, keeps idle sockets from locking peers out.
-    if (unauthenticated.size() >= MAX_UNAUTHENTICATED_CONNECTIONS) {
+    int maxCount =
+        DescriptorBudget.UNAUTHENTICATED_PEERS.limitCount(MAX_UNAUTHENTICATED_CONNECTIONS);
+    while (unauthenticated.size() >= maxCount) {
       unauthenticated.removeFirst().closeConnection();
     }
     unauthenticated.add(new PeerConnection(this, channel, null));
@@ -140,6 +148,7 @@ public final class PeerTransport implements AutoCloseable {
 
   /** Throttles every known peer whose id is not in participants, and no other. */
   public void updateParticipants(BitSet participants) {
+    isParticipant = ownId >= 0 && participants.get(ownId);
     linksById
         .values()
         .forEach(link -> link.setThrottled(link.getId() < 0 || !participants.get(link.getId())));
@@ -157,6 +166,24 @@ public final class PeerTransport implements AutoCloseable {
   /** Returns the number of {@link #connectPeer} calls that have neither succeeded nor failed. */
   public int getPendingDialCount() {
     return meshDialer.getPendingCount();
+  }
+
+  /**
+   * Returns a description if this node takes part in a ledger, and more of the other participants
+   * are unreachable than connected; otherwise null.
+   */
+  public @Nullable String findIsolation() {
+    List<PeerLink> links = linksById.values().stream().filter(link -> !link.isThrottled()).toList();
+    long connectedCount = links.stream().filter(PeerLink::isConnected).count();
+    List<PeerLink> failed = links.stream().filter(link -> link.findDialFailure() != null).toList();
+    return !isParticipant || failed.size() <= connectedCount
+        ? null
+        : "%s: connected_count=%d, unreachable_count=%d; %s"
+            .formatted(
+                ISOLATION_PREFIX,
+                connectedCount,
+                failed.size(),
+                failed.getFirst().findDialFailure());
   }
 
   /** Consecutive sends of one message instance share its encoding. */

@@ -4,6 +4,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
 
@@ -13,6 +17,24 @@ public final class Log {
       String time, String level, String event, @Nullable Integer ledger, String detail) {}
 
   private Log() {}
+
+  /**
+   * Replaces the handler of java.util.logging, which Netty uses. The default one opens the time
+   * zone database on first use, and so throws an error while no file descriptor is free.
+   */
+  static void captureLibraryLogs() {
+    LogManager.getLogManager().reset();
+    Logger.getLogger("")
+        .addHandler(
+            new StreamHandler() {
+              @Override
+              public void publish(LogRecord entry) {
+                Throwable cause = entry.getThrown();
+                logWarning(
+                    "library_message", entry.getMessage() + (cause == null ? "" : ": " + cause));
+              }
+            });
+  }
 
   public static void logInfo(String event, String detail) {
     writeLine("info", event, null, detail);

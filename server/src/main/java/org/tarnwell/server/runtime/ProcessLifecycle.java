@@ -47,6 +47,7 @@ public final class ProcessLifecycle implements AutoCloseable {
   }
 
   private ProcessLifecycle() {
+    Log.captureLibraryLogs();
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopAndWait, "shutdown"));
   }
 

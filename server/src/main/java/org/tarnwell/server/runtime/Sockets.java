@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -19,6 +20,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -62,6 +64,7 @@ public final class Sockets {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .handler(new AcceptFailureHandler(loop))
             .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
             .childHandler(wrapInitializer(initializer))
             .register()
@@ -74,6 +77,22 @@ public final class Sockets {
           "cannot listen on address=" + address + ": " + bound.cause(), bound.cause());
     }
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Pauses a listener whose accept fails, as it does while no file descriptor is free. */
+  private static final class AcceptFailureHandler extends ChannelInboundHandlerAdapter {
+    private final CoreLoop loop;
+
+    AcceptFailureHandler(CoreLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      Log.logWarning("accept_failed", String.valueOf(cause.getMessage()));
+      context.channel().config().setAutoRead(false);
+      loop.runAfter(1, TimeUnit.SECONDS, () -> context.channel().config().setAutoRead(true));
+    }
   }
 
   /**

@@ -19,6 +19,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.runtime.DescriptorBudget;
 
 /**
  * One RocksDB instance. Update bodies and results have a column family of their own, whose large
@@ -106,7 +107,7 @@ final class Database implements AutoCloseable {
         // Overwriting an old log file needs no metadata sync.
         .setRecycleLogFileNum(MAX_LOG_FILES)
         .setMaxTotalWalSize(MAX_LOG_FILES * memtableBytes)
-        .setMaxOpenFiles(1024)
+        .setMaxOpenFiles(DescriptorBudget.STORE_FILES.limitCount(1024))
         .setMaxBackgroundJobs(2)
         .setMaxFileOpeningThreads(1)
         .setAllowConcurrentMemtableWrite(false)

@@ -387,6 +387,24 @@ class PeerTransportTest {
   }
 
   @Test
+  void reportsIsolationWhileItsPeersRefuseTheHello() throws Exception {
+    TestPeer first = new TestPeer(0);
+    TestPeer second = new TestPeer(1);
+    first.addPeer(0, "");
+    first.addPeer(1, "127.0.0.1:" + second.port);
+    first.setParticipants(0, 1);
+    first.sendMessage(1, createMessage(1));
+    Polling.waitUntil("the dial fails", () -> first.resets.get() > 0);
+    assertThat(first.thread.<String>callOnLoop(first.transport::findIsolation))
+        .contains("refused the hello", "version=" + Hello.VERSION);
+
+    second.addPeer(0, "127.0.0.1:" + first.port);
+    first.sendMessage(1, createMessage(2));
+    Polling.waitUntil("the message arrives", () -> !second.received.isEmpty());
+    assertThat(first.thread.<String>callOnLoop(first.transport::findIsolation)).isNull();
+  }
+
+  @Test
   void refusesUnregisteredDialerAndWrongListener() throws Exception {
     TestPeer listener = new TestPeer(0);
     TestPeer dialer = new TestPeer(1);
