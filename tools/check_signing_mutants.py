@@ -51,7 +51,7 @@ MUTANTS = (
     Mutant("enter a view while frozen", "!(stage instanceof Stage.Open) || isFrozen() ||", ""),
     Mutant("resume a view after a restart", ": new Stage.ChangingView(null);", ": new Stage.InView(null);"),
     Mutant("append a former leader's proposal", ": proposer == getLeader();", ": true;"),
-    Mutant("append a rival of the inherited suffix", "? update.hash().equals(inherited.findHash(update.height()))", "? true"),
+    Mutant("append an update that conflicts with the inherited suffix", "? update.hash().equals(inherited.findHash(update.height()))", "? true"),
     Mutant("append during a view change", "adopted != null && update.hash().equals(adopted.findHash(update.height()))", "true"),
     Mutant("append without a seat or the lead", "if (!isMember && getLeader() != self) {", "if (false) {"),
     Mutant("explain a signature by a fetched update", "update.height() <= explainedHeight &&", ""),

@@ -94,7 +94,7 @@ MUTANTS = {
     "a history page does not count results": [
         Edit("Archive", "byteCount += Encoding.encodeValue(ExecutedUpdate.class, executed).length;", ""),
     ],
-    "an update of a later epoch blocks its rival": [
+    "an update of a later epoch blocks a conflicting one": [
         Edit("UpdateIngest", "&& !log.getEpochs().isVoid(held.getId())", ""),
         Edit("UpdateIngest", "(log.isNextIn(getEpoch(held)) && !log.isNextIn(getEpoch(offered)))", "held.getId().epoch() > offered.getId().epoch()"),
         Edit("UpdateIngest", "if (log.getEpochs().isVoid(candidate.getId())) {", "if (false) {"),

@@ -12,7 +12,7 @@ public enum Behavior {
   STEAL_RESERVES,
   /** As operator, ignores a tenth of its wallets and all inbound credits. */
   CENSOR,
-  /** As operator, saves debits and does not forward them. */
+  /** As operator, commits debits and does not forward them. */
   WITHHOLD_OUTBOUND,
   /** As operator, answers reads from an old state, with truncated histories. */
   SERVE_STALE,

@@ -63,7 +63,7 @@ final class ServiceAttack implements Attack {
           context.getBlockMicros(),
           () ->
               reply.accept(
-                  Answer.Problem.createProblem(ProblemCode.TIMEOUT, "no saved result yet")));
+                  Answer.Problem.createProblem(ProblemCode.TIMEOUT, "no committed result yet")));
       return true;
     }
     if (call.call() instanceof Call.Read read

@@ -51,13 +51,13 @@ final class TheftAttack implements Attack {
   private void submitWithdrawals(EpochRecord epoch, QuorumProof.Certificate genuine) {
     long amount =
         Objects.requireNonNull(context.getChain().findLedger(epoch.ledger())).vault().balance();
-    Header saved = genuine.header();
+    Header committed = genuine.header();
     Result.WalletEntry entry =
         new Result.WalletEntry(
             epoch.operatorKey(),
             1,
             Hash.ZERO,
-            saved.chainHeight(),
+            committed.chainHeight(),
             EntryType.WITHDRAWAL,
             amount,
             0,
@@ -70,21 +70,21 @@ final class TheftAttack implements Attack {
         new Header(
             epoch.ledger(),
             epoch.epoch(),
-            saved.height() + 1,
-            Hashing.hashRecord(saved),
-            saved.chainHeight(),
-            saved.bodyHash(),
+            committed.height() + 1,
+            Hashing.hashRecord(committed),
+            committed.chainHeight(),
+            committed.bodyHash(),
             entry.computeHash(),
-            saved.stateRoot(),
+            committed.stateRoot(),
             Hash.ZERO,
             new Totals(
                 0,
                 0,
                 0,
                 0,
-                saved.totals().paidToPool(),
-                saved.totals().drawnFromPool(),
-                saved.totals().withdrawn() + amount),
+                committed.totals().paidToPool(),
+                committed.totals().drawnFromPool(),
+                committed.totals().withdrawn() + amount),
             0);
     Signature ownSignature =
         context.signRecord(new Attestation(Attestation.Kind.COSIGN, forged.computeId()));

@@ -32,7 +32,7 @@ public final class ChainChecker {
     this.violations = violations;
   }
 
-  /** Checks P4 on a saved header that was fetched before the blocks were. */
+  /** Checks P4 on a committed header that was fetched before the blocks were. */
   public static void checkReserves(Header header, Vault vault, Violations violations) {
     Totals totals = header.totals();
     // An anchor of a later header may have moved payments that this header has not booked.

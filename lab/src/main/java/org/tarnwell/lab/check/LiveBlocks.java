@@ -13,9 +13,10 @@ import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Transfer;
 
 /**
- * The block intervals in which each ledger saved an update, which is what P2 calls live. A client
- * that verified an operation's last step within an interval proves that, however long the operation
- * had waited. A header's chain height does not, because a stalled quorum can save it much later.
+ * The block intervals in which each ledger committed an update, which is what P2 calls live. A
+ * client that verified an operation's last step within an interval proves that, however long the
+ * operation had waited. A header's chain height does not, because a stalled quorum can commit it
+ * much later.
  */
 final class LiveBlocks {
   private final WalletLayout layout;

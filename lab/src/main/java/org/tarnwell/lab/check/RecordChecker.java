@@ -31,7 +31,7 @@ public final class RecordChecker {
   private final ClientRecord record;
   private final Violations violations;
   private final WalletLayout layout;
-  private final Sightings sightings;
+  private final TransferHeights transferHeights;
   private final LiveBlocks liveBlocks;
   private final BitSet touchedWallets = new BitSet();
 
@@ -46,7 +46,7 @@ public final class RecordChecker {
     this.record = record;
     this.violations = violations;
     layout = record.wallets().getLayout();
-    sightings = new Sightings(record.transfers().getRowCount());
+    transferHeights = new TransferHeights(record.transfers().getRowCount());
     liveBlocks = new LiveBlocks(record, heightsByStartUs);
     for (int row = 0; row < record.transfers().getRowCount(); row++) {
       Transfer transfer = record.transfers().getTransfer(row);
@@ -81,7 +81,7 @@ public final class RecordChecker {
       reads.add(record.reads().getRead(row));
     }
     reads.sort(Comparator.comparingLong(Read::sequence));
-    return new WalletAudit(record, sightings, violations, wallet, new ArrayDeque<>(reads));
+    return new WalletAudit(record, transferHeights, violations, wallet, new ArrayDeque<>(reads));
   }
 
   /**
@@ -101,9 +101,9 @@ public final class RecordChecker {
       Transfer transfer = log.getTransfer(row);
       boolean senderAudited = audited.test(transfer.sender());
       boolean receiverAudited = audited.test(transfer.receiver());
-      boolean debited = sightings.hasEntry(EntryType.DEBIT, row);
-      boolean credited = sightings.hasEntry(EntryType.CREDIT, row);
-      boolean refunded = sightings.hasEntry(EntryType.REFUND, row);
+      boolean debited = transferHeights.hasEntry(EntryType.DEBIT, row);
+      boolean credited = transferHeights.hasEntry(EntryType.CREDIT, row);
+      boolean refunded = transferHeights.hasEntry(EntryType.REFUND, row);
       if (senderAudited && !debited && log.isAcknowledged(row, Side.DEBIT)) {
         addViolation("P1", row, "its acknowledged debit is missing from the sender's history");
       }
@@ -148,8 +148,8 @@ public final class RecordChecker {
           row,
           transfer,
           "debited",
-          sightings.getChainHeight(EntryType.DEBIT, row),
-          sightings.getChainHeight(credited ? EntryType.CREDIT : EntryType.REFUND, row));
+          transferHeights.getChainHeight(EntryType.DEBIT, row),
+          transferHeights.getChainHeight(credited ? EntryType.CREDIT : EntryType.REFUND, row));
     }
   }
 
@@ -160,7 +160,7 @@ public final class RecordChecker {
       addViolation(
           "P2",
           row,
-          "%s at chain height %d and ended at %d, although both ledgers saved updates at %d consecutive heights"
+          "%s at chain height %d and ended at %d, although both ledgers committed updates at %d consecutive heights"
               .formatted(startEvent, startHeight, endHeight, liveCount));
     }
   }

@@ -20,7 +20,7 @@ import org.tarnwell.protocol.wallet.WalletState;
  */
 public final class WalletAudit {
   private final ClientRecord record;
-  private final Sightings sightings;
+  private final TransferHeights transferHeights;
   private final Violations violations;
   private final int wallet;
   private final Address address;
@@ -40,12 +40,12 @@ public final class WalletAudit {
 
   WalletAudit(
       ClientRecord record,
-      Sightings sightings,
+      TransferHeights transferHeights,
       Violations violations,
       int wallet,
       Deque<Read> reads) {
     this.record = record;
-    this.sightings = sightings;
+    this.transferHeights = transferHeights;
     this.violations = violations;
     this.wallet = wallet;
     this.address = record.wallets().getAddress(wallet);
@@ -129,18 +129,18 @@ public final class WalletAudit {
       addViolation("P4", entry + " does not match the signed " + transfer);
       return;
     }
-    if (sightings.hasEntry(type, row)) {
+    if (transferHeights.hasEntry(type, row)) {
       addViolation("P2", "second " + type + " of " + transfer + " at sequence=" + sequence);
       return;
     }
     if (type == EntryType.REFUND) {
-      if (!sightings.hasEntry(EntryType.DEBIT, row)) {
+      if (!transferHeights.hasEntry(EntryType.DEBIT, row)) {
         addViolation("P2", "refund at sequence=" + sequence + " precedes the debit of " + transfer);
       }
     } else {
       checkPosition(row, credit ? Side.CREDIT : Side.DEBIT, entry);
     }
-    sightings.addEntry(type, row, entry.chainHeight());
+    transferHeights.addEntry(type, row, entry.chainHeight());
   }
 
   private void checkPosition(int row, Side side, WalletEntry entry) {

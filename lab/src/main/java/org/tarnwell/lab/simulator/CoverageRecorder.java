@@ -24,11 +24,13 @@ import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** Records which hard cases a run has reached, from what happened and not from what was drawn. */
+/**
+ * Records which coverage points a run has reached, from what happened and not from what was drawn.
+ */
 final class CoverageRecorder implements SimulationObserver {
   private final World world;
   private final FaultModel model;
-  private final Set<HardCase> reachedCases = EnumSet.noneOf(HardCase.class);
+  private final Set<CoveragePoint> reachedPoints = EnumSet.noneOf(CoveragePoint.class);
   private final List<TakeoverOutcome> outcomes = new ArrayList<>();
   private final Map<Integer, LedgerRecord> previousLedgers = new HashMap<>();
 
@@ -39,8 +41,8 @@ final class CoverageRecorder implements SimulationObserver {
     this.model = model;
   }
 
-  Set<HardCase> getReachedCases() {
-    return reachedCases;
+  Set<CoveragePoint> getReachedPoints() {
+    return reachedPoints;
   }
 
   List<TakeoverOutcome> getOutcomes() {
@@ -53,66 +55,69 @@ final class CoverageRecorder implements SimulationObserver {
       EpochRecord epoch = world.getChain().getReader().findEpoch(status.ledger(), status.epoch());
       recordIf(
           epoch != null && epoch.state() == EpochRecord.State.FROZEN,
-          HardCase.LOST_STATE_DURING_FREEZE);
+          CoveragePoint.LOST_STATE_DURING_FREEZE);
     } else if (message instanceof PeerMessage.NewView view
         && world.getChain().findLedger(view.ledger()) != null) {
-      reachedCases.add(HardCase.VIEW_CHANGE);
+      reachedPoints.add(CoveragePoint.VIEW_CHANGE);
       EpochRecord epoch = world.getChain().getCurrentEpoch(view.ledger());
       recordIf(
           epoch.operator() != sender && model.isCorruptSeat(sender, epoch),
-          HardCase.BYZANTINE_MEMBER_LED);
+          CoveragePoint.BYZANTINE_MEMBER_LED);
     } else if (message instanceof PeerMessage.FetchHistory fetch) {
-      recordIf(fetch.throughHeight() > 1, HardCase.SNAPSHOT_AND_BACKFILL);
+      recordIf(fetch.throughHeight() > 1, CoveragePoint.SNAPSHOT_AND_BACKFILL);
     } else if (message instanceof PeerMessage.Deliver deliver) {
       recordIf(
           deliver.delivery().messages().stream()
               .anyMatch(sent -> sent.payload() instanceof ChannelMessage.Refund),
-          HardCase.REFUND);
+          CoveragePoint.REFUND);
     }
   }
 
   @Override
   public void onLog(int node, String event, int ledger, String detail) {
-    recordIf(event.equals("rollback"), HardCase.LOG_TRUNCATED);
-    recordIf(event.equals("invalid_signature_saved"), HardCase.INVALID_SIGNATURE_SAVED);
-    recordIf(event.equals("request_expired"), HardCase.EXPIRED_REQUEST);
-    recordIf(event.equals("most_disks_lost"), HardCase.MOST_DISKS_LOST);
+    recordIf(event.equals("rollback"), CoveragePoint.LOG_TRUNCATED);
+    recordIf(
+        event.equals("invalid_signature_committed"), CoveragePoint.INVALID_SIGNATURE_COMMITTED);
+    recordIf(event.equals("request_expired"), CoveragePoint.EXPIRED_REQUEST);
+    recordIf(event.equals("most_disks_lost"), CoveragePoint.MOST_DISKS_LOST);
     recordIf(
         event.equals("fault") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning),
-        HardCase.NETWORK_RESTART);
+        CoveragePoint.NETWORK_RESTART);
     recordIf(
         event.equals("heal") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning),
-        HardCase.NETWORK_RESTART);
+        CoveragePoint.NETWORK_RESTART);
     if (event.equals("crash_before_claim")) {
       crashedCandidates.computeIfAbsent(ledger, _ -> new HashSet<>()).add(node);
       Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
       recordIf(
           vacancy != null && crashedCandidates.get(ledger).containsAll(vacancy.ranking()),
-          HardCase.EVERY_CANDIDATE_CRASHED);
+          CoveragePoint.EVERY_CANDIDATE_CRASHED);
     }
   }
 
   @Override
   public void onBlock(Block block) {
     recordIf(
-        block.transactions().size() == world.getTopology().blockCapacity(), HardCase.FULL_BLOCK);
+        block.transactions().size() == world.getTopology().blockCapacity(),
+        CoveragePoint.FULL_BLOCK);
     for (Transaction transaction : block.transactions()) {
       recordIf(
           transaction instanceof Transaction.Freeze freeze
               && freeze.reports().stream().anyMatch(report -> report.report().recovered()),
-          HardCase.RECOVERED_REPORT);
+          CoveragePoint.RECOVERED_REPORT);
       recordIf(
           transaction instanceof Transaction.ProvePresence presence
               && previousLedgers.values().stream()
                   .anyMatch(ledger -> ledger.isRemovalPending(presence.presence().operator())),
-          HardCase.REMOVAL_CANCELLED);
+          CoveragePoint.REMOVAL_CANCELLED);
       if (transaction instanceof Transaction.Equivocation evidence) {
         recordIf(
             evidence.first().attestation().kind() != Attestation.Kind.PROPOSE,
-            HardCase.MEMBER_CONVICTED);
+            CoveragePoint.MEMBER_CONVICTED);
       }
     }
-    recordIf(block.operators().stream().anyMatch(OperatorRecord::absent), HardCase.MEMBER_REMOVED);
+    recordIf(
+        block.operators().stream().anyMatch(OperatorRecord::absent), CoveragePoint.MEMBER_REMOVED);
     block.outcomes().forEach(this::recordOutcome);
     block.ledgers().forEach(this::recordLedger);
   }
@@ -123,17 +128,18 @@ final class CoverageRecorder implements SimulationObserver {
     LedgerRecord previous = Objects.requireNonNull(previousLedgers.get(ledger));
     long windowBlocks =
         previous.takeover() == null ? 0 : outcome.closedAt() - previous.takeover().frozenAt();
-    recordIf(windowBlocks == 0, HardCase.WINDOW_CLOSED_AT_ONCE);
-    recordIf(windowBlocks == 3, HardCase.WINDOW_OF_3_BLOCKS);
-    recordIf(windowBlocks >= 12, HardCase.DISPUTED_WINDOW);
-    reachedCases.add(
+    recordIf(windowBlocks == 0, CoveragePoint.WINDOW_CLOSED_AT_ONCE);
+    recordIf(windowBlocks == 3, CoveragePoint.WINDOW_OF_3_BLOCKS);
+    recordIf(windowBlocks >= 12, CoveragePoint.DISPUTED_WINDOW);
+    reachedPoints.add(
         outcome.verdict() == Verdict.BLAMELESS
-            ? HardCase.VERDICT_BLAMELESS
-            : HardCase.VERDICT_FRAUD);
+            ? CoveragePoint.VERDICT_BLAMELESS
+            : CoveragePoint.VERDICT_FRAUD);
     if (previous.pendingEpoch() != 0) {
       boolean isHandover =
           world.getChain().getLedger(ledger).currentEpoch() <= previous.pendingEpoch();
-      reachedCases.add(isHandover ? HardCase.HANDOVER_WON_RACE : HardCase.FREEZE_WON_RACE);
+      reachedPoints.add(
+          isHandover ? CoveragePoint.HANDOVER_WON_RACE : CoveragePoint.FREEZE_WON_RACE);
     }
   }
 
@@ -142,9 +148,10 @@ final class CoverageRecorder implements SimulationObserver {
     if (vacancy == null) {
       crashedCandidates.remove(ledger.id());
     } else {
-      reachedCases.add(HardCase.valueOf("VACANCY_FOR_" + vacancy.cause()));
+      reachedPoints.add(CoveragePoint.valueOf("VACANCY_FOR_" + vacancy.cause()));
       recordIf(
-          vacancy.ranking().indexOf(vacancy.successor()) > 0, HardCase.SUCCESSOR_OF_LATER_RANK);
+          vacancy.ranking().indexOf(vacancy.successor()) > 0,
+          CoveragePoint.SUCCESSOR_OF_LATER_RANK);
     }
     LedgerRecord previous = previousLedgers.put(ledger.id(), ledger);
     recordIf(
@@ -152,12 +159,12 @@ final class CoverageRecorder implements SimulationObserver {
             && previous.currentEpoch() != ledger.currentEpoch()
             && previous.takeover() == null
             && ledger.currentEpoch() <= previous.pendingEpoch(),
-        HardCase.ROTATION_COMPLETED);
+        CoveragePoint.ROTATION_COMPLETED);
   }
 
-  private void recordIf(boolean reached, HardCase hardCase) {
+  private void recordIf(boolean reached, CoveragePoint coveragePoint) {
     if (reached) {
-      reachedCases.add(hardCase);
+      reachedPoints.add(coveragePoint);
     }
   }
 }

@@ -23,7 +23,7 @@ import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** Combinations of faults, each steered toward one hard case of the takeover rules. */
+/** Combinations of faults, each steered toward one coverage point of the takeover rules. */
 final class RandomAttacks {
   private static final List<Behavior> OPERATOR_BEHAVIORS =
       List.of(
@@ -232,7 +232,7 @@ final class RandomAttacks {
     corruptNode(epoch.operator(), List.of(Behavior.FORGE_TRANSFER), epoch);
   }
 
-  /** Members that accept an invalid signature by its tag may save it before the others object. */
+  /** Members that accept an invalid signature by its tag may commit it before the others object. */
   private void forgeTags(EpochRecord epoch) {
     List<Behavior> behaviors =
         new ArrayList<>(
@@ -307,7 +307,7 @@ final class RandomAttacks {
 
   /**
    * One honest member falls behind and freezes the epoch with the Byzantine members' stale reports,
-   * while the members that hold the newest saved updates reach the chain as late as the model
+   * while the members that hold the newest committed updates reach the chain as late as the model
    * allows.
    */
   private void hideHead(EpochRecord epoch) {

@@ -23,17 +23,17 @@ public final class SeedRunner {
    * The result of all seeds.
    *
    * @param capturedSeedCount the seeds in which ledger 0, the main target, lost its honest majority
-   * @param hardCases the number of seeds that reached each case
+   * @param coveragePoints the number of seeds that reached each case
    */
   public record Summary(
       int seedCount,
       int capturedSeedCount,
       List<Failure> failures,
-      Map<String, Integer> hardCases,
+      Map<String, Integer> coveragePoints,
       double cpuMsPerSeed) {}
 
   private final List<Failure> failures = new ArrayList<>();
-  private final Map<String, Integer> hardCases = new LinkedHashMap<>();
+  private final Map<String, Integer> coveragePoints = new LinkedHashMap<>();
   private final int maxFailures;
   private final Consumer<Failure> failureListener;
   private int seedCount;
@@ -44,7 +44,8 @@ public final class SeedRunner {
   public SeedRunner(int maxFailures, Consumer<Failure> failureListener) {
     this.maxFailures = maxFailures;
     this.failureListener = failureListener;
-    Arrays.stream(HardCase.values()).forEach(hardCase -> hardCases.put(hardCase.name(), 0));
+    Arrays.stream(CoveragePoint.values())
+        .forEach(coveragePoint -> coveragePoints.put(coveragePoint.name(), 0));
   }
 
   public Summary runSeeds(long firstSeed, int count, int threadCount) throws InterruptedException {
@@ -71,11 +72,11 @@ public final class SeedRunner {
   private void runSeed(long seed) {
     ThreadMXBean threadBean = ManagementFactory.getThreadMXBean();
     long startNanos = threadBean.getCurrentThreadCpuTime();
-    Set<HardCase> reachedCases = Set.of();
+    Set<CoveragePoint> reachedPoints = Set.of();
     Failure failure = null;
     try {
       Simulation simulation = Simulation.createSimulation(seed);
-      reachedCases = simulation.getReachedCases();
+      reachedPoints = simulation.getReachedPoints();
       simulation.runRandomFaults();
       if (simulation.getModel().isCaptured(0)) {
         capturedSeedCount.incrementAndGet();
@@ -89,14 +90,15 @@ public final class SeedRunner {
               "NoCrash",
               exception + " at " + Arrays.stream(exception.getStackTrace()).limit(3).toList());
     }
-    recordSeed(reachedCases, failure, threadBean.getCurrentThreadCpuTime() - startNanos);
+    recordSeed(reachedPoints, failure, threadBean.getCurrentThreadCpuTime() - startNanos);
   }
 
   private synchronized void recordSeed(
-      Set<HardCase> reachedCases, @Nullable Failure failure, long seedCpuNanos) {
+      Set<CoveragePoint> reachedPoints, @Nullable Failure failure, long seedCpuNanos) {
     seedCount++;
     cpuNanos += seedCpuNanos;
-    reachedCases.forEach(hardCase -> hardCases.merge(hardCase.name(), 1, Integer::sum));
+    reachedPoints.forEach(
+        coveragePoint -> coveragePoints.merge(coveragePoint.name(), 1, Integer::sum));
     if (failure != null) {
       failures.add(failure);
       failureListener.accept(failure);
@@ -112,7 +114,7 @@ public final class SeedRunner {
         seedCount,
         capturedSeedCount.get(),
         List.copyOf(failures),
-        hardCases,
+        coveragePoints,
         cpuNanos / 1e6 / seedCount);
   }
 }

@@ -70,9 +70,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (json) {
       System.out.println(Json.writeIndented(summary));
     } else {
-      System.out.println("seeds that reached each hard case:");
+      System.out.println("seeds that reached each coverage point:");
       summary
-          .hardCases()
+          .coveragePoints()
           .forEach(
               (name, seeds) ->
                   System.out.printf("  %-28s %d%n", name.toLowerCase(Locale.ROOT), seeds));

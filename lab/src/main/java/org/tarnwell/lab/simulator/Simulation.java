@@ -114,8 +114,8 @@ public final class Simulation {
     return traffic;
   }
 
-  public Set<HardCase> getReachedCases() {
-    return coverage.getReachedCases();
+  public Set<CoveragePoint> getReachedPoints() {
+    return coverage.getReachedPoints();
   }
 
   /** Returns the report windows that have closed, in order. */

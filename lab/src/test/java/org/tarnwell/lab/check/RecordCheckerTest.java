@@ -227,7 +227,7 @@ class RecordCheckerTest {
   }
 
   @Test
-  void headersThatWereSavedLateDoNotCountAsLive() {
+  void headersThatWereCommittedLateDoNotCountAsLive() {
     completeTransfer(0, 3, 10, 1, 5);
     for (long chainHeight = 2; chainHeight <= 4; chainHeight++) {
       completeTransfer(1, 2, 1, chainHeight, chainHeight);

@@ -133,7 +133,7 @@ class AccusationScenariosTest {
   /** The operator keeps the ledger through three epochs whose newcomers cannot sync. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void epochsThatSaveNothingDoNotAddUpToCensorship(long seed) {
+  void epochsThatCommitNothingDoNotAddUpToCensorship(long seed) {
     Scenario scenario = new Scenario(3, seed);
     List<PeerMessage.Accuse> messages = scenario.recordMessages(PeerMessage.Accuse.class);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SnapshotChunk);

@@ -96,7 +96,7 @@ class CallScenariosTest {
 
   @Test
   void membersConfirmOnlyCommittedUpdates() {
-    UpdateId committed = scenario.getSavedHead();
+    UpdateId committed = scenario.getCommittedHead();
     assertThat(askMembers(new Call.GetCommit(committed.height())).isCommitted(committed)).isTrue();
     assertProblem(
         callNode(1, new Call.GetCommit(committed.height() + 1000)), ProblemCode.UNAVAILABLE);

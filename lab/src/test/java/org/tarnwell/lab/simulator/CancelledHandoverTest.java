@@ -68,7 +68,7 @@ class CancelledHandoverTest implements Interceptor {
     commitUpdate(2, 3, List.of());
 
     scenario.simulation.runUntil(
-        "a commit in a later epoch", 200, () -> scenario.getSavedHead().epoch() > 3);
+        "a commit in a later epoch", 200, () -> scenario.getCommittedHead().epoch() > 3);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 12))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }

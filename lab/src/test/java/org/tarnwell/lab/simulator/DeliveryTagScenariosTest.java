@@ -56,24 +56,24 @@ final class DeliveryTagScenariosTest {
         .count();
   }
 
-  private void assertSaved(PeerMessage.Propose propose) {
+  private void assertCommitted(PeerMessage.Propose propose) {
     UpdateId id = propose.update().header().computeId();
-    assertThat(scenario.simulation.getInvariants().getDurability().isSaved(id)).isTrue();
+    assertThat(scenario.simulation.getInvariants().getDurability().isCommitted(id)).isTrue();
   }
 
   @Test
   void keepsATaggedUpdateThroughRestartsAndATakeover() {
     corruptOperator(Behavior.FORGE_TAGS);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Certified);
-    assertSaved(payAndListDeliveries().getFirst());
-    UpdateId saved = scenario.getSavedHead();
+    assertCommitted(payAndListDeliveries().getFirst());
+    UpdateId committed = scenario.getCommittedHead();
 
     scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
     members.forEach(member -> scenario.faults.crashNode(member, 0.1));
     scenario.simulation.runBlocks(0.2);
     scenario.freezeLedger(0);
 
-    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(saved.height());
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committed.height());
     scenario.finishScenario();
   }
 
@@ -81,14 +81,14 @@ final class DeliveryTagScenariosTest {
   void deposesTheOperatorAndKeepsTheSeatOfAMemberWithoutTags() {
     corruptOperator(Behavior.FORGE_TAGS, Behavior.WITHHOLD_TAGS);
     List<PeerMessage.Attest> attestations = scenario.recordMessages(PeerMessage.Attest.class);
-    // The other members vote and save the update before they learn of the invalid signature.
+    // The other members vote and commit the update before they learn of the invalid signature.
     SimulatedNetwork.MessageFilter filter =
         scenario.dropMessages(
             (_, _, message) ->
                 message instanceof PeerMessage.Invalid
                     || message instanceof PeerMessage.FetchUpdates);
     PeerMessage.Propose propose = payAndListDeliveries().getFirst();
-    assertSaved(propose);
+    assertCommitted(propose);
     assertThat(attestations)
         .extracting(attest -> attest.attestation().attestation())
         .contains(new Attestation(Attestation.Kind.VOTE, propose.update().header().computeId()));

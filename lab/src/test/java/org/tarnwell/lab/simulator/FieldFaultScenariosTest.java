@@ -65,7 +65,7 @@ class FieldFaultScenariosTest {
   /** To its quorum, a standby on a copied directory is an operator that signs two histories. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})
-  void duplicateInstanceSavesOneHistory(int quorumSize) {
+  void duplicateInstanceCommitsOneHistory(int quorumSize) {
     Scenario scenario = new Scenario(quorumSize, 2);
     scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
     SimulatedRequest request = scenario.sendPayment(0, 1, 100);
@@ -119,7 +119,7 @@ class FieldFaultScenariosTest {
     assertThat(scenario.faults.terminateNode(4)).isTrue();
     scenario.simulation.runBlocks(40);
     scenario.finishScenario();
-    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.FULL_BLOCK);
+    assertThat(scenario.simulation.getReachedPoints()).contains(CoveragePoint.FULL_BLOCK);
     assertThat(scenario.getEpoch().operator()).isNotIn(0, 4);
     assertThat(scenario.world.getChain().getCurrentEpoch(4).operator()).isNotIn(0, 4);
   }
@@ -254,9 +254,9 @@ class FieldFaultScenariosTest {
     }
   }
 
-  /** The wallets compare every accepted page with the saved history. */
+  /** The wallets compare every accepted page with the committed history. */
   @Test
-  void readsAgreeWithTheSavedHistoryAcrossReassignment() {
+  void readsAgreeWithTheCommittedHistoryAcrossReassignment() {
     Scenario scenario = new Scenario(Topology.createTopology(5).withSilenceBlocks(2), 11);
     scenario.corruptNodes(List.of(0), Behavior.SERVE_STALE);
     scenario.world.getLoop().scheduleAfterBlocks(2, () -> scenario.faults.terminateNode(0));

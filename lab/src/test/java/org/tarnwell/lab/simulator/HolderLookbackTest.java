@@ -39,6 +39,6 @@ class HolderLookbackTest {
     }
     scenario.world.getNetwork().getDropFilters().remove(filter);
 
-    scenario.simulation.runUntil("a new commit", 12, () -> scenario.getSavedHead().epoch() > 2);
+    scenario.simulation.runUntil("a new commit", 12, () -> scenario.getCommittedHead().epoch() > 2);
   }
 }

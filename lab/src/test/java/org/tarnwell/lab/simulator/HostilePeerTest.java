@@ -51,7 +51,7 @@ final class HostilePeerTest {
     dropMessages((sender, _, _) -> sender == 5);
     simulation.runBlocks(20);
 
-    assertThat(simulation.getReachedCases()).contains(HardCase.REMOVAL_CANCELLED);
+    assertThat(simulation.getReachedPoints()).contains(CoveragePoint.REMOVAL_CANCELLED);
     assertThat(getEpoch().epoch()).isOne();
     assertThat(simulation.findReplica(0, 0).votingMemberCount()).isEqualTo(4);
   }
@@ -280,7 +280,7 @@ final class HostilePeerTest {
     assertThat(accusationCount[0]).isZero();
   }
 
-  /** Returns a request that is saved as a rejection, always with the same id. */
+  /** Returns a request that is committed as a rejection, always with the same id. */
   private Call createOverdraft(long expiry) {
     SimulatedWallets wallets = simulation.getWallets();
     Action action =

@@ -92,11 +92,11 @@ class OutageScenariosTest {
     boolean[] isWithheld = {true};
     scenario.dropMessages(
         (_, recipient, message) -> isWithheld[0] && recipient == 5 && message.ledger() == 0);
-    while (scenario.getSavedHead().height() < 4200) {
+    while (scenario.getCommittedHead().height() < 4200) {
       scenario.wallets.readBalance(scenario.getWallet(0));
       scenario.simulation.runBlocks(0.0003);
     }
-    long savedHeight = scenario.getSavedHead().height();
+    long committedHeight = scenario.getCommittedHead().height();
     List<PeerMessage.SnapshotChunk> chunks =
         scenario.recordMessages(PeerMessage.SnapshotChunk.class);
     List<PeerMessage.Attest> attestations = scenario.recordMessages(PeerMessage.Attest.class);
@@ -112,7 +112,8 @@ class OutageScenariosTest {
     assertThat(attestations)
         .map(PeerMessage.Attest::attestation)
         .anyMatch(
-            signed -> signed.signer() == 5 && signed.attestation().update().height() > savedHeight);
+            signed ->
+                signed.signer() == 5 && signed.attestation().update().height() > committedHeight);
     scenario.faults.crashNode(5, 0.1);
     scenario.finishScenario();
   }

@@ -79,7 +79,7 @@ class QuorumCaptureTest {
     scenario.world.getNetwork().getDropFilters().remove(filter);
     scenario.simulation.runBlocks(60);
 
-    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.REMOVAL_CANCELLED);
+    assertThat(scenario.simulation.getReachedPoints()).contains(CoveragePoint.REMOVAL_CANCELLED);
     assertThat(scenario.listMembers()).containsExactly(1, 2, 3, 4, 5);
     assertThat(scenario.getEpoch().epoch()).isOne();
   }

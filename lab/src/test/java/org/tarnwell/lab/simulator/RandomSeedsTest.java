@@ -13,11 +13,11 @@ class RandomSeedsTest {
       Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
 
   @Test
-  void randomFaultsBreakNoInvariantAndReachEveryHardCase() throws InterruptedException {
+  void randomFaultsBreakNoInvariantAndReachEveryCoveragePoint() throws InterruptedException {
     SeedRunner.Summary summary = new SeedRunner(5, _ -> {}).runSeeds(1, SEED_COUNT, THREAD_COUNT);
 
     assertThat(summary.failures()).isEmpty();
-    assertThat(summary.hardCases())
+    assertThat(summary.coveragePoints())
         .allSatisfy((name, seedCount) -> assertThat(seedCount).as(name).isPositive());
   }
 
@@ -46,6 +46,6 @@ class RandomSeedsTest {
     simulation.runRandomFaults();
     return List.of(
         simulation.getWorld().getLoop().getScheduledCount(),
-        simulation.getInvariants().getDurability().getSavedHead(0));
+        simulation.getInvariants().getDurability().getCommittedHead(0));
   }
 }

@@ -126,7 +126,7 @@ class ReportSuppressionTest {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void destinationMembersSaveTheDebitOfACreditThatTheyExecuted(
+  void destinationMembersStoreTheDebitOfACreditThatTheyExecuted(
       boolean isDestinationOperatorSilent) {
     ScriptedLeader leader = createLeader(1, List.of(0, 1, 2));
     Scenario scenario = leader.scenario;

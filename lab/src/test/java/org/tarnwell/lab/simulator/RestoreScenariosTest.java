@@ -38,7 +38,7 @@ class RestoreScenariosTest {
     if (hasRotation) {
       scenario.faults.crashNode(5, UNTIL_HEALED);
       scenario.simulation.runUntil(
-          "an update of epoch 2", 12, () -> scenario.getSavedHead().epoch() == 2);
+          "an update of epoch 2", 12, () -> scenario.getCommittedHead().epoch() == 2);
       assertThat(scenario.getEpoch().epoch()).isOne();
     }
     assertThat(scenario.faults.restoreDisk(image, false, 0.01)).isTrue();

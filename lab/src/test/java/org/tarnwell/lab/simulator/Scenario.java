@@ -84,8 +84,8 @@ final class Scenario {
     return getEpoch().listMembers();
   }
 
-  UpdateId getSavedHead() {
-    return simulation.getInvariants().getDurability().getSavedHead(0);
+  UpdateId getCommittedHead() {
+    return simulation.getInvariants().getDurability().getCommittedHead(0);
   }
 
   @Nullable Takeover findTakeover() {

@@ -21,17 +21,18 @@ final class SyncBeforeSendTest {
   @Test
   void sendsNoProposalBeforeItsSync() {
     stallDisk(0);
-    long savedHeight = scenario.getSavedHead().height();
+    long committedHeight = scenario.getCommittedHead().height();
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
     scenario.payLocally();
     scenario.simulation.runBlocks(0.05);
-    assertThat(proposals).noneMatch(propose -> propose.update().header().height() > savedHeight);
+    assertThat(proposals)
+        .noneMatch(propose -> propose.update().header().height() > committedHeight);
   }
 
   @Test
   void sendsNoVoteOrReportBeforeItsSync() {
     stallDisk(1);
-    long savedHeight = scenario.getSavedHead().height();
+    long committedHeight = scenario.getCommittedHead().height();
     List<PeerMessage.Attest> votes = scenario.recordMessages(PeerMessage.Attest.class);
     List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
     scenario.dropMessages(
@@ -41,7 +42,7 @@ final class SyncBeforeSendTest {
 
     assertThat(votes)
         .map(PeerMessage.Attest::attestation)
-        .filteredOn(signed -> signed.attestation().update().height() > savedHeight)
+        .filteredOn(signed -> signed.attestation().update().height() > committedHeight)
         .map(SignedAttestation::signer)
         .contains(2)
         .doesNotContain(1);

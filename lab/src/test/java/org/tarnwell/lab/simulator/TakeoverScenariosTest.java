@@ -73,7 +73,7 @@ class TakeoverScenariosTest {
                     || message instanceof PeerMessage.NewView
                     || message instanceof PeerMessage.Updates));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
-    UpdateId savedHead = scenario.getSavedHead();
+    UpdateId committedHead = scenario.getCommittedHead();
     // Direct pauses, because the fault injector would end them after the window's first block.
     scenario.world.getNode(0).addPause(1);
     scenario.world.getNode(1).addPause(1);
@@ -84,7 +84,7 @@ class TakeoverScenariosTest {
     assertThat(scenario.listOutcomes()).isEmpty();
 
     scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
-    assertThat(scenario.awaitOutcome().base()).isEqualTo(savedHead);
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(committedHead);
     scenario.world.getNode(memberReturns ? 0 : 1).addPause(-1);
     scenario.finishScenario();
   }
@@ -93,10 +93,11 @@ class TakeoverScenariosTest {
   @Test
   void agreeingStaleReportsDoNotCloseTheWindowEarly() {
     Scenario scenario = startHiddenHead(Topology.createTopology(5));
-    UpdateId savedHead = scenario.getSavedHead();
+    UpdateId committedHead = scenario.getCommittedHead();
     scenario.awaitFreeze();
 
-    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
+    assertThat(scenario.awaitOutcome().base().height())
+        .isGreaterThanOrEqualTo(committedHead.height());
     scenario.finishScenario();
   }
 
@@ -104,7 +105,7 @@ class TakeoverScenariosTest {
   @Test
   void queuedReportKeepsTheWindowOpen() {
     Scenario scenario = startHiddenHead(Topology.createTopology(5).withBlockCapacity(1));
-    UpdateId savedHead = scenario.getSavedHead();
+    UpdateId committedHead = scenario.getCommittedHead();
 
     // Direct faults, because the fault injector would end them after the window's first block.
     SimulatedNetwork network = scenario.world.getNetwork();
@@ -136,7 +137,8 @@ class TakeoverScenariosTest {
               }
             });
 
-    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(savedHead.height());
+    assertThat(scenario.awaitOutcome().base().height())
+        .isGreaterThanOrEqualTo(committedHead.height());
     assertThat(deferredHeights).contains(scenario.world.getChain().getEpoch(0, 1).stoppedAt() + 3);
   }
 
@@ -148,7 +150,7 @@ class TakeoverScenariosTest {
     scenario.faults.setEvidenceHidden(true);
     scenario.faults.setFalseHead(FalseHead.START);
     scenario.corruptNodes(ACCOMPLICES, Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT);
-    long branchHeight = scenario.getSavedHead().height();
+    long branchHeight = scenario.getCommittedHead().height();
     // Honest members hear no conflicting vote, and no co-signature from which to build a
     // certificate.
     Map<Integer, Hash> firstVotes = new HashMap<>();
@@ -170,11 +172,11 @@ class TakeoverScenariosTest {
     scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
     scenario.simulation.runBlocks(0.01);
     scenario.faults.terminateNode(0);
-    UpdateId savedHead = scenario.getSavedHead();
+    UpdateId committedHead = scenario.getCommittedHead();
     scenario.world.getNetwork().getDropFilters().clear();
 
     assertThat(scenario.awaitOutcome().base().height())
-        .isGreaterThanOrEqualTo(savedHead.height())
+        .isGreaterThanOrEqualTo(committedHead.height())
         .isGreaterThanOrEqualTo(branchHeight);
     scenario.finishScenario();
   }
@@ -212,7 +214,7 @@ class TakeoverScenariosTest {
             });
     scenario.faults.resignLedger(0);
     scenario.simulation.runUntil(
-        "an update of the new epoch", 6, () -> scenario.getSavedHead().epoch() > 1);
+        "an update of the new epoch", 6, () -> scenario.getCommittedHead().epoch() > 1);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
     assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
 
@@ -246,7 +248,7 @@ class TakeoverScenariosTest {
     scenario.awaitOutcome();
     scenario.finishScenario();
 
-    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.HANDOVER_WON_RACE);
+    assertThat(scenario.simulation.getReachedPoints()).contains(CoveragePoint.HANDOVER_WON_RACE);
   }
 
   @ParameterizedTest
@@ -257,7 +259,7 @@ class TakeoverScenariosTest {
       SimulatedDisk staleDisk = scenario.world.getNode(0).getDisk().createCopy();
       assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
       scenario.simulation.runBlocks(1);
-      UpdateId savedHead = scenario.getSavedHead();
+      UpdateId committedHead = scenario.getCommittedHead();
       scenario.faults.wipeDisks(scenario.listMembers().subList(0, quorumSize / 2 + 1), 0.1);
       if (stalePrefix) {
         scenario.corruptNodes(List.of(0));
@@ -267,7 +269,7 @@ class TakeoverScenariosTest {
 
       assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
       assertThat(scenario.awaitOutcome().base().height())
-          .isGreaterThanOrEqualTo(savedHead.height());
+          .isGreaterThanOrEqualTo(committedHead.height());
       scenario.finishScenario();
     }
   }
@@ -305,7 +307,7 @@ class TakeoverScenariosTest {
     scenario.corruptNodes(List.of(5), Behavior.WITHHOLD_VOTES);
     UpdateId base = scenario.awaitOutcome().base();
     scenario.simulation.runBlocks(2);
-    assertThat(scenario.getSavedHead()).isEqualTo(base);
+    assertThat(scenario.getCommittedHead()).isEqualTo(base);
 
     scenario.world.getNetwork().getDropFilters().remove(filter);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 4)).isEqualTo(State.COMPLETED);
@@ -391,7 +393,8 @@ class TakeoverScenariosTest {
     scenario.finishScenario();
 
     assertThat(scenario.isConvicted(0)).isTrue();
-    assertThat(scenario.simulation.getReachedCases()).doesNotContain(HardCase.RECOVERED_REPORT);
+    assertThat(scenario.simulation.getReachedPoints())
+        .doesNotContain(CoveragePoint.RECOVERED_REPORT);
   }
 
   @Test
@@ -407,7 +410,7 @@ class TakeoverScenariosTest {
     scenario.corruptNodes(List.of(1, 2));
     for (int member : List.of(1, 2)) {
       List<SignedAttestation> votes =
-          Stream.of(Hash.ZERO, scenario.getSavedHead().hash())
+          Stream.of(Hash.ZERO, scenario.getCommittedHead().hash())
               .map(
                   hash ->
                       forger.signAttestation(
@@ -469,6 +472,6 @@ class TakeoverScenariosTest {
     assertThat(scenario.world.getLoop().getTimeMicros() - startMicros)
         .isLessThanOrEqualTo(4 * EventLoop.BLOCK_MICROS);
     assertThat(nodes).allMatch(scenario::isConvicted);
-    assertThat(scenario.simulation.getReachedCases()).contains(HardCase.FULL_BLOCK);
+    assertThat(scenario.simulation.getReachedPoints()).contains(CoveragePoint.FULL_BLOCK);
   }
 }

@@ -64,7 +64,9 @@ class ValidUpdateScenariosTest {
         "the payout", 8, () -> scenario.world.getChain().getLedger(0).vault().withdrawn() == 9000);
   }
 
-  /** The first handover cancels the second pending epoch, and with it any update saved there. */
+  /**
+   * The first handover cancels the second pending epoch, and with it any update committed there.
+   */
   @Test
   void membersRefuseAHandoverFromOnePendingEpochToAnother() {
     ScriptedLeader leader = new ScriptedLeader(Topology.createTopology(5), 1);
@@ -99,7 +101,9 @@ class ValidUpdateScenariosTest {
     scenario.finishScenario();
   }
 
-  /** Members 4 and 5 hold an update of the pending epoch, whose rival becomes the base. */
+  /**
+   * Members 4 and 5 hold an update of the pending epoch, and a conflicting one becomes the base.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void updateOfAPendingEpochDoesNotBlockTheBase(boolean sendsPendingUpdate) {

@@ -19,9 +19,9 @@ import org.tarnwell.protocol.wallet.EntryType;
 
 /**
  * P2. Each cross-ledger debit gets exactly one decision from its destination, a refund follows only
- * a refusal, and each step takes at most three blocks while both ledgers are saving updates.
+ * a refusal, and each step takes at most three blocks while both ledgers are committing updates.
  */
-public final class Atomicity implements SavedUpdateListener, SimulationObserver {
+public final class Atomicity implements CommittedUpdateListener, SimulationObserver {
   private static final String NAME = "Atomicity";
   private static final int DEADLINE_BLOCKS = 3;
 
@@ -29,12 +29,12 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
 
   private static final class OpenTransfer {
     private final Result.WalletEntry debit;
-    private final long savedAtHeight;
+    private final long committedAtHeight;
     private boolean refused;
 
-    OpenTransfer(Result.WalletEntry debit, long savedAtHeight) {
+    OpenTransfer(Result.WalletEntry debit, long committedAtHeight) {
       this.debit = debit;
-      this.savedAtHeight = savedAtHeight;
+      this.committedAtHeight = committedAtHeight;
     }
   }
 
@@ -42,9 +42,9 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
-  private final BitSet savingLedgers = new BitSet();
+  private final BitSet committingLedgers = new BitSet();
 
-  /** Per ledger, the number of consecutive block intervals in which it saved an update. */
+  /** Per ledger, the number of consecutive block intervals in which it committed an update. */
   private final Map<Integer, Integer> liveIntervalCounts = new HashMap<>();
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
@@ -60,9 +60,9 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   }
 
   @Override
-  public void onSaved(Update update, List<Result> results) {
+  public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
-    savingLedgers.set(ledger);
+    committingLedgers.set(ledger);
     for (int index = 0; index < results.size(); index++) {
       switch (results.get(index)) {
         case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
@@ -90,13 +90,13 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       boolean live =
           healthy
-              && savingLedgers.get(ledger)
+              && committingLedgers.get(ledger)
               && world.getChain().getLedger(ledger).takeover() == null;
       liveIntervalCounts.put(ledger, live ? liveIntervalCounts.getOrDefault(ledger, 0) + 1 : 0);
     }
     // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
     block.outcomes().forEach(outcome -> liveIntervalCounts.remove(outcome.base().ledger()));
-    savingLedgers.clear();
+    committingLedgers.clear();
     openTransfers
         .keySet()
         .removeIf(
@@ -107,7 +107,7 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
         (position, transfer) -> {
           long intervalCount =
               Math.min(
-                  block.height() - transfer.savedAtHeight,
+                  block.height() - transfer.committedAtHeight,
                   Math.min(
                       liveIntervalCounts.getOrDefault(position.source(), 0),
                       liveIntervalCounts.getOrDefault(position.destination(), 0)));
@@ -156,7 +156,8 @@ public final class Atomicity implements SavedUpdateListener, SimulationObserver 
   private OpenTransfer getUndecided(Position position) {
     OpenTransfer transfer = openTransfers.get(position);
     if (transfer == null || transfer.refused) {
-      throw new InvariantViolation(NAME, "%s was decided twice, or with no saved debit", position);
+      throw new InvariantViolation(
+          NAME, "%s was decided twice, or with no committed debit", position);
     }
     return transfer;
   }

@@ -39,16 +39,17 @@ import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * P1. An update counts as saved from the moment that a majority of co-signatures, or all prevotes,
- * exist anywhere, even if no node has collected them. Every saved update and every takeover base
- * must extend one history per ledger, and must be valid when executed on a reference ledger.
+ * P1. An update counts as committed from the moment that a majority of co-signatures, or all
+ * prevotes, exist anywhere, even if no node has collected them. Every committed update and every
+ * takeover base must extend one history per ledger, and must be valid when executed on a reference
+ * ledger.
  */
 public final class Durability implements SimulationObserver {
   private static final String NAME = "Durability";
 
   private final World world;
   private final FaultModel model;
-  private final List<SavedUpdateListener> listeners;
+  private final List<CommittedUpdateListener> listeners;
 
   /** Updates that lack only signatures of Byzantine members, who could add them at any time. */
   private final Set<UpdateId> certifiableUpdates = new LinkedHashSet<>();
@@ -60,17 +61,17 @@ public final class Durability implements SimulationObserver {
   private final List<List<UpdateId>> histories = new ArrayList<>();
   private @Nullable Update lastProposal;
 
-  public Durability(World world, FaultModel model, List<SavedUpdateListener> listeners) {
+  public Durability(World world, FaultModel model, List<CommittedUpdateListener> listeners) {
     this.model = model;
     this.world = world;
     this.listeners = listeners;
   }
 
-  public UpdateId getSavedHead(int ledger) {
+  public UpdateId getCommittedHead(int ledger) {
     return histories.get(ledger).getLast();
   }
 
-  public boolean isSaved(UpdateId id) {
+  public boolean isCommitted(UpdateId id) {
     List<UpdateId> history = histories.get(id.ledger());
     return id.height() < history.size() && history.get((int) id.height()).equals(id);
   }
@@ -79,8 +80,8 @@ public final class Durability implements SimulationObserver {
   public void checkAcknowledged(HeaderProof proof) {
     recordCertificate(proof.certificate());
     UpdateId id = proof.getHeader().computeId();
-    if (!isSaved(id)) {
-      throw new InvariantViolation(NAME, "a wallet accepted update=%s, which is not saved", id);
+    if (!isCommitted(id)) {
+      throw new InvariantViolation(NAME, "a wallet accepted update=%s, which is not committed", id);
     }
   }
 
@@ -138,7 +139,7 @@ public final class Durability implements SimulationObserver {
     block.outcomes().stream()
         .filter(outcome -> !model.isCaptured(outcome.base().ledger()))
         .forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
-    certifiableUpdates.removeIf(id -> isSaved(id) || model.isCaptured(id.ledger()));
+    certifiableUpdates.removeIf(id -> isCommitted(id) || model.isCaptured(id.ledger()));
     for (UpdateId id : certifiableUpdates) {
       if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null
           && unseenBases.isEmpty()) {
@@ -149,31 +150,31 @@ public final class Durability implements SimulationObserver {
       }
     }
     for (EpochRecord epoch : block.epochs()) {
-      UpdateId head = getSavedHead(epoch.ledger());
+      UpdateId head = getCommittedHead(epoch.ledger());
       if (epoch.state() == EpochRecord.State.CANCELLED
           && head.epoch() == epoch.epoch()
           && !model.isCaptured(epoch.ledger())) {
         throw new InvariantViolation(
-            NAME, "the chain cancelled the epoch of saved update=%s", head);
+            NAME, "the chain cancelled the epoch of committed update=%s", head);
       }
     }
   }
 
   private void checkEnd(UpdateId base, String description) {
     // A leader's report may name an update that it has stored and not yet sent.
-    if (base.height() > getSavedHead(base.ledger()).height()
+    if (base.height() > getCommittedHead(base.ledger()).height()
         && !proposals.containsKey(base.hash())) {
       unseenBases.add(base);
       return;
     }
-    markSaved(base, description);
+    markCommitted(base, description);
     List<UpdateId> history = histories.get(base.ledger());
     if (base.height() + 1 < history.size()) {
       UpdateId successor = history.get((int) base.height() + 1);
       Update handover = proposals.get(base.hash());
       if (handover == null || handover.header().handoverEpoch() != successor.epoch()) {
         throw new InvariantViolation(
-            NAME, "%s=%s drops saved update=%s", description, base, successor);
+            NAME, "%s=%s drops committed update=%s", description, base, successor);
       }
     }
   }
@@ -187,7 +188,7 @@ public final class Durability implements SimulationObserver {
           && Hashing.hashRecord(update.body()).equals(update.header().bodyHash())) {
         proposals.put(hash, update);
         if (!unseenBases.isEmpty() && unseenBases.remove(update.header().computeId())) {
-          markSaved(update.header().computeId(), "the takeover's base");
+          markCommitted(update.header().computeId(), "the takeover's base");
         }
         // A node that leads both ledgers passes a delivery on without a message.
         for (Entry entry : update.body().entries()) {
@@ -202,11 +203,11 @@ public final class Durability implements SimulationObserver {
   private void recordCertificate(@Nullable QuorumProof proof) {
     if (proof instanceof QuorumProof.Certificate certificate) {
       UpdateId id = certificate.header().computeId();
-      EpochRecord epoch = findEpochIfUnsaved(id);
+      EpochRecord epoch = findEpochIfUncommitted(id);
       if (epoch != null) {
         List<SignatureCheck> checks = QuorumChecks.listChecksIgnoringEnd(certificate, epoch);
         if (checks != null && checks.stream().allMatch(world.getVerifier()::verifySignature)) {
-          saveCertified(
+          commitCertified(
               id, epoch, certificate.signatures().stream().mapToInt(NodeSignature::signer));
         }
       }
@@ -215,7 +216,7 @@ public final class Durability implements SimulationObserver {
 
   private void recordCosignature(SignedAttestation signed) {
     UpdateId id = signed.attestation().update();
-    EpochRecord epoch = findEpochIfUnsaved(id);
+    EpochRecord epoch = findEpochIfUncommitted(id);
     Seat seat = epoch == null ? null : epoch.findSeat(signed.signer());
     if (epoch == null
         || seat == null
@@ -230,7 +231,7 @@ public final class Durability implements SimulationObserver {
     int requiredCount = isPrevote ? epoch.members().size() : epoch.getThresholds().majority();
     if (signers.cardinality() >= requiredCount) {
       cosigners.remove(signed.attestation());
-      saveCertified(id, epoch, signers.stream());
+      commitCertified(id, epoch, signers.stream());
       return;
     }
     List<Integer> possibleSigners =
@@ -246,14 +247,14 @@ public final class Durability implements SimulationObserver {
     }
   }
 
-  private @Nullable EpochRecord findEpochIfUnsaved(UpdateId id) {
+  private @Nullable EpochRecord findEpochIfUncommitted(UpdateId id) {
     EpochRecord epoch = world.getChain().getReader().findEpoch(id.ledger(), id.epoch());
-    return epoch == null || id.height() < 0 || model.isCaptured(id.ledger()) || isSaved(id)
+    return epoch == null || id.height() < 0 || model.isCaptured(id.ledger()) || isCommitted(id)
         ? null
         : epoch;
   }
 
-  private void saveCertified(UpdateId id, EpochRecord epoch, IntStream signers) {
+  private void commitCertified(UpdateId id, EpochRecord epoch, IntStream signers) {
     // Members that turn Byzantine after an epoch's end can form its majority.
     if (epoch.end() != null
         && signers.filter(model::isByzantine).count() >= epoch.getThresholds().majority()) {
@@ -264,13 +265,13 @@ public final class Durability implements SimulationObserver {
       throw new InvariantViolation(
           NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
     }
-    markSaved(id, "certified update");
+    markCommitted(id, "certified update");
   }
 
-  /** Appends id and its unsaved ancestors to the ledger's history. */
-  private void markSaved(UpdateId id, String description) {
+  /** Appends id and its uncommitted ancestors to the ledger's history. */
+  private void markCommitted(UpdateId id, String description) {
     List<UpdateId> history = histories.get(id.ledger());
-    Deque<Update> unsaved = new ArrayDeque<>();
+    Deque<Update> uncommitted = new ArrayDeque<>();
     Hash hash = id.hash();
     long height = id.height();
     for (; height >= history.size(); height--) {
@@ -283,15 +284,19 @@ public final class Durability implements SimulationObserver {
             id,
             height);
       }
-      unsaved.addFirst(update);
+      uncommitted.addFirst(update);
       hash = update.header().parent();
     }
-    UpdateId saved = history.get((int) height);
-    if (!saved.hash().equals(hash)) {
+    UpdateId committed = history.get((int) height);
+    if (!committed.hash().equals(hash)) {
       throw new InvariantViolation(
-          "NoConflictingCertificates", "%s=%s forks from saved update=%s", description, id, saved);
+          "NoConflictingCertificates",
+          "%s=%s forks from committed update=%s",
+          description,
+          id,
+          committed);
     }
-    unsaved.forEach(this::executeUpdate);
+    uncommitted.forEach(this::executeUpdate);
   }
 
   /** Only a Byzantine signer of a delivery's certificate can tag an invalid signature. */
@@ -303,7 +308,7 @@ public final class Durability implements SimulationObserver {
                 delivery.proof().header().certificate().signatures().get(index).signer())) {
           return false;
         }
-        world.logEvent("invalid_signature_saved", "source=" + delivery.getSource());
+        world.logEvent("invalid_signature_committed", "source=" + delivery.getSource());
       }
     }
     return true;
@@ -315,7 +320,7 @@ public final class Durability implements SimulationObserver {
       List<SignatureCheck> checks = EntryChecks.listChecks(entry, world.getChain().getReader());
       if (checks == null || !isAuthentic(entry, checks)) {
         throw new InvariantViolation(
-            "SavedUpdatesAreValid",
+            "CommittedUpdatesAreValid",
             "update=%s has an invalid signature in entry=%s",
             update.header().computeId(),
             entry);
@@ -326,16 +331,16 @@ public final class Durability implements SimulationObserver {
       execution = ledgers.get(ledger).executeUpdate(update, world.getChain().getReader());
     } catch (InvalidUpdateException exception) {
       throw new InvariantViolation(
-          "SavedUpdatesAreValid",
+          "CommittedUpdatesAreValid",
           "update=%s: %s",
           update.header().computeId(),
           String.valueOf(exception.getMessage()));
     }
     histories.get(ledger).add(execution.id());
-    // Only checkEnd reads a saved update, and only a handover.
+    // Only checkEnd reads a committed update, and only a handover.
     if (update.header().handoverEpoch() == 0) {
       proposals.remove(execution.id().hash());
     }
-    listeners.forEach(listener -> listener.onSaved(update, execution.results()));
+    listeners.forEach(listener -> listener.onCommitted(update, execution.results()));
   }
 }

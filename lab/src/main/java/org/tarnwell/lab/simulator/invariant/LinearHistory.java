@@ -13,10 +13,10 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
- * P3. Each wallet's saved entries form one chain with correct balances, and every page that a
+ * P3. Each wallet's committed entries form one chain with correct balances, and every page that a
  * wallet accepts is a part of that chain and not older than the read.
  */
-public final class LinearHistory implements SavedUpdateListener {
+public final class LinearHistory implements CommittedUpdateListener {
   private static final String NAME = "LinearHistory";
 
   private final Map<Address, List<Result.WalletEntry>> histories = new HashMap<>();
@@ -37,7 +37,7 @@ public final class LinearHistory implements SavedUpdateListener {
   }
 
   @Override
-  public void onSaved(Update update, List<Result> results) {
+  public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.Allocation allocation) {
@@ -79,7 +79,7 @@ public final class LinearHistory implements SavedUpdateListener {
     for (Result.WalletEntry entry : page.entries()) {
       if (entry.sequence() > sequence || !history.get((int) entry.sequence() - 1).equals(entry)) {
         throw new InvariantViolation(
-            NAME, "wallet=%s read entry=%s, which is not saved", wallet, entry);
+            NAME, "wallet=%s read entry=%s, which is not committed", wallet, entry);
       }
     }
   }

@@ -19,13 +19,13 @@ import org.tarnwell.protocol.wallet.Request;
  * only before its expiry, and what the sender learns is that result. {@code Simulation} checks that
  * every sender does learn it.
  */
-public final class NoSilentLoss implements SavedUpdateListener {
+public final class NoSilentLoss implements CommittedUpdateListener {
   private static final String NAME = "NoSilentLoss";
 
   private record RequestKey(Address wallet, UUID id) {}
 
   private final Verifier verifier;
-  private final Set<RequestKey> savedRequests = new HashSet<>();
+  private final Set<RequestKey> committedRequests = new HashSet<>();
   private final Set<RequestKey> expiredRequests = new HashSet<>();
   private final Map<RequestKey, Result> results = new HashMap<>();
 
@@ -34,7 +34,7 @@ public final class NoSilentLoss implements SavedUpdateListener {
   }
 
   @Override
-  public void onSaved(Update update, List<Result> savedResults) {
+  public void onCommitted(Update update, List<Result> committedResults) {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.Submission submission) {
@@ -42,20 +42,20 @@ public final class NoSilentLoss implements SavedUpdateListener {
         RequestKey key = new RequestKey(request.wallet(), request.id());
         if (!verifier.verifySignature(submission.request().createCheck())) {
           throw new InvariantViolation(
-              NAME, "request=%s was saved without its wallet's signature", request);
+              NAME, "request=%s was committed without its wallet's signature", request);
         }
-        if (!savedRequests.add(key)
+        if (!committedRequests.add(key)
             || expiredRequests.contains(key)
             || update.header().chainHeight() > request.expiry()) {
           throw new InvariantViolation(
               NAME,
-              "request=%s was saved twice or after its expiry, at chainHeight=%d",
+              "request=%s was committed twice or after its expiry, at chainHeight=%d",
               request,
               update.header().chainHeight());
         }
       }
     }
-    for (Result result : savedResults) {
+    for (Result result : committedResults) {
       if (result instanceof Result.Rejection rejection) {
         results.put(new RequestKey(rejection.request().wallet(), rejection.request().id()), result);
       } else if (result instanceof Result.WalletEntry entry && entry.type().isOutflow()) {
@@ -66,14 +66,14 @@ public final class NoSilentLoss implements SavedUpdateListener {
 
   /** Checks the result that the sender of request has accepted. */
   public void checkOutcome(Request request, Result accepted) {
-    Result saved = results.get(new RequestKey(request.wallet(), request.id()));
-    if (saved == null || !accepted.computeHash().equals(saved.computeHash())) {
+    Result committed = results.get(new RequestKey(request.wallet(), request.id()));
+    if (committed == null || !accepted.computeHash().equals(committed.computeHash())) {
       throw new InvariantViolation(
           NAME,
           "request=%s was answered with result=%s, expected %s",
           request,
           accepted,
-          String.valueOf(saved));
+          String.valueOf(committed));
     }
   }
 

@@ -28,7 +28,7 @@ import org.tarnwell.protocol.wallet.EntryType;
  * Deadlines for what the system owes its users. A deadline counts consecutive blocks without a
  * transient fault, whatever the Byzantine nodes do in them.
  */
-public final class Progress implements SavedUpdateListener, SimulationObserver {
+public final class Progress implements CommittedUpdateListener, SimulationObserver {
   /** Members time an escalation, and a freeze or another leader follows within a few blocks. */
   private static final int CALL_BLOCKS = 8;
 
@@ -101,7 +101,7 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
         new Obligation("EscalatedCallsAreDecided", ledgers, CALL_BLOCKS, isAnswered, description));
   }
 
-  /** Describes a saved withdrawal that the chain has not paid, or returns null. */
+  /** Describes a committed withdrawal that the chain has not paid, or returns null. */
   public @Nullable String findUnpaidWithdrawal() {
     return obligations.stream()
         .filter(
@@ -113,7 +113,7 @@ public final class Progress implements SavedUpdateListener, SimulationObserver {
   }
 
   @Override
-  public void onSaved(Update update, List<Result> results) {
+  public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
     for (Result result : results) {
       // The coalition collects its own withdrawals, or not.

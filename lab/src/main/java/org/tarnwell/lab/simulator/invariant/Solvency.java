@@ -20,7 +20,7 @@ import org.tarnwell.protocol.update.Update;
  * P4. Each ledger's balances stay within its vault, the chain's supply is constant, and value
  * crosses between the chain and the ledgers only with a matching entry.
  */
-public final class Solvency implements SavedUpdateListener, SimulationObserver {
+public final class Solvency implements CommittedUpdateListener, SimulationObserver {
   private static final String NAME = "Solvency";
   private static final String CONSERVATION = "ValueConservation";
 
@@ -30,17 +30,17 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
   private final long[] unbookedDeposits;
   private final long[] unearnedFees;
-  private final long[] savedWithdrawals;
+  private final long[] committedWithdrawals;
   private long genesisSupply;
 
-  /** history must receive each saved update before this checker does. */
+  /** history must receive each committed update before this checker does. */
   public Solvency(World world, FaultModel model, LinearHistory history) {
     this.world = world;
     this.model = model;
     this.history = history;
     unbookedDeposits = new long[world.getNodes().size()];
     unearnedFees = new long[world.getNodes().size()];
-    savedWithdrawals = new long[world.getNodes().size()];
+    committedWithdrawals = new long[world.getNodes().size()];
   }
 
   public boolean hasUnbookedDeposit() {
@@ -49,7 +49,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
   }
 
   @Override
-  public void onSaved(Update update, List<Result> results) {
+  public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
     for (Result result : results) {
       if (result instanceof Result.WalletEntry entry) {
@@ -57,7 +57,7 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
         switch (entry.type()) {
           case DEPOSIT -> unbookedDeposits[ledger] -= entry.amount();
           case FEE -> unearnedFees[ledger] -= entry.amount();
-          case WITHDRAWAL -> savedWithdrawals[ledger] += entry.amount();
+          case WITHDRAWAL -> committedWithdrawals[ledger] += entry.amount();
           default -> {}
         }
       }
@@ -118,13 +118,13 @@ public final class Solvency implements SavedUpdateListener, SimulationObserver {
       throw new InvariantViolation(
           NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);
     }
-    if (vault.withdrawn() > savedWithdrawals[ledger]) {
+    if (vault.withdrawn() > committedWithdrawals[ledger]) {
       throw new InvariantViolation(
           NAME,
-          "ledger=%d paid out withdrawn=%d, but saved only %d",
+          "ledger=%d paid out withdrawn=%d, but committed only %d",
           ledger,
           vault.withdrawn(),
-          savedWithdrawals[ledger]);
+          committedWithdrawals[ledger]);
     }
   }
 }

@@ -1,7 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 /** A rare situation that random faults must reach often. */
-public enum HardCase {
+public enum CoveragePoint {
   WINDOW_CLOSED_AT_ONCE,
   WINDOW_OF_3_BLOCKS,
   DISPUTED_WINDOW,
@@ -17,8 +17,8 @@ public enum HardCase {
   /** A coalition node led a view of an epoch that it did not operate. */
   BYZANTINE_MEMBER_LED,
   MEMBER_CONVICTED,
-  /** A saved delivery has an invalid signature, which members accepted by its tag. */
-  INVALID_SIGNATURE_SAVED,
+  /** A committed delivery has an invalid signature, which members accepted by its tag. */
+  INVALID_SIGNATURE_COMMITTED,
   /** A member's presence on the chain cancelled its removal. */
   REMOVAL_CANCELLED,
   MEMBER_REMOVED,

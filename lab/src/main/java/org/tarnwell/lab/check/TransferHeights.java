@@ -10,11 +10,11 @@ import org.tarnwell.protocol.wallet.EntryType;
  * Where the final histories show each transfer. Only the audit of one wallet writes a given cell,
  * so wallets can be audited concurrently.
  */
-final class Sightings {
+final class TransferHeights {
   /** Indexed by entry type, then by row: the entry's chain height plus 1, or 0 if there is none. */
   private final Map<EntryType, int[]> heights = new EnumMap<>(EntryType.class);
 
-  Sightings(int rowCount) {
+  TransferHeights(int rowCount) {
     for (EntryType type : List.of(EntryType.DEBIT, EntryType.CREDIT, EntryType.REFUND)) {
       heights.put(type, new int[rowCount]);
     }
