@@ -293,7 +293,7 @@ public final class ChainClient {
           }
           T fact = type.cast(signed.fact());
           verifySignature(fact, signed.signature());
-          clock.observeHeight(fact.chainHeight());
+          clock.observeFact(fact.chainHeight());
           if (routeFiles != null && fact instanceof ChainFact.Route route) {
             routeFiles.storeRoute(route.ledger().id(), signed);
           }

@@ -1,13 +1,24 @@
 package org.tarnwell.client;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates the chain's height from verified heights and monotonic time. Thread-safe. */
+/**
+ * Estimates the chain's height from verified heights and monotonic time. Thread-safe.
+ *
+ * <p>An estimate that is too high gives a signature that outlives the ledger's memory of its id. So
+ * a header counts only for its own ledger, and only if the newest chain fact makes it possible.
+ */
 final class ChainClock {
   private static final int MAX_FRESH_BLOCKS = 5;
 
+  /** Allows for the age of a fact at its arrival. */
+  private static final int FACT_AGE_BLOCKS = 3;
+
   private final long blockNs;
-  private volatile @Nullable Observation newest;
+  private final Map<Integer, Observation> newestHeaders = new ConcurrentHashMap<>();
+  private volatile @Nullable Observation newestFact;
 
   private record Observation(long height, long timeNs) {}
 
@@ -15,44 +26,83 @@ final class ChainClock {
     blockNs = timing.blockNs();
   }
 
-  /**
-   * Seeing the same height again restarts the extrapolation, because a chain that is down makes no
-   * blocks.
-   */
-  void observeHeight(long height) {
+  /** Records the height of a fact that the chain has signed. */
+  synchronized void observeFact(long height) {
     long nowNs = System.nanoTime();
-    if (isNewInformation(height, nowNs)) {
+    if (isNewInformation(newestFact, height, nowNs)) {
+      newestFact = new Observation(height, nowNs);
+    }
+  }
+
+  /** Records the chain height of a header that the current members of ledger have certified. */
+  void observeHeader(int ledger, long height) {
+    long nowNs = System.nanoTime();
+    if (isNewInformation(findNewest(ledger, false), height, nowNs)) {
       synchronized (this) {
-        if (isNewInformation(height, nowNs)) {
-          newest = new Observation(height, nowNs);
+        if (isNewInformation(findNewest(ledger, false), height, nowNs)) {
+          newestHeaders.put(ledger, new Observation(height, nowNs));
         }
       }
     }
   }
 
-  long getVerifiedHeight() {
-    Observation observation = newest;
+  /**
+   * Returns a height that is not safe for an expiry: it trusts a header that is newer than the
+   * newest fact, so that reads recover after this host was suspended during a chain outage.
+   */
+  long getVerifiedHeight(int ledger) {
+    Observation observation = findNewest(ledger, false);
     return observation == null ? 0 : observation.height;
   }
 
-  long estimateHeight() {
-    Observation observation = newest;
+  long estimateHeight(int ledger) {
+    Observation observation = findNewest(ledger, true);
     return observation == null
         ? 0
         : observation.height + (System.nanoTime() - observation.timeNs) / blockNs;
   }
 
+  /** As {@link #estimateHeight}, but without extrapolating a stale height. */
+  long estimateHeightForExpiry(int ledger) {
+    Observation observation = findNewest(ledger, true);
+    if (observation == null) {
+      return 0;
+    }
+    long ageBlocks = (System.nanoTime() - observation.timeNs) / blockNs;
+    return observation.height + (ageBlocks <= MAX_FRESH_BLOCKS ? ageBlocks : 0);
+  }
+
   /** Returns whether the estimate is close enough to choose an expiry. */
-  boolean isFresh() {
-    Observation observation = newest;
+  boolean isFresh(int ledger) {
+    Observation observation = findNewest(ledger, true);
     return observation != null
         && System.nanoTime() - observation.timeNs < MAX_FRESH_BLOCKS * blockNs;
   }
 
-  private boolean isNewInformation(long height, long nowNs) {
-    Observation observation = newest;
-    return observation == null
-        || height > observation.height
-        || (height == observation.height && nowNs - observation.timeNs > blockNs / 10);
+  /** Unless isStrict, only a later fact refutes a header. */
+  private @Nullable Observation findNewest(int ledger, boolean isStrict) {
+    Observation fact = newestFact;
+    Observation header = newestHeaders.get(ledger);
+    if (header == null || fact == null) {
+      return header == null ? fact : header;
+    }
+    boolean isAccepted = isPossible(header, fact) || (!isStrict && header.timeNs - fact.timeNs > 0);
+    return isAccepted && isNewInformation(fact, header.height, header.timeNs) ? header : fact;
+  }
+
+  /** The chain makes at most one block per interval, and none to catch up. */
+  private boolean isPossible(Observation header, Observation fact) {
+    return header.height - fact.height
+        <= FACT_AGE_BLOCKS + Math.max(0, header.timeNs - fact.timeNs) / blockNs;
+  }
+
+  /**
+   * Seeing the same height again restarts the extrapolation, because a chain that is down makes no
+   * blocks.
+   */
+  private boolean isNewInformation(@Nullable Observation known, long height, long timeNs) {
+    return known == null
+        || height > known.height
+        || (height == known.height && timeNs - known.timeNs > blockNs / 10);
   }
 }

@@ -260,7 +260,10 @@ final class HistoryReader {
         !page.entries().isEmpty()
             ? page.entries().getLast().sequence()
             : after == Call.Read.LATEST ? page.state().sequence() : after;
-    long ageBlocks = linearizable ? 0 : Math.max(0, clock.estimateHeight() - header.chainHeight());
+    long ageBlocks =
+        linearizable
+            ? 0
+            : Math.max(0, clock.estimateHeight(header.ledger()) - header.chainHeight());
     return new WalletView(page.state(), header, page.entries(), cursor, linearizable, ageBlocks);
   }
 }

@@ -12,7 +12,9 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
@@ -113,7 +115,7 @@ final class LedgerCaller {
   @Nullable CompletableFuture<?> confirmHeaders(List<HeaderProof> headers) {
     CompletableFuture<?> all = null;
     for (HeaderProof header : headers) {
-      if (proofs.needsConfirmation(header, clock.getVerifiedHeight())) {
+      if (proofs.needsConfirmation(header, clock.getVerifiedHeight(header.getHeader().ledger()))) {
         UpdateId update = header.getHeader().computeId();
         CompletableFuture<?> confirmation =
             memberPoller
@@ -139,7 +141,8 @@ final class LedgerCaller {
       boolean escalate,
       Call call,
       CredentialSource credentials) {
-    long chainHeight = Math.max(clock.getVerifiedHeight(), route.fact().chainHeight());
+    long chainHeight =
+        Math.max(clock.getVerifiedHeight(route.fact().ledger().id()), route.fact().chainHeight());
     return new LedgerCall(
         route.fact().ledger().id(),
         escalate,
@@ -147,10 +150,17 @@ final class LedgerCaller {
         credentials.findCredential(node.id(), chainHeight));
   }
 
-  /** Takes note of a verified certificate. */
+  /**
+   * Takes note of a verified certificate. Former members have nothing to lose, and set no clock.
+   */
   void recordCertificate(QuorumProof.Certificate certificate) {
-    clock.observeHeight(certificate.header().chainHeight());
-    getDirectory(certificate.header().ledger()).recordCertificate(certificate);
+    Header header = certificate.header();
+    LedgerDirectory directory = getDirectory(header.ledger());
+    EpochRecord epoch = directory.findEpoch(header.epoch());
+    if (epoch != null && epoch.end() == null) {
+      clock.observeHeader(header.ledger(), header.chainHeight());
+    }
+    directory.recordCertificate(certificate);
   }
 
   void sendAttempt(String nodeUrl, NodeBatcher.Attempt attempt) {

@@ -237,17 +237,18 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   CompletableFuture<Long> chooseExpiry(int ledger, long deadlineNs) {
-    if (clock.isFresh()) {
-      return CompletableFuture.completedFuture(clock.estimateHeight() + options.expiryBlocks());
+    if (clock.isFresh(ledger)) {
+      return CompletableFuture.completedFuture(
+          clock.estimateHeightForExpiry(ledger) + options.expiryBlocks());
     }
     // A route from the chain renews the clock, and a cached or stored one does not.
     return getRoute(ledger)
         .thenCompose(
             _ ->
-                clock.isFresh()
+                clock.isFresh(ledger)
                     ? CompletableFuture.completedFuture(true)
                     : caller.getHead(ledger, deadlineNs).thenApply(_ -> true))
-        .thenApply(_ -> clock.getVerifiedHeight() + options.expiryBlocks());
+        .thenApply(_ -> clock.estimateHeightForExpiry(ledger) + options.expiryBlocks());
   }
 
   public CompletableFuture<RequestResult> sendRequest(SignedRequest request) {
@@ -266,7 +267,7 @@ public final class NetworkClient implements AutoCloseable {
   /**
    * As {@link #sendRequest}, for an id that may have been signed before with another expiry. The
    * request leaves this process only if a majority of the members states that the id has no
-   * outcome.
+   * outcome. Its signature must cover no other request.
    */
   public CompletableFuture<RequestResult> sendIfAbsent(SignedRequest request) {
     return requests.sendIfAbsent(

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ final class RequestSender {
   /** Sends action under an id that was never signed before. */
   CompletableFuture<RequestResult> sendNew(
       UUID id, Action action, boolean failsIfRationed, long deadlineNs) {
-    return signAction(id, action, Long.MAX_VALUE, deadlineNs)
+    return signNewId(id, action, deadlineNs)
         .thenCompose(
             signed ->
                 tracker
@@ -75,7 +76,7 @@ final class RequestSender {
                 publicKey.equals(view.state().getKeys().recoveryKey())
                     ? WalletKeys.createRecoveryId(newId)
                     : newId)
-        .thenCompose(id -> signAction(id, change, Long.MAX_VALUE, deadlineNs))
+        .thenCompose(id -> signNewId(id, change, deadlineNs))
         .thenCompose(signed -> tracker.sendRequest(wallet, signed, false, deadlineNs))
         .exceptionally(failure -> RequestTracker.createUnknown(newId, null, failure));
   }
@@ -110,8 +111,8 @@ final class RequestSender {
     PendingRequests store = pending;
     CompletableFuture<RequestResult> result =
         store == null
-            ? signAction(id, action, maxLifetimeBlocks, deadlineNs)
-                .thenCompose(signed -> sendSigned(signed, deadlineNs))
+            ? signIfAbsent(
+                id, action, maxLifetimeBlocks, deadlineNs, signed -> sendSigned(signed, deadlineNs))
             : client
                 .getScheduler()
                 .runBlocking(
@@ -214,20 +215,26 @@ final class RequestSender {
       throws InterruptedException {
     SignedRequest signed = store.findRequest(id);
     if (signed == null) {
-      signed = Scheduler.awaitResult(signAction(id, action, maxLifetimeBlocks, deadlineNs));
-      if (!isAlone) {
-        RequestResult result = Scheduler.awaitResult(sendSigned(signed, deadlineNs));
-        if (result.outcome() == null) {
-          store.storeRequest(signed);
-        }
-        return result;
-      }
-      store.storeRequest(signed);
+      return Scheduler.awaitResult(
+          signIfAbsent(
+              id,
+              action,
+              maxLifetimeBlocks,
+              deadlineNs,
+              created ->
+                  client
+                      .getScheduler()
+                      .runBlocking(() -> storeAndSend(store, isAlone, created, deadlineNs))));
     }
     Request request = createRequest(id, 0, action);
     if (OutcomeChecks.hasSameContent(
         request, new Result.Rejection(signed.request(), Reason.EXPIRED))) {
-      return awaitStored(store, id, sendSigned(signed, deadlineNs));
+      return awaitStored(
+          store,
+          id,
+          tracker
+              .sendIfAbsent(wallet, signed, deadlineNs)
+              .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs)));
     }
     // The stored request may be the mistaken repeat, and this one the original.
     Answer.Outcome outcome =
@@ -241,6 +248,20 @@ final class RequestSender {
                             + " has a pending request with different content; choose a new id"));
     store.deleteRequest(id);
     return Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome, deadlineNs));
+  }
+
+  private RequestResult storeAndSend(
+      PendingRequests store, boolean isAlone, SignedRequest signed, long deadlineNs)
+      throws InterruptedException {
+    if (isAlone) {
+      store.storeRequest(signed);
+      return awaitStored(store, signed.request().id(), sendSigned(signed, deadlineNs));
+    }
+    RequestResult result = Scheduler.awaitResult(sendSigned(signed, deadlineNs));
+    if (result.outcome() == null) {
+      store.storeRequest(signed);
+    }
+    return result;
   }
 
   /** Waits for the result of a stored request, and deletes that once its id has an outcome. */
@@ -261,7 +282,7 @@ final class RequestSender {
 
   private CompletableFuture<RequestResult> sendSigned(SignedRequest signed, long deadlineNs) {
     return tracker
-        .sendIfAbsent(wallet, signed, deadlineNs)
+        .sendRequest(wallet, signed, false, deadlineNs)
         .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs));
   }
 
@@ -271,8 +292,12 @@ final class RequestSender {
     if (result.status() != Status.EXPIRED || result.outcome() != null) {
       return CompletableFuture.completedFuture(result);
     }
-    return signAction(request.id(), new Action.Cancel(), Long.MAX_VALUE, deadlineNs)
-        .thenCompose(cancel -> tracker.sendIfAbsent(wallet, cancel, deadlineNs))
+    return signIfAbsent(
+            request.id(),
+            new Action.Cancel(),
+            Long.MAX_VALUE,
+            deadlineNs,
+            cancel -> tracker.sendRequest(wallet, cancel, false, deadlineNs))
         .thenCompose(
             cancelled -> {
               ResultProof outcome = cancelled.outcome();
@@ -284,13 +309,32 @@ final class RequestSender {
         .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
   }
 
-  CompletableFuture<SignedRequest> signAction(
-      UUID id, Action action, long maxLifetimeBlocks, long deadlineNs) {
+  /** Signs action under an id that was never signed before, perhaps with a shared signature. */
+  CompletableFuture<SignedRequest> signNewId(UUID id, Action action, long deadlineNs) {
+    return client
+        .chooseExpiry(wallet.address().ledger(), deadlineNs)
+        .thenCompose(expiry -> signer.signRequest(createRequest(id, expiry, action)));
+  }
+
+  /**
+   * Follows the outcome of id, or signs action and passes it to send if id has none. The check
+   * precedes the signature, because requests that share a signature disclose each other.
+   */
+  private CompletableFuture<RequestResult> signIfAbsent(
+      UUID id,
+      Action action,
+      long maxLifetimeBlocks,
+      long deadlineNs,
+      Function<SignedRequest, CompletableFuture<RequestResult>> send) {
     long excessBlocks = Math.max(0, client.getOptions().expiryBlocks() - maxLifetimeBlocks);
     return client
         .chooseExpiry(wallet.address().ledger(), deadlineNs)
         .thenCompose(
-            expiry -> signer.signRequest(createRequest(id, expiry - excessBlocks, action)));
+            expiry -> {
+              Request request = createRequest(id, expiry - excessBlocks, action);
+              return tracker.runIfAbsent(
+                  wallet, request, deadlineNs, () -> signer.signRequest(request).thenCompose(send));
+            });
   }
 
   private Request createRequest(UUID id, long expiry, Action action) {

@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.AnswerHandler.Disposition;
 import org.tarnwell.client.RequestResult.Status;
@@ -71,12 +72,24 @@ final class RequestTracker {
   }
 
   /**
-   * Sends signed only if its id has no outcome. A ledger remembers an id for MAX_EXPIRY_BLOCKS, so
-   * whatever is saved after the proven absence is still remembered when signed expires.
+   * Sends signed, whose signature covers no other unsent request, only if its id has no outcome.
    */
   CompletableFuture<RequestResult> sendIfAbsent(
       WalletReader wallet, SignedRequest signed, long deadlineNs) {
-    Request request = signed.request();
+    return runIfAbsent(
+        wallet, signed.request(), deadlineNs, () -> sendRequest(wallet, signed, false, deadlineNs));
+  }
+
+  /**
+   * Follows the outcome of request's id, or calls send if it has none. A ledger remembers an id for
+   * MAX_EXPIRY_BLOCKS, so whatever is saved after the proven absence is still remembered when
+   * request expires.
+   */
+  CompletableFuture<RequestResult> runIfAbsent(
+      WalletReader wallet,
+      Request request,
+      long deadlineNs,
+      Supplier<CompletableFuture<RequestResult>> send) {
     return wallet
         .outcomes()
         .findOutcome(request.id(), request.expiry() - Limits.MAX_EXPIRY_BLOCKS, deadlineNs)
@@ -84,7 +97,7 @@ final class RequestTracker {
             outcome ->
                 outcome.isPresent()
                     ? finishRequest(wallet, request, outcome.get(), deadlineNs)
-                    : sendRequest(wallet, signed, false, deadlineNs))
+                    : send.get())
         .exceptionally(failure -> createUnknown(request.id(), null, failure));
   }
 
@@ -103,7 +116,9 @@ final class RequestTracker {
                         .header()
                         .chainHeight();
                 isPastExpiry =
-                    Math.max(chainHeight, caller.getClock().getVerifiedHeight() - 2)
+                    Math.max(
+                            chainHeight,
+                            caller.getClock().getVerifiedHeight(wallet.address().ledger()) - 2)
                         > request.expiry();
                 outcome =
                     Scheduler.awaitResult(
@@ -382,7 +397,8 @@ final class RequestTracker {
       }
       Request request = signed.request();
       boolean mayBeExpired =
-          code == ProblemCode.EXPIRED || caller.getClock().getVerifiedHeight() > request.expiry();
+          code == ProblemCode.EXPIRED
+              || caller.getClock().getVerifiedHeight(wallet.address().ledger()) > request.expiry();
       if (mayBeExpired && isCheckingExpiry.compareAndSet(false, true)) {
         CompletableFuture<Optional<Answer.Outcome>> check =
             wallet.outcomes().findOutcome(request.id(), request.expiry() + 1, deadlineNs);

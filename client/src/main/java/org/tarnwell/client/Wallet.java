@@ -89,7 +89,17 @@ public final class Wallet {
 
   /** Signs a request for {@link NetworkClient#sendRequest}. Persist it first to survive a crash. */
   public CompletableFuture<SignedRequest> prepareRequest(UUID id, Action action) {
-    return sender.signAction(id, action, Long.MAX_VALUE, client.computeDeadlineNs());
+    return client
+        .chooseExpiry(getAddress().ledger())
+        .thenApply(expiry -> signRequest(id, expiry, action));
+  }
+
+  /**
+   * As {@link #prepareRequest}, but cheaper, for an id that was never signed before. Concurrent
+   * requests share a signature and disclose each other, so treat the result as already sent.
+   */
+  public CompletableFuture<SignedRequest> prepareNewRequest(UUID id, Action action) {
+    return sender.signNewId(id, action, client.computeDeadlineNs());
   }
 
   /** Signs a transfer whose maxFee is the ledger's fee. */

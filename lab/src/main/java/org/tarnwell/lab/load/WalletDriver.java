@@ -119,7 +119,7 @@ final class WalletDriver {
         new Action.Transfer(
             record.wallets().getAddress(transfer.receiver()), transfer.amount(), record.fee(), "");
     wallet
-        .prepareRequest(record.shard().createId(row), action)
+        .prepareNewRequest(record.shard().createId(row), action)
         .thenCompose(
             request -> {
               Duration timeout =
