@@ -1,4 +1,5 @@
 import { parseAccountAddress, parsePublicKey } from "./address.js";
+import { ChainClock } from "./chain-clock.js";
 import { requireProof } from "./errors.js";
 import { hashRecord, hashResult, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
@@ -11,6 +12,7 @@ import type {
   ChainFact_Account,
   ChainFact_Route,
   EpochRecord,
+  Header,
   NetworkDescriptor,
   QuorumProof_Certificate,
   ResultProof,
@@ -37,35 +39,24 @@ const FREEZE_WATCH_BLOCKS = 6;
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
   readonly pollIntervalMs: number;
+  readonly clock: ChainClock;
   readonly #routes = new Map<number, RouteCache>();
   /** Only epochs whose record can no longer change. */
   readonly #finalEpochs = new Map<string, EpochRecord>();
   #nextNodeIndex = 0;
-  #height = 0n;
-  #heightSeenAtMs = Number.NEGATIVE_INFINITY;
 
   constructor(
     readonly network: NetworkDescriptor,
     private readonly transport: HttpTransport,
   ) {
     this.pollIntervalMs = Math.max(20, network.blockIntervalMs / 20);
+    this.clock = new ChainClock(network.blockIntervalMs);
   }
 
-  /** The highest chain height of any verified fact or header. */
-  get verifiedHeight(): bigint {
-    return this.#height;
-  }
-
-  recordHeight(height: bigint): void {
-    if (height < this.#height) return;
-    this.#height = height;
-    this.#heightSeenAtMs = performance.now();
-  }
-
-  /** Returns undefined if the last verified height is 5 or more block intervals old. */
-  estimateHeight(): bigint | undefined {
-    const blockCount = (performance.now() - this.#heightSeenAtMs) / this.network.blockIntervalMs;
-    return blockCount < 5 ? this.#height + BigInt(Math.floor(blockCount)) : undefined;
+  /** Takes a verified header. The members of an ended epoch have no stake, so theirs is ignored. */
+  recordHeader({ ledger, epoch, chainHeight }: Header): void {
+    if (epoch === this.#routes.get(ledger)?.route?.ledger.currentEpoch)
+      this.clock.recordHeader(ledger, chainHeight);
   }
 
   /** Returns the cached route without waiting, and refreshes it if it is older than maxAgeMs. */
@@ -213,7 +204,7 @@ export class ChainClient {
     for (const block of blocks) {
       if (block.height === cache.route.chainHeight + 1n)
         cache.route = applyBlock(cache.route, block);
-      this.recordHeight(block.height);
+      this.clock.recordBlock(block.height);
     }
   }
 
@@ -252,7 +243,7 @@ export class ChainClient {
       fact.kind === kind,
       `fact at path=${path} has kind=${fact.kind}, expected ${kind}`,
     );
-    this.recordHeight(fact.chainHeight);
+    this.clock.recordFact(fact.chainHeight);
     return fact as Extract<ChainFact, { kind: Kind }>;
   }
 

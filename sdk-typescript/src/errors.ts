@@ -60,6 +60,21 @@ export class InsufficientFundsError extends Error {
   }
 }
 
+/** A wallet whose recovery key the caller has not named. Its holder can replace any signing key. */
+export class UnexpectedRecoveryKeyError extends Error {
+  override name = "UnexpectedRecoveryKeyError";
+
+  constructor(
+    readonly recoveryKey: string,
+    /** Whether the new key has become the signing key nevertheless. */
+    readonly isRotated: boolean,
+  ) {
+    super(
+      `recoveryKey=${recoveryKey} can take this wallet${isRotated ? " from its new signing key" : ""}: pass it as expectedRecoveryKey if you hold it, and otherwise move the funds now`,
+    );
+  }
+}
+
 /** A proof that does not prove its claim. */
 export class VerificationError extends Error {
   override name = "VerificationError";

@@ -128,7 +128,7 @@ export class HistoryReader {
       signal,
     );
     const { chainHeight, timeMillis = 0n } = getProvenHeader(header);
-    chain.recordHeight(chainHeight);
+    chain.recordHeader(getProvenHeader(header));
     const { balance, sequence, keys = { signingKey: state.key, viewKeys: [] } } = state;
     return { balance, sequence, keys, chainHeight, timeMillis, entries };
   }

@@ -15,6 +15,7 @@ export {
   PassphraseError,
   ProblemError,
   TimeoutError,
+  UnexpectedRecoveryKeyError,
   UnusualFeeError,
   VerificationError,
 } from "./errors.js";
@@ -25,6 +26,7 @@ export { decodeJson, formatJson, parseJson } from "./json.js";
 export {
   createKey,
   createKeyForWallet,
+  createKeysForNewWallet,
   decryptKeyFile,
   encryptKeyFile,
   formatKeyFile,
@@ -50,7 +52,14 @@ export {
 export type * from "./schema.generated.js";
 export type { CallOptions } from "./timeouts.js";
 export { getBalanceChange, type VerifiedPayment, type WalletEntry } from "./verification.js";
-export { type Refund, type SendOptions, Wallet, type Withdrawal } from "./wallet.js";
+export {
+  type OpenOptions,
+  type Refund,
+  type RotationOptions,
+  type SendOptions,
+  Wallet,
+  type Withdrawal,
+} from "./wallet.js";
 export {
   type FollowOptions,
   type HistoryOptions,

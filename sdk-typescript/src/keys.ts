@@ -65,6 +65,12 @@ export function createKeyForWallet(address: string, role: KeyRole): WalletKey {
   return { ...createKey(ledger), walletKey: key, ...(role !== "signing" && { role }) };
 }
 
+/** Store both keys, in separate places, before Wallet.openWallet({ recoveryKey }). */
+export function createKeysForNewWallet(ledger: number): { key: WalletKey; recoveryKey: WalletKey } {
+  const key = createKey(ledger);
+  return { key, recoveryKey: createKeyForWallet(getKeyAddress(key), "recovery") };
+}
+
 export function getPublicKey({ seed }: WalletKey): string {
   return derivePublicKey(seed);
 }

@@ -54,7 +54,7 @@ export class NetworkClient {
     this.dispatcher = new CallDispatcher(this.chain, this.#transport);
     this.verifier = new ProofVerifier(networkId, {
       findEpoch: (ledger, epoch) => this.chain.findEpoch(ledger, epoch),
-      getChainHeight: () => this.chain.verifiedHeight,
+      getChainHeight: (ledger) => this.chain.clock.getHeight(ledger),
       confirmCommit: (update) => this.#confirmCommit(update),
       onCertificate: (certificate) => this.chain.recordCertificate(certificate),
     });
@@ -92,7 +92,7 @@ export class NetworkClient {
         signal,
       ),
     );
-    this.chain.recordHeight(certificate.header.chainHeight);
+    this.chain.recordHeader(certificate.header);
     return certificate.header;
   }
 

@@ -2,7 +2,7 @@
 import { parseAddress } from "./address.js";
 import { ConflictError, hasProblemCode } from "./errors.js";
 import { normalizeRecord } from "./json.js";
-import { getKeyAddress, type WalletKey } from "./keys.js";
+import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { RequestSigner } from "./request-signer.js";
@@ -23,6 +23,8 @@ export interface Submission {
   maxExpiryBlocks?: bigint;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
+  /** Whether the caller decides only after signing to send the request. onSigned implies it. */
+  mayStayUnsent?: boolean;
   /** Ends the call with the status unknown when the leader answers rationed. */
   endsOnRationed?: boolean;
   /** Signs an expired request again instead of cancelling its id. */
@@ -32,6 +34,8 @@ export interface Submission {
 export class RequestSender {
   readonly #signer: RequestSigner;
   readonly #address: string;
+  readonly #ledger: number;
+  readonly #publicKey: string;
   readonly #canCancel: boolean;
 
   constructor(
@@ -41,6 +45,8 @@ export class RequestSender {
   ) {
     this.#signer = new RequestSigner(key.seed, client.network.networkId);
     this.#address = getKeyAddress(key);
+    this.#ledger = key.ledger;
+    this.#publicKey = getPublicKey(key);
     this.#canCancel = key.role !== "recovery";
   }
 
@@ -49,22 +55,26 @@ export class RequestSender {
    * saved after this check is still remembered when the new one expires, so only one can apply.
    */
   async signIfUnused(
-    { id, action, isNewId, maxExpiryBlocks = EXPIRY_BLOCKS }: Submission,
+    { id, action, isNewId, maxExpiryBlocks = EXPIRY_BLOCKS, mayStayUnsent, onSigned }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
-    const { chain } = this.client;
+    const { clock } = this.client.chain;
     // The head also answers while the chain is down.
-    if (chain.estimateHeight() === undefined) {
+    if (clock.estimateHeight(this.#ledger) === undefined) {
       const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
-      await this.client.getHead(parseAddress(this.#address).ledger, options);
+      await this.client.getHead(this.#ledger, options);
     }
     const blockCount = maxExpiryBlocks < EXPIRY_BLOCKS ? maxExpiryBlocks : EXPIRY_BLOCKS;
-    const expiry = (chain.estimateHeight() ?? chain.verifiedHeight) + blockCount;
+    const expiry =
+      (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + blockCount;
     const request = normalizeRecord("Request", { wallet: this.#address, id, expiry, action });
     const outcome = isNewId
       ? undefined
       : await this.outcomes.findOutcome(id, expiry - MAX_EXPIRY_BLOCKS, signal);
-    return outcome ?? this.#signer.signRequest(request);
+    if (outcome) return outcome;
+    return mayStayUnsent || onSigned
+      ? this.#signer.signAlone(request)
+      : this.#signer.signRequest(request);
   }
 
   /** Throws only if nothing was sent under the id by this call, or on a conflict. */
@@ -122,18 +132,21 @@ export class RequestSender {
     }
   }
 
-  /** Returns undefined once the members prove that the request expired without effect. */
+  /**
+   * Returns undefined once the members prove that the request expired without effect, or refuse
+   * the former key that signed it. The caller then commits another request under its id.
+   */
   async #submitUntilExpired(
     signed: SignedRequest,
     parent: AbortSignal,
     endsOnRationed: boolean,
   ): Promise<Answer_Outcome | undefined> {
-    const { id, expiry } = signed.request;
+    const { id, expiry, action } = signed.request;
     const { chain, dispatcher } = this.client;
     const waitForExpiry = (signal: AbortSignal) =>
       this.outcomes.findOutcome(id, expiry + 1n, signal);
-    await dispatcher.waitForRoute(parseAddress(this.#address).ledger, parent);
-    if (chain.verifiedHeight > expiry) return waitForExpiry(parent);
+    await dispatcher.waitForRoute(this.#ledger, parent);
+    if (chain.clock.getHeight(this.#ledger) > expiry) return waitForExpiry(parent);
     const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
@@ -144,13 +157,20 @@ export class RequestSender {
         };
         const onFailure = (error: unknown) => {
           if (endsOnRationed && hasProblemCode(error, "rationed")) reject(error);
-          if (hasProblemCode(error, "expired") || chain.verifiedHeight > expiry) startExpiryCheck();
+          if (hasProblemCode(error, "expired") || chain.clock.getHeight(this.#ledger) > expiry)
+            startExpiryCheck();
         };
-        // The request of a replaced key can only expire. The check fails if this key has no access either.
+        const handleUnauthorized = () => {
+          const signer = signed.signer ?? parseAddress(this.#address).key;
+          if (signer !== this.#publicKey && this.#canCancel && action.kind !== "open")
+            resolve(undefined);
+          // The check fails if this key has no access.
+          else startExpiryCheck();
+        };
         dispatcher
           .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)
           .then(resolve, (error) =>
-            hasProblemCode(error, "unauthorized") ? startExpiryCheck() : reject(error),
+            hasProblemCode(error, "unauthorized") ? handleUnauthorized() : reject(error),
           );
       });
     });

@@ -35,7 +35,7 @@ export class RequestSigner {
     this.#publicKey = derivePublicKey(seed);
   }
 
-  /** `request` must be canonical. */
+  /** `request` must be canonical, and must be sent. */
   signRequest(request: Request): Promise<SignedRequest> {
     if (this.#queue.length === 0) {
       queueMicrotask(() => {
@@ -43,6 +43,14 @@ export class RequestSigner {
       });
     }
     return new Promise((resolve) => this.#queue.push({ request, resolve }));
+  }
+
+  /**
+   * For a request that may stay unsent. A shared signature would disclose it: the path of another
+   * request has its hash, from which a leader who knows its content could rebuild it.
+   */
+  signAlone(request: Request): Promise<SignedRequest> {
+    return new Promise((resolve) => this.#signBatch([{ request, resolve }]));
   }
 
   #signBatch(batch: QueuedRequest[]): void {

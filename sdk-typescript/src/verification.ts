@@ -29,7 +29,7 @@ export type Posting = Result_WalletEntry | Result_RedactedEntry;
 /** What verification needs to know from the chain and from a ledger's current members. */
 export interface VerificationContext {
   findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined>;
-  getChainHeight(): bigint;
+  getChainHeight(ledger: number): bigint;
   /** Rejects unless a majority of the current members has committed the update. */
   confirmCommit(update: UpdateId): Promise<void>;
   onCertificate?(certificate: QuorumProof_Certificate): void;
@@ -209,7 +209,7 @@ export class ProofVerifier {
     const header = getProvenHeader(proof);
     if (
       state === "ended" &&
-      context.getChainHeight() > stoppedAt + ENDED_EPOCH_TRUST_BLOCKS &&
+      context.getChainHeight(ledger) > stoppedAt + ENDED_EPOCH_TRUST_BLOCKS &&
       hashRecord("Header", proof.certificate.header) !== end?.hash
     ) {
       const { epoch, height } = header;

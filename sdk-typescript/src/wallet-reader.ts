@@ -68,7 +68,7 @@ export class WalletReader {
     const { networkId, blockIntervalMs } = client.network;
     const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);
     const getCredential = (node: number) =>
-      credentials.getCredential(node, client.chain.verifiedHeight);
+      credentials.getCredential(node, client.chain.clock.getHeight(this.ledger));
     this.#history = new HistoryReader(client, this.address, getCredential);
     this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);
     this.#creditWatcher = new CreditWatcher(this.#history, PAYMENT_GRACE_BLOCKS * blockIntervalMs);

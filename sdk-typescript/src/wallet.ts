@@ -1,6 +1,7 @@
+import { NIL } from "uuid";
 import { parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
 import { type BatchOptions, BatchPayer, type PaymentBatch } from "./batch-payment.js";
-import { FormatError, hasProblemCode, ProblemError } from "./errors.js";
+import { FormatError, hasProblemCode, ProblemError, UnexpectedRecoveryKeyError } from "./errors.js";
 import { computeRefundId, createRecoveryId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
@@ -21,7 +22,7 @@ import {
 import { RequestSender, type Submission } from "./request-sender.js";
 import { isSigned } from "./request-signer.js";
 import { findWorkId, WORK_BIT_COUNTS } from "./request-work.js";
-import type { Action, SignedRequest } from "./schema.generated.js";
+import type { Action, SignedRequest, WalletKeys } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 import type { Posting } from "./verification.js";
 import { WalletReader } from "./wallet-reader.js";
@@ -41,6 +42,16 @@ export interface SendOptions extends CallOptions {
   onSigned?(signed: SignedRequest): unknown;
 }
 
+export interface OpenOptions extends CallOptions {
+  /** Becomes the wallet's recovery key. Without one, whoever first steals the key can set it. */
+  recoveryKey?: WalletKey | KeyInfo;
+}
+
+export interface RotationOptions extends CallOptions {
+  /** The recovery key that the caller holds. Needed if the wallet has one that does not sign this call. */
+  expectedRecoveryKey?: WalletKey | KeyInfo;
+}
+
 export interface Refund {
   /** The credit to return: its entry in this wallet's history, or its id. */
   payment: Posting | string;
@@ -55,6 +66,21 @@ function selectId(id: string | undefined): Pick<Submission, "id" | "isNewId"> {
     : { id: parseId(id), isNewId: false };
 }
 
+function requireCompleted(result: RequestResult, operation: string): void {
+  if (result.status === "unknown") throw result.cause;
+  if (result.status !== "completed")
+    throw new Error(`cannot ${operation}: ${"reason" in result ? result.reason : result.status}`);
+}
+
+async function readKeys(reader: WalletReader, options: CallOptions): Promise<WalletKeys> {
+  return (await reader.getHistory({ ...options, limit: 0 })).keys;
+}
+
+function checkRecoveryKey(keys: WalletKeys, expectedKey: string | undefined, isRotated: boolean) {
+  if (keys.recoveryKey !== undefined && keys.recoveryKey !== expectedKey)
+    throw new UnexpectedRecoveryKeyError(keys.recoveryKey, isRotated);
+}
+
 export class Wallet extends WalletReader {
   readonly role: KeyRole;
   readonly #sender: RequestSender;
@@ -65,15 +91,21 @@ export class Wallet extends WalletReader {
     this.#sender = new RequestSender(client, this.outcomes, key);
   }
 
-  /** Opens the wallet on its ledger, unless it is open. */
-  async openWallet(options: CallOptions = {}): Promise<void> {
+  /** Opens the wallet on its ledger, and sets its recovery key. A repeat does what is still missing. */
+  async openWallet({ recoveryKey, ...options }: OpenOptions = {}): Promise<void> {
     this.#requireRole("signing");
+    const publicKey = recoveryKey && this.#parseWalletKey(recoveryKey, "recovery");
     const result = await this.#sendOpen(options);
-    if (result.status === "completed") return;
-    if (result.status === "unknown") throw result.cause;
-    const reason = "reason" in result ? result.reason : result.status;
-    if (reason !== "already_open")
-      throw new Error(`cannot open a wallet on ledger=${this.ledger}: ${reason}`);
+    if (!("reason" in result && result.reason === "already_open"))
+      requireCompleted(result, `open a wallet on ledger=${this.ledger}`);
+    if (!recoveryKey) return;
+    let keys = await readKeys(this, options);
+    if (keys.recoveryKey === undefined) {
+      const change = await this.setRecoveryKey(recoveryKey, options);
+      keys = await readKeys(this, options);
+      if (keys.recoveryKey === undefined) requireCompleted(change, "set the recovery key");
+    }
+    checkRecoveryKey(keys, publicKey, false);
   }
 
   /** Returns what the ledger charges for each payment. It never changes. */
@@ -196,10 +228,57 @@ export class Wallet extends WalletReader {
 
   /**
    * Replaces the signing key, revokes every view key, and keeps the address. Called with the
-   * recovery key, it replaces a lost or stolen key. Store the new key before this call.
+   * recovery key, it replaces a lost or stolen key. Store the new key before this call. The status
+   * completed means that no other key can override the new one. A repeat sends nothing, and has the nil id.
    */
-  rotateKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
-    return this.#changeKey("set_signing_key", key, "signing", options);
+  async rotateKey(
+    key: WalletKey | KeyInfo,
+    { expectedRecoveryKey, ...options }: RotationOptions = {},
+  ): Promise<RequestResult> {
+    this.#requireRole("signing", "recovery");
+    const publicKey = this.#parseWalletKey(key, "signing");
+    const isRecovery = this.role === "recovery";
+    const ownRecoveryKey = isRecovery
+      ? this.publicKey
+      : expectedRecoveryKey && this.#parseWalletKey(expectedRecoveryKey, "recovery");
+    // A replaced signing key cannot read the wallet.
+    const nextReader = isRecovery ? this : "seed" in key && new WalletReader(this.client, key);
+    const earlierKeys = await readKeys(this, options).catch((error) => {
+      if (!nextReader || isRecovery || !hasProblemCode(error, "unauthorized")) throw error;
+      return readKeys(nextReader, options);
+    });
+    const isRepeat = earlierKeys.signingKey === publicKey;
+    checkRecoveryKey(earlierKeys, ownRecoveryKey, isRepeat);
+    if (isRepeat) return { id: NIL, status: "completed", isRepeat };
+    // Only a recovery key can replace itself, so one that was there before is still the caller's.
+    if (earlierKeys.recoveryKey !== undefined)
+      return this.#changeKey("set_signing_key", key, "signing", options);
+    if (!nextReader) {
+      throw new FormatError(
+        "key has no seed, which is needed to check afterwards that nobody has set a recovery key",
+      );
+    }
+    const result = await this.#changeKey("set_signing_key", key, "signing", options);
+    if (result.status !== "completed") return result;
+    let laterKeys: WalletKeys;
+    try {
+      laterKeys = await readKeys(nextReader, options);
+    } catch (cause) {
+      return { id: result.id, status: "unknown", cause };
+    }
+    checkRecoveryKey(laterKeys, ownRecoveryKey, true);
+    return result;
+  }
+
+  /** Returns the public key. */
+  #parseWalletKey(key: WalletKey | KeyInfo, expectedRole: KeyRole): string {
+    const { address, publicKey, role } = "seed" in key ? getKeyInfo(key) : key;
+    if (address !== this.address || role !== expectedRole) {
+      throw new FormatError(
+        `key has role=${role} for wallet=${address}, expected ${expectedRole} for ${this.address}`,
+      );
+    }
+    return parsePublicKey(publicKey);
   }
 
   #requireRole(...roles: KeyRole[]): void {
@@ -267,7 +346,7 @@ export class Wallet extends WalletReader {
       this.#requireRole("signing");
       if ("id" in fields) refuseUnknownProperties({ id: fields.id });
       const action = createAction(await this.#fetchFee(signal));
-      const submission = { ...selectId(undefined), action };
+      const submission = { ...selectId(undefined), action, mayStayUnsent: true };
       return (await this.#sender.signIfUnused(submission, signal)) as SignedRequest;
     });
   }
@@ -279,15 +358,9 @@ export class Wallet extends WalletReader {
     options: CallOptions,
   ): Promise<RequestResult> {
     this.#requireRole("signing", expectedRole === "view" ? "signing" : "recovery");
-    const { address, publicKey, role } = "seed" in key ? getKeyInfo(key) : key;
-    if (address !== this.address || role !== expectedRole) {
-      throw new FormatError(
-        `key has role=${role} for wallet=${address}, expected ${expectedRole} for ${this.address}`,
-      );
-    }
     // It is signed once: a second signature could be applied after a later change, and undo it.
     const id = this.role === "recovery" ? createRecoveryId() : createRequestId();
-    const action = { kind, key: parsePublicKey(publicKey) };
+    const action = { kind, key: this.#parseWalletKey(key, expectedRole) };
     return runWithOptions(options, (signal) =>
       this.#sender.submitOnce({ id, action, isNewId: true }, signal),
     );

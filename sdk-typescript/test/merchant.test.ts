@@ -7,6 +7,7 @@ import {
   computeRefundId,
   createKey,
   createKeyForWallet,
+  createKeysForNewWallet,
   createPaymentRequest,
   createRequestId,
   formatPaymentUri,
@@ -175,7 +176,11 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
   assert.equal((await original.setRecoveryKey(getKeyInfo(recoveryKey))).status, "completed");
   await assert.rejects(original.rotateKey(createKey(4)), /expected signing for/);
   const thiefKey = createKeyForWallet(address, "signing");
-  assert.equal((await original.rotateKey(thiefKey)).status, "completed");
+  const unsentPayment = await original.preparePayment({ to: address, amount: 1n });
+  assert.equal(
+    (await original.rotateKey(thiefKey, { expectedRecoveryKey: recoveryKey })).status,
+    "completed",
+  );
   const thief = new Wallet(client, thiefKey);
   assert.equal(
     (await thief.setRecoveryKey(createKeyForWallet(address, "recovery"))).status,
@@ -206,10 +211,59 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
     assert.match(`${result.cause}`, /unauthorized/);
   }
   const recovered = new Wallet(client, newKey);
+  // The current key cancels a former key's request without waiting 30 blocks for its expiry.
+  assert.equal((await recovered.sendRequest(unsentPayment)).status, "expired");
+  assert.ok(client.chain.clock.getHeight(4) < unsentPayment.request.expiry);
   const { balance, entries } = await recovered.getHistory();
   assert.deepEqual([recovered.address, balance, entries[0]?.type], [address, 100n, "open"]);
   assert.equal((await recovered.withdrawFunds({ amount: 5n })).status, "completed");
   assert.equal((await client.chain.fetchAccount(recovered.publicKey)).balance, 5n);
+});
+
+test("a new wallet gets its recovery key, and opening and rotating can be repeated", async () => {
+  const { key, recoveryKey } = createKeysForNewWallet(4);
+  const wallet = new Wallet(client, key);
+  for (const _ of [1, 2]) await wallet.openWallet({ recoveryKey });
+  const { keys, sequence } = await wallet.getHistory();
+  assert.deepEqual([keys.recoveryKey, sequence], [getKeyInfo(recoveryKey).publicKey, 2n]);
+  await assert.rejects(
+    wallet.openWallet({ recoveryKey: createKeyForWallet(wallet.address, "recovery") }),
+    { name: "UnexpectedRecoveryKeyError" },
+  );
+  const newKey = createKeyForWallet(wallet.address, "signing");
+  const results = [];
+  for (const signer of [wallet, wallet, new Wallet(client, recoveryKey)])
+    results.push(await signer.rotateKey(newKey, { expectedRecoveryKey: recoveryKey }));
+  assert.deepEqual(
+    results.map(({ status, isRepeat }) => `${status} ${isRepeat}`),
+    ["completed undefined", "completed true", "completed true"],
+  );
+  assert.equal((await new Wallet(client, newKey).getHistory()).sequence, 3n);
+});
+
+test("a rotation fails if a thief sets a recovery key before or during it", async () => {
+  for (const isDuringRotation of [false, true]) {
+    const { wallet: thief, key } = await cluster.createWallet(client, 4);
+    const thiefKey = createKeyForWallet(thief.address, "recovery");
+    const newKey = createKeyForWallet(thief.address, "signing");
+    await assert.rejects(thief.rotateKey(getKeyInfo(newKey)), /key has no seed/);
+    let theft = isDuringRotation ? undefined : thief.setRecoveryKey(thiefKey);
+    await theft;
+    const slowClient = cluster.createClient({
+      async fetch(url, init) {
+        if (`${init?.body}`.includes("set_signing_key")) theft ??= thief.setRecoveryKey(thiefKey);
+        await theft;
+        return fetch(url, init);
+      },
+    });
+    for (const _ of [1, 2]) {
+      await assert.rejects(new Wallet(slowClient, key).rotateKey(newKey), {
+        name: "UnexpectedRecoveryKeyError",
+        recoveryKey: getKeyInfo(thiefKey).publicKey,
+        isRotated: isDuringRotation,
+      });
+    }
+  }
 });
 
 test("a statement has exactly the entries of its period", async () => {

@@ -12,8 +12,10 @@ import {
   type EpochRecord,
   formatJson,
   getKeyAddress,
+  type Header,
   NetworkClient,
   parseJson,
+  type SignedRequest,
   type Statement,
   type Statement_Absence,
   type Transaction,
@@ -98,11 +100,12 @@ const currentRoute = createRoute({
 function createClient(
   getFact: (path: string) => ChainFact,
   getStatement?: (member: number) => Statement,
+  blockIntervalMs = 100,
 ) {
   const transactions: Transaction[] = [];
   const chainKey = derivePublicKey(getSeed(CHAIN_ID));
   const client = new NetworkClient(
-    { version: 1, networkId, chainKey, chainUrl: "https://chain.example", blockIntervalMs: 100 },
+    { version: 1, networkId, chainKey, chainUrl: "https://chain.example", blockIntervalMs },
     {
       async fetch(url, init) {
         const { hostname, pathname } = new URL(`${url}`);
@@ -179,6 +182,36 @@ test("a proof of a long-ended epoch needs a majority of the current members", as
     name: "VerificationError",
     message: /another update/,
   });
+});
+
+test("a request that may stay unsent shares no signature", async () => {
+  const wallet = new Wallet(createClient(() => currentRoute).client, createKey(ledger));
+  const payment = { to: wallet.address, amount: 1n };
+  await wallet.preparePayment(payment);
+  const signedRequests = await Promise.all([1, 2].map(() => wallet.preparePayment(payment)));
+  const onSigned = (signed: SignedRequest) => {
+    signedRequests.push(signed);
+    throw new Error("storage is full");
+  };
+  await Promise.allSettled([1, 2].map(() => wallet.sendPayment(payment, { onSigned })));
+  assert.deepEqual(
+    signedRequests.map(({ batchPath }) => batchPath),
+    Array(4).fill(undefined),
+  );
+});
+
+test("a header advances the clock only for its own ledger, in the current epoch, and as far as the chain can be", async () => {
+  const { client } = createClient(() => currentRoute, undefined, 600_000);
+  const wallet = new Wallet(client, createKey(ledger));
+  const getExpiryAfter = async (change: Partial<Header>) => {
+    client.chain.recordHeader({ ...certificate.header, epoch: epoch + 1, ...change });
+    return (await wallet.preparePayment({ to: wallet.address, amount: 1n })).request.expiry;
+  };
+  await client.chain.fetchRoute(ledger);
+  client.chain.clock.recordHeader(ledger + 1, 1002n);
+  assert.equal(await getExpiryAfter({ chainHeight: 1002n, epoch }), 1030n);
+  assert.equal(await getExpiryAfter({ chainHeight: 1003n }), 1030n);
+  assert.equal(await getExpiryAfter({ chainHeight: 1002n }), 1032n);
 });
 
 test("an id is signed only after a majority states its absence at a recent chain height", async () => {
