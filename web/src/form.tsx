@@ -28,13 +28,25 @@ interface Props<Values> {
   onSubmit(values: Values): unknown;
 }
 
-/** A Field.parse for a file input. Returns undefined if no file is selected. */
-export async function readTextFile(_: string, { files }: HTMLInputElement) {
-  const file = files?.[0];
+/** Returns undefined if no file is selected. */
+export async function readFileBytes(input: HTMLInputElement): Promise<Uint8Array | undefined> {
+  const file = input.files?.[0];
   if (!file) return undefined;
   if (file.size > MAX_FILE_BYTES) throw new InputError("This file is larger than 16 MB.");
   try {
-    return new TextDecoder("utf-8", { fatal: true }).decode(await file.arrayBuffer());
+    return new Uint8Array(await file.arrayBuffer());
+  } catch {
+    // A browser reports no change if the user chooses the file that is already selected.
+    input.value = "";
+    throw new InputError("This file was changed or moved after you chose it. Choose it again.");
+  }
+}
+
+/** A Field.parse for a file input. Returns undefined if no file is selected. */
+export async function readTextFile(_: string, input: HTMLInputElement) {
+  const bytes = await readFileBytes(input);
+  try {
+    return bytes && new TextDecoder("utf-8", { fatal: true }).decode(bytes);
   } catch {
     throw new InputError("This file is not UTF-8 text. Save it as UTF-8 and choose it again.");
   }

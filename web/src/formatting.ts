@@ -3,7 +3,11 @@ const compactFormat = new Intl.NumberFormat("en", {
   notation: "compact",
   maximumSignificantDigits: 3,
 });
-const dateFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+const DATE_FORMAT_OPTIONS = { dateStyle: "medium", timeStyle: "long" } as const;
+const DATE_FORMATS = {
+  local: new Intl.DateTimeFormat("en-GB", DATE_FORMAT_OPTIONS),
+  UTC: new Intl.DateTimeFormat("en-GB", { ...DATE_FORMAT_OPTIONS, timeZone: "UTC" }),
+};
 
 export function formatExact(value: bigint | string | number): string {
   return exactFormat.format(BigInt(value));
@@ -17,9 +21,12 @@ export function formatTime(timestampMs: number): string {
   return new Date(timestampMs).toTimeString().slice(0, 8);
 }
 
-/** In the browser's time zone. An entry of format 1 has no time. */
-export function formatDate(timestampMs: number | bigint | undefined): string {
-  return timestampMs ? dateFormat.format(Number(timestampMs)) : "no date recorded";
+/** The text names its time zone. An entry of format 1 has no time. */
+export function formatDate(
+  timestampMs: number | bigint | undefined,
+  timeZone: keyof typeof DATE_FORMATS = "local",
+): string {
+  return timestampMs ? DATE_FORMATS[timeZone].format(Number(timestampMs)) : "no date recorded";
 }
 
 export function formatDuration(durationMs: number): string {

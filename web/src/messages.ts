@@ -1,9 +1,22 @@
 // Translates the SDK's errors for people who are not programmers.
-import { PassphraseError, ProblemError, TimeoutError } from "@tarnwell/sdk";
+import {
+  PassphraseError,
+  ProblemError,
+  TimeoutError,
+  UnexpectedRecoveryKeyError,
+} from "@tarnwell/sdk";
 
 /** An error whose message is already in plain words. */
 export class InputError extends Error {
   override name = "InputError";
+}
+
+export function isUnauthorized(error: unknown): boolean {
+  return error instanceof ProblemError && error.code === "unauthorized";
+}
+
+export function isNotFound(error: unknown): boolean {
+  return error instanceof ProblemError && error.code === "not_found";
 }
 
 export function describeError(error: unknown): string {
@@ -14,7 +27,9 @@ export function describeError(error: unknown): string {
     (error instanceof TypeError && /fetch|load/i.test(error.message))
   )
     return "The network did not answer. Check your connection and try again.";
-  if (error instanceof ProblemError && error.code === "unauthorized")
+  if (error instanceof UnexpectedRecoveryKeyError)
+    return "The key was not replaced, because the wallet's recovery key could undo that. Confirm its file under Recovery key. If you do not have it, move your money to a new wallet now.";
+  if (isUnauthorized(error))
     return "This key no longer has access to the wallet. It was replaced or revoked.";
   if (error instanceof DOMException && error.name === "QuotaExceededError")
     return "This browser's storage is full, so nothing was sent.";

@@ -1,6 +1,12 @@
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
-import { type Browser, type BrowserContext, chromium, type Page } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  chromium,
+  type Page,
+} from "playwright-core";
 
 export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
   return chromium.launch({
@@ -12,8 +18,13 @@ export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
 }
 
 /** Opens a page in a new profile. Uncaught errors and CSP violations are appended to `errors`. */
-export async function openPage(browser: Browser, url: string, errors: string[]): Promise<Page> {
-  const context = await browser.newContext({ viewport: { width: 1280, height: 860 } });
+export async function openPage(
+  browser: Browser,
+  url: string,
+  errors: string[],
+  options?: BrowserContextOptions,
+): Promise<Page> {
+  const context = await browser.newContext({ viewport: { width: 1280, height: 860 }, ...options });
   return openTab(context, url, errors);
 }
 
@@ -45,6 +56,7 @@ export async function checkNarrowLayout(page: Page, screenshotName: string): Pro
   await page.setViewportSize({ width: 390, height: 800 });
   await page.waitForFunction(
     () =>
+      document.documentElement.scrollWidth <= innerWidth &&
       [...document.querySelectorAll("main *")].every(
         (element) => element.getBoundingClientRect().right <= innerWidth,
       ),

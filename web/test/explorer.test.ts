@@ -76,6 +76,15 @@ test("a link selects a ledger, a selection moves the focus, and terms explain th
   await checkNarrowLayout(explorer, "explorer-narrow");
   await explorer.goBack();
   await details.getByRole("heading", { name: "Ledger 1" }).waitFor();
+  assert.equal(await explorer.locator("#outages").count(), 0);
+
+  const viewport = { width: 390, height: 700 };
+  const phone = await openPage(browser, `${chainUrl}/#explorer?ledger=4`, errors, { viewport });
+  const heading = phone.locator("#ledger-details:focus h2", { hasText: "Ledger 4" });
+  const headingTop = (await heading.boundingBox())?.y ?? -1;
+  assert.ok(headingTop >= 0 && headingTop < 600, `headingTop=${headingTop}`);
+  await saveScreenshot(phone, "ledger-link-narrow", false);
+  await phone.close();
 });
 
 test("a killed operator's ledger gets another leader, pays, and then gets a successor", async () => {
@@ -88,6 +97,13 @@ test("a killed operator's ledger gets another leader, pays, and then gets a succ
   await waitForBalance(payer, "199");
   await payer.close();
   await waitForDetail("Leader", /^[02-6]$/);
+  await explorer.getByText(`Operator ${killedOperator} does not answer this browser.`).waitFor();
+  assert.deepEqual(
+    await explorer.locator(".node.unreachable text:not(.caption)").allTextContents(),
+    [`${killedOperator}`],
+  );
+  assert.equal(await explorer.locator(".node.serving").count(), 6);
+  await saveScreenshot(explorer, "explorer-failover", false);
 
   await waitForDetail("Operator", /^[02-6]$/);
   const successor = (await cluster.getOperator(1)).id;
@@ -111,6 +127,8 @@ test("a ledger without a majority is stalled", async () => {
     .locator("#ledger-details")
     .getByRole("heading", { name: "Ledger 1 stalled" })
     .waitFor();
+  await explorer.locator("#outages", { hasText: /^Payments wait on \d of 7 ledgers/ }).waitFor();
+  await checkNarrowLayout(explorer, "explorer-stalled-narrow");
 });
 
 test("without a connection or a chain, no figure is shown as current", async () => {

@@ -1,20 +1,31 @@
-// Drives the page that a real chain process serves. The tests share one cluster and run in order.
+// Drives the page that a real chain process serves. This file's tests share two wallets and run in order.
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, before, test } from "node:test";
-import { formatKeyFile, NetworkClient, Wallet } from "@tarnwell/sdk";
-import { readKeyFile } from "@tarnwell/sdk/node";
-import type { Browser, Page } from "playwright-core";
-import { Cluster, runTarnwell } from "../../sdk-typescript/test/cluster.js";
-import { checkNarrowLayout, launchBrowser, openPage, openTab, saveScreenshot } from "./browser.js";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { formatKeyFile, Wallet } from "@tarnwell/sdk";
+import type { Page } from "playwright-core";
+import { runTarnwell } from "../../sdk-typescript/test/cluster.js";
+import { checkNarrowLayout, openPage, openTab, saveScreenshot } from "./browser.js";
+import {
+  browser,
+  chainUrl,
+  client,
+  cluster,
+  directory,
+  errors,
+  fundWallet,
+  openWalletPage,
+  writeFile,
+} from "./wallet-fixture.js";
+import "./wallet-attempts.js";
+import "./wallet-history.js";
+import "./wallet-keys.js";
 import {
   chooseKeyFile,
   clickButton,
   confirmPayment,
   createWallet,
   fillNewPassphrase,
-  PASSPHRASE,
   reviewPayment,
   saveDownload,
   submitPayment,
@@ -25,43 +36,18 @@ import {
 
 const MARKUP_MEMO = '=<img src=x onerror="alert(1)"> & <b>text</b>';
 
-const cluster = new Cluster();
-const { directory } = cluster;
-const errors: string[] = [];
-let browser: Browser;
-let chainUrl: string;
 let payer: Page;
 let shop: Page;
-let payerAddress: string;
 let shopWallet: Wallet;
-
-function writeFile(name: string, text: string): string {
-  writeFileSync(join(directory, name), text, { mode: 0o600 });
-  return join(directory, name);
-}
-
-function openWalletPage(): Promise<Page> {
-  return openPage(browser, `${chainUrl}/#wallet`, errors);
-}
 
 function readStorage(page: Page): Promise<string> {
   return page.evaluate(() => Object.values(localStorage).join());
 }
 
-before(async () => {
-  chainUrl = await cluster.startCluster();
-  browser = await launchBrowser();
-  [payer, shop] = await Promise.all([openWalletPage(), openWalletPage()]);
-});
-
-after(async () => {
-  await browser?.close();
-  await cluster.deleteCluster();
-});
-
 test("created and imported keys are stored only encrypted", async () => {
+  [payer, shop] = await Promise.all([openWalletPage(), openWalletPage()]);
   const { key, wallet } = await cluster.createWallet(cluster.createClient(), 2);
-  shopWallet = new Wallet(NetworkClient.parseNetworkFile(cluster.readNetworkFile()), key);
+  shopWallet = new Wallet(client, key);
   await chooseKeyFile(shop, cluster.networkFile);
   await shop.getByText("This is not a wallet's key file.").waitFor();
   await checkNarrowLayout(shop, "setup-narrow");
@@ -71,8 +57,7 @@ test("created and imported keys are stored only encrypted", async () => {
   assert.equal(await shop.locator("#address").textContent(), wallet.address);
   assert.doesNotMatch(await readStorage(shop), new RegExp(Buffer.from(key.seed).toString("hex")));
 
-  payerAddress = await createWallet(payer, 1);
-  await cluster.fundWallet(payerAddress, 5000n);
+  await fundWallet(await createWallet(payer, 1), 5000n);
   await waitForBalance(payer, "5,000");
   assert.doesNotMatch(await readStorage(payer), /"seed"/);
   await payer.reload();
@@ -83,8 +68,7 @@ test("created and imported keys are stored only encrypted", async () => {
 });
 
 test("a key that an earlier version stored in clear must be encrypted first, also without WebCrypto", async () => {
-  const client = cluster.createClient();
-  const { key } = await cluster.createWallet(client, 0);
+  const { key } = await cluster.createWallet(cluster.createClient(), 0);
   const page = await openWalletPage();
   await page.evaluate(
     ([item = "", text = ""]) => localStorage.setItem(item, text),
@@ -198,6 +182,12 @@ test("an earlier payment has a date, an id, a receipt and a row in the export", 
 
 test("a request is paid once and refunded once, and the explorer checks its receipt", async () => {
   const requests = shop.locator("#requests");
+  await requests.getByLabel("Amount").fill("1");
+  await requests.getByLabel("Reference").fill("W".repeat(128));
+  await clickButton(requests, "Create request");
+  await requests.getByText("W".repeat(128), { exact: true }).waitFor();
+  await checkNarrowLayout(shop, "long-reference-narrow");
+  await clickButton(requests, "Stop waiting");
   await requests.getByLabel("Amount").fill("250");
   await requests.getByLabel("Reference").fill("order 17");
   await clickButton(requests, "Create request");
@@ -205,10 +195,7 @@ test("a request is paid once and refunded once, and the explorer checks its rece
   await clickButton(requests, "Copy request");
   await requests.getByText("Copied.").waitFor();
   await checkNarrowLayout(shop, "wallet-narrow");
-  for (const expectedText of [
-    /250 to tw1.*order 17Completed/,
-    /sent earlier, and was not sent again/,
-  ]) {
+  for (const expectedText of [/250 to tw1.*order 17Completed/, /Nothing was sent now/]) {
     await payer.locator("#pay").getByLabel("Recipient").fill(uri);
     await clickButton(payer, "Review payment");
     await confirmPayment(payer);
@@ -221,7 +208,7 @@ test("a request is paid once and refunded once, and the explorer checks its rece
 
   const credit = shop.locator("#history li", { hasText: /Received from.*order 17/ });
   await credit.locator("summary").click();
-  for (const expectedText of [/250 to tw1.*Completed/, /sent earlier, and was not sent again/]) {
+  for (const expectedText of [/250 to tw1.*Completed/, /Nothing was sent now/]) {
     await clickButton(credit, "Refund");
     await confirmPayment(credit);
     await waitForAttempt(shop, expectedText);
@@ -239,6 +226,9 @@ test("a request is paid once and refunded once, and the explorer checks its rece
     await clickButton(lookup, "Look up");
     await lookup.filter({ hasText: expectedText }).waitFor();
   }
+  await lookup.getByLabel("Or a receipt file").setInputFiles(writeFile("notes.txt", "3"));
+  await clickButton(lookup, "Look up");
+  await lookup.getByText("This file is not a complete receipt.").waitFor();
   await lookup.getByLabel("Ledger number").fill(shopWallet.address);
   await clickButton(lookup, "Look up");
   await explorer.waitForURL(/#explorer\?ledger=2$/);
@@ -276,56 +266,6 @@ test("a payment needs no mouse", async () => {
   await payer.keyboard.press("Tab");
   await payer.keyboard.press("Enter");
   await waitForAttempt(payer, /by keyboardCompleted/);
-});
-
-test("a view key shows the wallet until the wallet key is replaced, and a recovery key restores it", async () => {
-  const createKeyFile = async (role: string, panelId: string) => {
-    const panel = payer.locator(panelId);
-    await panel.locator("summary").click();
-    await fillNewPassphrase(panel);
-    const file = await saveDownload(panel, `Create and download ${role} key`, directory);
-    await panel.locator("summary", { hasText: /key set|1 active/ }).waitFor();
-    return file;
-  };
-  const recoveryFile = await createKeyFile("recovery", "#recovery-key");
-  const viewFile = await createKeyFile("view", "#view-keys");
-  await saveScreenshot(payer, "wallet-keys");
-  const viewer = await openWalletPage();
-  await chooseKeyFile(viewer, viewFile);
-  await viewer.getByLabel("The file's passphrase").fill(PASSPHRASE);
-  await clickButton(viewer, "Import wallet");
-  await waitForBalance(viewer, "3,460");
-  assert.equal(await viewer.locator("#pay").count(), 0);
-
-  const replacePanel = payer.locator("#replace-key");
-  await replacePanel.locator("summary").click();
-  await replacePanel.getByLabel("Passphrase").fill(PASSPHRASE);
-  // The rotation is interrupted by a reload, and completes at the next unlock.
-  await payer.route("**/v1/batch", (route) => route.abort());
-  const newKey = await readKeyFile(
-    await saveDownload(replacePanel, "Replace key", directory),
-    PASSPHRASE,
-  );
-  await payer.goto("about:blank");
-  await payer.unrouteAll();
-  await payer.goto(`${chainUrl}/#wallet`);
-  await unlockWallet(payer);
-  const client = NetworkClient.parseNetworkFile(cluster.readNetworkFile());
-  assert.equal(await new Wallet(client, newKey).getBalance(), 3460n);
-  await viewer.getByText("This key no longer has access").waitFor();
-  await viewer.close();
-  await payer.locator("#view-keys summary", { hasText: "0 active" }).waitFor();
-
-  const recovering = await openWalletPage();
-  await chooseKeyFile(recovering, recoveryFile);
-  await recovering.getByLabel("The file's passphrase").fill(PASSPHRASE);
-  await fillNewPassphrase(recovering.locator("#import"));
-  await clickButton(recovering, "Recover wallet");
-  await waitForBalance(recovering, "3,460");
-  assert.equal(await recovering.locator("#address").innerText(), payerAddress);
-  await payer.getByText("This key no longer has access").waitFor();
-  await payer.close();
-  payer = recovering;
 });
 
 test("a key that one tab has removed cannot pay in another", async () => {

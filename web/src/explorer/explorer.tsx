@@ -1,5 +1,5 @@
 import type { NetworkClient } from "@tarnwell/sdk";
-import { useMemo } from "preact/hooks";
+import { useEffect, useMemo } from "preact/hooks";
 import { formatCompact, formatExact } from "../formatting.js";
 import { updateView } from "../location.js";
 import type { Overview } from "../overview.js";
@@ -9,6 +9,7 @@ import { LedgerTable } from "./ledger-table.js";
 import { Lookup } from "./lookup.js";
 import { NetworkMap } from "./network-map.js";
 import { useNodePoller } from "./node-poller.js";
+import { describeOutages } from "./outages.js";
 import { Plot } from "./plot.js";
 import { Takeovers } from "./takeovers.js";
 
@@ -27,9 +28,13 @@ interface Props {
 }
 
 /** The panel may be off screen, so it takes the focus, which scrolls to it. */
+function focusLedgerDetails(): void {
+  document.getElementById("ledger-details")?.focus();
+}
+
 function selectLedger(ledger: number): void {
   updateView({ ledger: `${ledger}` });
-  document.getElementById("ledger-details")?.focus();
+  focusLedgerDetails();
 }
 
 export function Explorer({ overview, client, parameters }: Props) {
@@ -40,6 +45,9 @@ export function Explorer({ overview, client, parameters }: Props) {
   // Until the user selects a ledger, the selection follows the newest takeover.
   const selected = requested ?? ledgers[history.takeovers.at(-1)?.ledger ?? 0];
   const takeovers = useMemo(() => <Takeovers takeovers={history.takeovers} />, [history]);
+  useEffect(() => {
+    if (requested) focusLedgerDetails();
+  }, [requested?.id]);
   if (!selected) return <p class="muted">This network has no ledger yet.</p>;
 
   const { traffic } = poller;
@@ -57,8 +65,17 @@ export function Explorer({ overview, client, parameters }: Props) {
     ["Queued for a block", summary.mempool_size, "queue"],
   ];
   const selection = { poller, selected, onSelect: selectLedger };
+  const outages = describeOutages(
+    ledgers,
+    operators.map(({ id }) => id).filter((id) => poller.isUnreachable(id)),
+  );
   return (
     <div class="explorer">
+      {outages.length > 0 && (
+        <p id="outages" class="notice wide" role="status">
+          <b>{outages[0]}</b> {outages.slice(1).join(" ")}
+        </p>
+      )}
       <dl class="figures">
         {figures.map(([label, value, term]) => (
           <div key={label}>
@@ -78,9 +95,8 @@ export function Explorer({ overview, client, parameters }: Props) {
           Operators and <Term name="quorum">quorums</Term>
         </h2>
         <p class="muted">
-          Each circle is an operator, colored by its ledger's health. The dark lines go from the
-          leader of ledger {selected.id} to its members. A dotted word explains itself when you
-          select it.
+          Each circle is an operator. The dark lines go from the leader of ledger {selected.id} to
+          its members. A dotted word explains itself when you select it.
         </p>
         <NetworkMap overview={overview} {...selection} />
       </section>

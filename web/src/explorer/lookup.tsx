@@ -1,7 +1,6 @@
 import {
   FormatError,
   type NetworkClient,
-  ProblemError,
   parseJson,
   VerificationError,
   type VerifiedPayment,
@@ -10,7 +9,7 @@ import { useState } from "preact/hooks";
 import { DefinitionList } from "../definition-list.js";
 import { Form, readTextFile } from "../form.js";
 import { formatDate, formatExact } from "../formatting.js";
-import { InputError } from "../messages.js";
+import { InputError, isNotFound } from "../messages.js";
 import { parseRecipient } from "../wallet/inputs.js";
 
 interface Props {
@@ -19,26 +18,38 @@ interface Props {
   onSelect(ledger: number): void;
 }
 
-async function verifyReceiptText(client: NetworkClient, text: string): Promise<VerifiedPayment> {
+async function verifyReceiptText(
+  client: NetworkClient,
+  text: string,
+  isFile: boolean,
+): Promise<VerifiedPayment> {
   try {
     return await client.verifyReceipt(parseJson("Receipt", text));
   } catch (error) {
-    if (error instanceof FormatError) throw new InputError("This is not a complete receipt.");
-    if (
-      error instanceof VerificationError ||
-      (error instanceof ProblemError && error.code === "not_found")
-    ) {
+    if (error instanceof FormatError)
+      throw new InputError(`This ${isFile ? "file " : ""}is not a complete receipt.`);
+    if (error instanceof VerificationError || isNotFound(error)) {
       throw new InputError("This receipt is not valid. It proves no payment on this network.");
     }
     throw error;
   }
 }
 
+/** Empties the input, so that the file does not take the place of later lookups. */
+async function takeReceiptFile(text: string, input: HTMLInputElement) {
+  try {
+    return await readTextFile(text, input);
+  } finally {
+    input.value = "";
+  }
+}
+
 export function Lookup({ client, ledgerCount, onSelect }: Props) {
   const [payment, setPayment] = useState<VerifiedPayment>();
-  async function lookUpText(text: string) {
+  async function lookUpText(text: string, isFile: boolean) {
     setPayment(undefined);
-    if (text.startsWith("{")) return setPayment(await verifyReceiptText(client, text));
+    if (isFile || text.startsWith("{"))
+      return setPayment(await verifyReceiptText(client, text, isFile));
     if (/^tarnwell:/i.test(text))
       return location.assign(`#wallet?${new URLSearchParams({ pay: text })}`);
     const ledger = /^tw/i.test(text)
@@ -61,11 +72,11 @@ export function Lookup({ client, ledgerCount, onSelect }: Props) {
             label: "Ledger number, address or pasted receipt",
             parse: (text) => text.trim(),
           },
-          receipt: { label: "Or a receipt file", type: "file", parse: readTextFile },
+          receipt: { label: "Or a receipt file", type: "file", parse: takeReceiptFile },
         }}
         submitLabel="Look up"
         onEdit={() => setPayment(undefined)}
-        onSubmit={({ query, receipt }) => lookUpText(receipt?.trim() ?? query)}
+        onSubmit={({ query, receipt }) => lookUpText(receipt ?? query, receipt !== undefined)}
       />
       <div role="status">
         {payment && (

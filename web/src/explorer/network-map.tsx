@@ -1,4 +1,4 @@
-import { HEALTH_VALUES, type LedgerSummary, type Overview } from "../overview.js";
+import type { LedgerSummary, Overview } from "../overview.js";
 import type { NodePoller } from "./node-poller.js";
 
 const WIDTH = 640;
@@ -7,13 +7,21 @@ const HEIGHT = 400;
 const MAX_RING_NODES = 20;
 
 const LEGEND = {
-  serving: "serving",
-  degraded: "degraded",
-  stalled: "stalled",
+  serving: "running",
+  degraded: "running, but its ledger is stalled",
+  unreachable: "does not answer this browser",
   convicted: "caught cheating",
   idle: "no ledger",
-  unreachable: "does not answer this browser",
 };
+
+/** A degraded ledger lacks a member, which is no fault of its operator. */
+function selectStatus(operated: LedgerSummary[], isConvicted: boolean, isUnreachable: boolean) {
+  if (operated.some(({ health }) => health === "unknown")) return "unknown";
+  if (isUnreachable) return "unreachable";
+  if (operated.some(({ health }) => health === "stalled")) return "degraded";
+  if (operated.length > 0) return "serving";
+  return isConvicted ? "convicted" : "idle";
+}
 
 function createLayout(nodeCount: number) {
   if (nodeCount <= MAX_RING_NODES) {
@@ -72,13 +80,9 @@ export function NetworkMap({
         <path class="edge selected" d={formatEdges(selected)} />
         {operators.map(({ id, convicted }) => {
           const operated = ledgersByOperator.get(id) ?? [];
-          const health = HEALTH_VALUES.find((value) =>
-            operated.some((ledger) => ledger.health === value),
-          );
-          const status = health ?? (convicted ? "convicted" : "idle");
+          const status = selectStatus(operated, convicted, poller.isUnreachable(id));
           const isParticipant = id === selected.operator || selected.members.includes(id);
           const role = id === selected.leader ? "leader" : isParticipant ? "member" : "";
-          const isUnreachable = poller.isUnreachable(id);
           const label = operated.length
             ? `ledger ${operated.map((ledger) => ledger.id).join(", ")}`
             : "no ledger";
@@ -89,11 +93,11 @@ export function NetworkMap({
             // biome-ignore lint/a11y/noStaticElementInteractions: the ledger table has the same action as buttons
             <g
               key={id}
-              class={`node ${status} ${role} ${isUnreachable ? "unreachable" : ""}`}
+              class={`node ${status} ${role}`}
               transform={`translate(${x} ${y})`}
               onClick={() => next && onSelect(next.id)}
             >
-              <title>{`Operator ${id}: ${label}, ${status}${isUnreachable ? ", does not answer this browser" : ""}`}</title>
+              <title>{`Operator ${id}: ${label}, ${status === "unknown" ? status : LEGEND[status]}`}</title>
               <circle r={radius} />
               <text font-size={radius * 0.8}>{id}</text>
               {isRing && (

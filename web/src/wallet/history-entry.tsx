@@ -3,9 +3,8 @@ import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { DefinitionList } from "../definition-list.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
-import { InputError } from "../messages.js";
 import type { StartAttempt } from "./attempts.js";
-import { describeResult, downloadReceipt } from "./results.js";
+import { downloadResultReceipt, RECEIPT_TIMEOUT_MS } from "./results.js";
 import { Review } from "./review.js";
 import type { Session } from "./session.js";
 
@@ -27,6 +26,7 @@ const TYPE_LABELS: Record<EntryType, string> = {
 export interface EntryActions {
   session: Session;
   fee: bigint;
+  balance?: bigint;
   onRefund: StartAttempt;
 }
 
@@ -34,6 +34,7 @@ export function HistoryEntry({
   entry,
   session,
   fee,
+  balance,
   onRefund,
 }: EntryActions & { entry: WalletEntry }) {
   const { wallet, signal } = session;
@@ -44,10 +45,8 @@ export function HistoryEntry({
   const hasOtherWallet = isPayment || type === "refund";
 
   async function fetchReceipt() {
-    const result = await wallet.getPaymentResult(entry, { signal, timeoutMs: 15_000 });
-    if (result.status === "completed" && result.receipt) return downloadReceipt(id, result.receipt);
-    if (result.status === "unknown") throw result.cause;
-    throw new InputError(`It has no receipt. ${describeResult(result)[1]}`);
+    const options = { signal, timeoutMs: RECEIPT_TIMEOUT_MS };
+    downloadResultReceipt(await wallet.getPaymentResult(entry, options));
   }
 
   function confirmRefund() {
@@ -72,7 +71,7 @@ export function HistoryEntry({
           <span>
             {TYPE_LABELS[type]} {hasOtherWallet && <code>{abbreviateAddress(counterparty)}</code>}
             <bdi class="memo">{memo}</bdi>
-            <small>{formatDate(entry.timeMillis)}</small>
+            <small>{formatDate(entry.timeMillis, "UTC")}</small>
           </span>
           <span class="number">
             <b class={change > 0n ? "gain" : ""}>
@@ -86,6 +85,7 @@ export function HistoryEntry({
             details={{ "Refund to": <code>{counterparty}</code> }}
             amounts={[amount]}
             fee={fee}
+            balance={balance}
             onConfirm={confirmRefund}
             onCancel={() => setRefunding(false)}
           />

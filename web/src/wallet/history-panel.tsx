@@ -1,26 +1,26 @@
 import type { WalletEntry } from "@tarnwell/sdk";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
 import { formatExact } from "../formatting.js";
-import { InputError } from "../messages.js";
+import { describeError, InputError } from "../messages.js";
 import { formatStatement } from "./csv.js";
 import { downloadText } from "./download.js";
 import { type EntryActions, HistoryEntry } from "./history-entry.js";
+import { isMatch, type Query } from "./history-search.js";
 import { parseDay } from "./inputs.js";
 import { PAGE_ENTRIES } from "./wallet-state.js";
 
-interface Query {
-  text: string;
-  from?: Date;
-  to?: Date;
-}
-
-function isMatch({ memo, id, counterparty = "", amount }: WalletEntry, text: string): boolean {
-  if (`${amount}` === text || formatExact(amount) === text || memo.toLowerCase().includes(text))
-    return true;
-  // Short text occurs by chance in most ids and addresses.
-  return text.length >= 8 && (id.includes(text) || counterparty.includes(text));
+/** All lists of entries are oldest first. */
+interface Search {
+  query: Query;
+  matches: WalletEntry[];
+  /** The wallet's sequence when the search was made. */
+  sequence: bigint;
+  shownCount: number;
+  omitsUndatedEntries: boolean;
+  /** Why newer entries are no longer added. */
+  error?: unknown;
 }
 
 export function HistoryPanel({
@@ -28,34 +28,57 @@ export function HistoryPanel({
   ...actions
 }: EntryActions & { newestEntries: WalletEntry[] }) {
   const { wallet, signal } = actions.session;
-  /** Entries from before newestEntries that the user has asked for. All lists are oldest first. */
+  /** The page that the user has turned back to. */
   const [olderEntries, setOlderEntries] = useState<WalletEntry[]>();
-  const [search, setSearch] = useState<{ matches: WalletEntry[]; shownCount: number }>();
+  const [search, setSearch] = useState<Search>();
   /** As the form's key, it empties the form. */
   const [resetCount, setResetCount] = useState(0);
   const entries = search?.matches.slice(-search.shownCount) ?? olderEntries ?? newestEntries;
   const firstSequence = entries[0]?.sequence ?? 1n;
 
-  async function findEntries({ text, from, to }: Query): Promise<WalletEntry[]> {
+  useEffect(() => {
+    if (!search) return undefined;
+    const { query, sequence: after } = search;
+    const controller = new AbortController();
+    const updateSearch = (getChange: (current: Search) => Partial<Search>) =>
+      setSearch((current) =>
+        current?.query === query ? { ...current, ...getChange(current) } : current,
+      );
+    const addNewMatches = async () => {
+      for await (const entry of wallet.followHistory({ after, signal: controller.signal }))
+        if (isMatch(entry, query))
+          updateSearch(({ matches }) => ({ matches: [...matches, entry] }));
+    };
+    addNewMatches().catch((error) => updateSearch(() => ({ error })));
+    return () => controller.abort();
+  }, [search?.query]);
+
+  async function searchHistory(query: Query): Promise<Search> {
+    const { from, to } = query;
     if (from && to && from >= to) throw new InputError("The first day is after the last day.");
+    const { sequence, entries: firstEntries } = await wallet.getHistory({
+      after: 0n,
+      limit: 1,
+      signal,
+    });
     const matches: WalletEntry[] = [];
     for await (const entry of wallet.readStatement({ from, to, signal }))
-      if (isMatch(entry, text)) matches.push(entry);
-    return matches;
+      if (entry.sequence <= sequence && isMatch(entry, query)) matches.push(entry);
+    const omitsUndatedEntries =
+      Boolean(from || to) && firstEntries.some(({ timeMillis }) => !timeMillis);
+    return { query, matches, sequence, shownCount: PAGE_ENTRIES, omitsUndatedEntries };
   }
 
-  async function showOlderEntries() {
-    if (search) return setSearch({ ...search, shownCount: search.shownCount + PAGE_ENTRIES });
-    const limit = Math.min(PAGE_ENTRIES, Number(firstSequence - 1n));
-    const after = firstSequence - 1n - BigInt(limit);
+  async function showPageUntil(lastSequence: bigint) {
+    if (lastSequence >= (newestEntries.at(-1)?.sequence ?? 0n)) return setOlderEntries(undefined);
+    const limit = Math.min(PAGE_ENTRIES, Number(lastSequence));
+    const after = lastSequence - BigInt(limit);
     setOlderEntries((await wallet.getHistory({ after, limit, signal })).entries);
   }
 
   async function exportStatement() {
-    downloadText(
-      "statement.csv",
-      formatStatement(search?.matches ?? (await findEntries({ text: "" }))),
-    );
+    const { matches } = await searchHistory(search?.query ?? { text: "" });
+    downloadText("statement.csv", formatStatement(matches));
   }
 
   return (
@@ -68,21 +91,29 @@ export function HistoryPanel({
         isInline
         keepsValues
         fields={{
-          text: {
-            label: "Memo, amount, address or id",
-            parse: (text) => text.trim().toLowerCase(),
+          text: { label: "Memo, amount, address or id", parse: (text) => text },
+          from: { label: "First day (UTC)", type: "date", parse: parseDay },
+          to: {
+            label: "Last day (UTC)",
+            type: "date",
+            parse: (text, input) => parseDay(text, input, 1),
           },
-          from: { label: "First day", type: "date", parse: parseDay },
-          to: { label: "Last day", type: "date", parse: (text, input) => parseDay(text, input, 1) },
         }}
         submitLabel="Search"
-        onSubmit={async (query) =>
-          setSearch({ matches: await findEntries(query), shownCount: PAGE_ENTRIES })
-        }
+        onSubmit={async (query) => setSearch(await searchHistory(query))}
       />
       <p role="status" class="muted">
         {search && `Entries found: ${formatExact(search.matches.length)}`}
       </p>
+      {search?.omitsUndatedEntries && (
+        <p class="notice">
+          This wallet's oldest entries have no date, so they are left out. Search without days to
+          include them.
+        </p>
+      )}
+      {search?.error !== undefined && (
+        <p class="error">Newer entries are missing. {describeError(search.error)}</p>
+      )}
       <ul class="list">
         {entries.toReversed().map((entry) => (
           <HistoryEntry key={`${entry.sequence}`} entry={entry} {...actions} />
@@ -101,8 +132,23 @@ export function HistoryPanel({
             Show the newest
           </button>
         )}
+        {!search && olderEntries && (
+          <ActionButton
+            onClick={() => showPageUntil(firstSequence + BigInt(entries.length - 1 + PAGE_ENTRIES))}
+          >
+            Newer
+          </ActionButton>
+        )}
         {(search ? search.matches.length > search.shownCount : firstSequence > 1n) && (
-          <ActionButton onClick={showOlderEntries}>Older</ActionButton>
+          <ActionButton
+            onClick={() =>
+              search
+                ? setSearch({ ...search, shownCount: search.shownCount + PAGE_ENTRIES })
+                : showPageUntil(firstSequence - 1n)
+            }
+          >
+            Older
+          </ActionButton>
         )}
         <ActionButton onClick={exportStatement}>
           Export {search ? "results" : "all"} as CSV

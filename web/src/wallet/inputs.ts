@@ -1,5 +1,6 @@
 // Parsers of what a person types. Each InputError is shown beside its field.
-import { MAX_AMOUNT, MAX_MEMO_BYTES, parseAddress } from "@tarnwell/sdk";
+import { inspectKeyFile, MAX_AMOUNT, MAX_MEMO_BYTES, parseAddress } from "@tarnwell/sdk";
+import { readTextFile } from "../form.js";
 import { InputError } from "../messages.js";
 
 const ADDRESS_CHARACTERS = 69;
@@ -53,6 +54,16 @@ export function parseMemo(input: string): string {
   return memo;
 }
 
+export async function parseKeyFileInput(text: string, input: HTMLInputElement) {
+  const keyFile = await readTextFile(text, input);
+  if (keyFile === undefined) throw new InputError("Choose a file.");
+  try {
+    return { ...inspectKeyFile(keyFile), keyFile };
+  } catch {
+    throw new InputError("This is not a wallet's key file.");
+  }
+}
+
 function parsePassphrase(text: string): string {
   if (text === "") throw new InputError("Enter the passphrase.");
   return text;
@@ -96,11 +107,11 @@ export const AMOUNT_FIELD = {
   parse: parseAmount,
 } as const;
 
-/** Returns the start of a date input's day, plus dayOffset days, in the browser's time zone. */
+/** Returns the start of a date input's day, plus dayOffset days, in UTC like the command line. */
 export function parseDay(text: string, input: HTMLInputElement, dayOffset = 0): Date | undefined {
-  const date = new Date(`${text}T00:00`);
+  const date = new Date(`${text}T00:00Z`);
   if (text === "" && !input.validity.badInput) return undefined;
   if (Number.isNaN(date.getTime())) throw new InputError("Enter a complete date.");
-  date.setDate(date.getDate() + dayOffset);
+  date.setUTCDate(date.getUTCDate() + dayOffset);
   return date;
 }

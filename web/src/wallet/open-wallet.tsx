@@ -1,15 +1,18 @@
 import type { ComponentChildren } from "preact";
 import { Age } from "../age.js";
 import { formatExact } from "../formatting.js";
-import { describeError } from "../messages.js";
+import { describeError, isUnauthorized } from "../messages.js";
 import type { LedgerSummary } from "../overview.js";
-import { AttemptList, useAttempts } from "./attempts.js";
+import { AttemptList } from "./attempt-list.js";
+import { useAttempts } from "./attempts.js";
 import { BatchPanel } from "./batch-panel.js";
 import { HistoryPanel } from "./history-panel.js";
+import type { UnlockedKey } from "./key-files.js";
+import { KeyNotices } from "./key-notices.js";
 import { KeysPanel } from "./keys-panel.js";
 import { PaymentForm } from "./payment-form.js";
 import { RequestsPanel } from "./requests-panel.js";
-import type { Session, UnlockedKey } from "./session.js";
+import type { Session } from "./session.js";
 import { Shareable } from "./shareable.js";
 import { useWalletState } from "./wallet-state.js";
 
@@ -30,9 +33,11 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
   const { balance, verifiedAtMs, error } = state;
   const ledger = ledgers[wallet.ledger];
   const fee = BigInt(ledger?.fee ?? 0);
-  const canPay = wallet.role === "signing";
+  const isSigningKey = wallet.role === "signing";
+  const canPay = isSigningKey && !isUnauthorized(error);
   return (
     <div class="wallet">
+      <KeyNotices session={session} keys={state.keys} onKey={onKey} />
       <section>
         <h2>
           Balance{" "}
@@ -58,14 +63,23 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
             Your ledger is stalled, so payments wait. Your money stays where it is.
           </p>
         )}
-        {!canPay && <p class="notice">This is a view key. It shows the wallet, and cannot pay.</p>}
+        {!isSigningKey && (
+          <p class="notice">This is a view key. It shows the wallet, and cannot pay.</p>
+        )}
         <h3>
           Address{" "}
           <small>
             on <a href={`#explorer?ledger=${wallet.ledger}`}>ledger {wallet.ledger}</a>
           </small>
         </h3>
-        <Shareable text={wallet.address} name="address" id="address" />
+        {balance === undefined ? (
+          <p class="notice">
+            The address appears when the ledger confirms that the wallet is open. A payment to a
+            wallet that is not open goes back to its sender.
+          </p>
+        ) : (
+          <Shareable text={wallet.address} name="address" id="address" />
+        )}
         {balance === 0n && (
           <p class="muted">
             On a local cluster, fund it with{" "}
@@ -73,26 +87,37 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
           </p>
         )}
         <p class="controls">{children}</p>
-        <p class="muted">Keep the key file: clearing this site's data deletes the key.</p>
       </section>
-      {canPay && (
+      {isSigningKey && (
         <section id="pay">
-          <PaymentForm
-            key={parameters.get("pay")}
-            {...{ session, ledgers, fee }}
-            initialRecipient={parameters.get("pay") ?? ""}
-            onPay={attempts.startAttempt}
-          />
-          <AttemptList attempts={attempts} />
+          {canPay ? (
+            <PaymentForm
+              key={parameters.get("pay")}
+              {...{ session, ledgers, fee, balance, attempts }}
+              initialRecipient={parameters.get("pay") ?? ""}
+            />
+          ) : (
+            <>
+              <h2>Pay</h2>
+              <p class="notice">
+                This key was replaced, and cannot pay.{" "}
+                {session.storage.loadKeyFile("next-key")
+                  ? "Finish the replacement above."
+                  : "Remove it, and import the current key or the recovery key."}
+              </p>
+            </>
+          )}
+          <AttemptList session={session} attempts={attempts} />
         </section>
       )}
       <HistoryPanel
         session={session}
         newestEntries={state.newestEntries}
         fee={fee}
+        balance={balance}
         onRefund={attempts.startAttempt}
       />
-      <RequestsPanel session={session} />
+      {balance !== undefined && <RequestsPanel session={session} />}
       {canPay && <BatchPanel session={session} ledgerCount={ledgers.length} fee={fee} />}
       {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}
     </div>

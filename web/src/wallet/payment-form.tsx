@@ -5,7 +5,7 @@ import { formatDate, formatExact } from "../formatting.js";
 import { InputError } from "../messages.js";
 import type { LedgerSummary } from "../overview.js";
 import { Term } from "../terms.js";
-import type { PaymentSummary, StartAttempt } from "./attempts.js";
+import { type Attempt, type Attempts, isFinished, type PaymentSummary } from "./attempts.js";
 import { AMOUNT_FIELD, parseMemo, parseRecipient } from "./inputs.js";
 import { Review } from "./review.js";
 import type { Session } from "./session.js";
@@ -14,8 +14,9 @@ interface Props {
   session: Session;
   ledgers: LedgerSummary[];
   fee: bigint;
+  balance?: bigint;
   initialRecipient: string;
-  onPay: StartAttempt;
+  attempts: Attempts;
 }
 
 function isPaymentUri(text: string): boolean {
@@ -35,14 +36,29 @@ function parseRequest(text: string, ledgerCount: number): PaymentRequest {
   return request;
 }
 
-export function PaymentForm({ session: { wallet }, ledgers, fee, initialRecipient, onPay }: Props) {
+function describeEqualAttempt(attempts: Attempt[], { to, amount }: PaymentSummary) {
+  const equalAttempts = attempts.filter((other) => other.to === to && other.amount === amount);
+  if (!equalAttempts.every(isFinished))
+    return "A payment of this amount to this recipient is still in progress. This would be a second one.";
+  const paid = equalAttempts.find(({ result }) => result?.status === "completed");
+  return paid && `You paid this amount to this recipient on ${formatDate(paid.timeMs)}.`;
+}
+
+export function PaymentForm({
+  session: { wallet },
+  ledgers,
+  fee,
+  balance,
+  initialRecipient,
+  attempts,
+}: Props) {
   const [draft, setDraft] = useState<PaymentSummary & { request?: PaymentRequest }>();
   const [hasRequest, setHasRequest] = useState(isPaymentUri(initialRecipient));
   /** As the form's key, it empties the form. */
   const [paymentCount, setPaymentCount] = useState(0);
 
   function confirmPayment({ request, ...summary }: NonNullable<typeof draft>) {
-    onPay(summary, (options) =>
+    attempts.startAttempt(summary, (options) =>
       request
         ? wallet.payRequest(request, { ...options, maxFee: fee })
         : wallet.sendPayment({ ...summary, maxFee: fee }, options),
@@ -108,10 +124,12 @@ export function PaymentForm({ session: { wallet }, ledgers, fee, initialRecipien
           details={{ To: <code>{draft.to}</code>, Memo: <bdi>{draft.memo || "none"}</bdi> }}
           amounts={[draft.amount]}
           fee={fee}
-          warning={
+          balance={balance}
+          warnings={[
+            !draft.request && describeEqualAttempt(attempts.items, draft),
             ledgers[parseAddress(draft.to).ledger]?.health === "stalled" &&
-            "The recipient's ledger is stalled, so this payment will wait."
-          }
+              "The recipient's ledger is stalled, so this payment will wait.",
+          ]}
           onConfirm={() => confirmPayment(draft)}
           onCancel={() => setDraft(undefined)}
         />

@@ -10,7 +10,7 @@ import { Form } from "../form.js";
 import { formatDate, formatExact } from "../formatting.js";
 import { describeError } from "../messages.js";
 import { AMOUNT_FIELD, parseMemo } from "./inputs.js";
-import { downloadReceipt } from "./results.js";
+import { downloadResultReceipt } from "./results.js";
 import type { Session } from "./session.js";
 import { Shareable } from "./shareable.js";
 
@@ -51,7 +51,7 @@ function RequestItem({
   const receipt = result?.status === "completed" && result.receipt;
   return (
     <li>
-      <b>{formatExact(request.amount)}</b> <bdi>{request.reference}</bdi>{" "}
+      <b>{formatExact(request.amount)}</b> <bdi class="memo">{request.reference}</bdi>{" "}
       <small>until {formatDate(request.expiresAt?.getTime())}</small>
       <div class={`status ${color}`} role="status">
         {text}
@@ -59,7 +59,7 @@ function RequestItem({
       {!result && <Shareable text={formatPaymentUri(request)} name="request" />}
       <p class="controls">
         {receipt && (
-          <button type="button" onClick={() => downloadReceipt(result.id, receipt)}>
+          <button type="button" onClick={() => downloadResultReceipt(result)}>
             Download receipt
           </button>
         )}

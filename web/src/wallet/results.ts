@@ -1,6 +1,8 @@
-import { formatJson, type Reason, type Receipt, type RequestResult } from "@tarnwell/sdk";
-import { describeError } from "../messages.js";
+import { formatJson, type Reason, type RequestResult } from "@tarnwell/sdk";
+import { describeError, InputError } from "../messages.js";
 import { downloadText } from "./download.js";
+
+export const RECEIPT_TIMEOUT_MS = 15_000;
 
 const REASONS: Partial<Record<Reason, string>> = {
   insufficient_funds: "The balance does not cover the amount and the fee.",
@@ -42,6 +44,10 @@ export function describeResult(result: RequestResult | undefined): [color: strin
   }
 }
 
-export function downloadReceipt(id: string, receipt: Receipt): void {
-  downloadText(`receipt-${id}.json`, formatJson("Receipt", receipt));
+/** Throws unless the result is a completed payment. */
+export function downloadResultReceipt(result: RequestResult): void {
+  if (result.status === "unknown" && result.cause) throw result.cause;
+  if (result.status !== "completed" || !result.receipt)
+    throw new InputError(`It has no receipt. ${describeResult(result)[1]}`);
+  downloadText(`receipt-${result.id}.json`, formatJson("Receipt", result.receipt));
 }

@@ -9,13 +9,23 @@ interface Props {
   /** One per payment */
   amounts: bigint[];
   fee: bigint;
-  warning?: string | false;
+  /** Absent until the ledger has answered. */
+  balance?: bigint;
+  warnings?: (string | false | undefined)[];
   onConfirm(): void;
   onCancel(): void;
 }
 
 /** Shows exactly what will be paid. An unusual fee must be accepted separately. */
-export function Review({ details, amounts, fee, warning, onConfirm, onCancel }: Props) {
+export function Review({
+  details,
+  amounts,
+  fee,
+  balance,
+  warnings = [],
+  onConfirm,
+  onCancel,
+}: Props) {
   const [isFeeAccepted, setFeeAccepted] = useState(false);
   const container = useRef<HTMLDivElement>(null);
   const isConfirmed = useRef(false);
@@ -23,6 +33,10 @@ export function Review({ details, amounts, fee, warning, onConfirm, onCancel }: 
   const amount = amounts.reduce((sum, value) => sum + value, 0n);
   const fees = fee * BigInt(amounts.length);
   const needsAcceptance = amounts.some((value) => isUnusualFee(value, fee));
+  const balanceWarning =
+    balance !== undefined &&
+    amount + fees > balance &&
+    `This is ${formatExact(amount + fees - balance)} more than your balance of ${formatExact(balance)}, so the ledger will refuse it.`;
   const rows = {
     ...details,
     Amount: formatExact(amount),
@@ -32,7 +46,11 @@ export function Review({ details, amounts, fee, warning, onConfirm, onCancel }: 
   return (
     <div class="review" ref={container} tabIndex={-1}>
       <DefinitionList rows={rows} />
-      {warning && <p class="notice">{warning}</p>}
+      {[balanceWarning, ...warnings].filter(Boolean).map((warning) => (
+        <p key={warning} class="notice">
+          {warning}
+        </p>
+      ))}
       {needsAcceptance && (
         <label class="notice">
           <input

@@ -1,14 +1,23 @@
-import { inspectKeyFile, type NetworkClient, parseKeyFile, Wallet } from "@tarnwell/sdk";
+import {
+  decryptKeyFile,
+  inspectKeyFile,
+  type NetworkClient,
+  parseKeyFile,
+  Wallet,
+} from "@tarnwell/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
 import type { Overview } from "../overview.js";
-import { downloadText } from "./download.js";
+import { removeFinishedAttempts } from "./attempts.js";
 import { NEW_PASSPHRASE_FIELDS, PASSPHRASE_FIELD } from "./inputs.js";
+import { downloadKeyFile, encryptKey, listUnsavedKeys, type UnlockedKey } from "./key-files.js";
+import { PENDING_ROTATION_NOTICE } from "./key-rotation.js";
 import { OpenWallet } from "./open-wallet.js";
-import { type Session, type UnlockedKey, unlockKey } from "./session.js";
-import { encryptKey, WalletSetup } from "./wallet-setup.js";
-import { WalletStorage } from "./wallet-storage.js";
+import type { Session } from "./session.js";
+import { describeUnfinishedWork } from "./unfinished-work.js";
+import { WalletSetup } from "./wallet-setup.js";
+import { useStorageVersion, WalletStorage } from "./wallet-storage.js";
 
 interface Props {
   overview: Overview;
@@ -27,12 +36,7 @@ function findKeyInfo(keyFile: string) {
 export function WalletPage({ overview, client, parameters }: Props) {
   const storage = useMemo(() => new WalletStorage(overview.network_id), [overview.network_id]);
   const [unlocked, setUnlocked] = useState<UnlockedKey>();
-  const [, setStorageVersion] = useState(0);
-  const handleStorageChange = () => setStorageVersion((version) => version + 1);
-  useEffect(() => {
-    addEventListener("storage", handleStorageChange);
-    return () => removeEventListener("storage", handleStorageChange);
-  }, []);
+  useStorageVersion(storage);
   const keyFile = storage.loadKeyFile();
   // Another tab has removed or replaced the key.
   if (unlocked && unlocked.keyFile !== keyFile) setUnlocked(undefined);
@@ -55,25 +59,41 @@ export function WalletPage({ overview, client, parameters }: Props) {
     setUnlocked(newKey);
   }
 
+  if (keyFile === undefined)
+    return <WalletSetup {...{ client, storage }} ledgers={overview.ledgers} onKey={storeKey} />;
+  const info = findKeyInfo(keyFile);
+  const address = info?.address ?? "";
+  const nextKeyFile = storage.loadKeyFile("next-key");
+
   function removeKey() {
-    if (
-      !confirm(
-        "Without its key file or a recovery key, this wallet's money is lost for good. Remove the key?",
-      )
-    )
-      return;
+    const unsavedKeys = listUnsavedKeys(storage, address);
+    const sentences = [
+      describeUnfinishedWork(storage, address),
+      nextKeyFile && PENDING_ROTATION_NOTICE,
+      ...unsavedKeys.map(
+        ({ role }) => `You have not saved the ${role === "signing" ? "wallet" : role} key.`,
+      ),
+      "Without its key file or a recovery key, this wallet's money is lost for good. Remove the key?",
+    ];
+    if (!confirm(sentences.filter(Boolean).join("\n\n"))) return;
     storage.replaceKeyFile(keyFile, undefined);
-    storage.replaceKeyFile(storage.loadKeyFile("next-key"), undefined, "next-key");
-    handleStorageChange();
+    storage.replaceKeyFile(nextKeyFile, undefined, "next-key");
+    for (const { publicKey } of unsavedKeys) storage.removeRecord("unsaved-key", publicKey);
+    removeFinishedAttempts(storage, address);
   }
 
-  if (keyFile === undefined)
-    return <WalletSetup client={client} ledgers={overview.ledgers} onKey={storeKey} />;
   const keyControls = (
     <>
-      <ActionButton onClick={() => downloadText("wallet-key.json", keyFile)}>
-        Download key file
-      </ActionButton>
+      {info && (
+        <ActionButton onClick={() => downloadKeyFile(storage, keyFile)}>
+          Download {nextKeyFile && "old "}key file
+        </ActionButton>
+      )}
+      {nextKeyFile && (
+        <ActionButton onClick={() => downloadKeyFile(storage, nextKeyFile)}>
+          Download new key file
+        </ActionButton>
+      )}
       <ActionButton onClick={removeKey}>Remove key</ActionButton>
     </>
   );
@@ -93,7 +113,10 @@ export function WalletPage({ overview, client, parameters }: Props) {
       </OpenWallet>
     );
   }
-  const info = findKeyInfo(keyFile);
+  const notices = [
+    nextKeyFile && PENDING_ROTATION_NOTICE,
+    describeUnfinishedWork(storage, address),
+  ].filter(Boolean);
   return (
     <div class="wallet">
       <section>
@@ -105,17 +128,17 @@ export function WalletPage({ overview, client, parameters }: Props) {
             "The stored key is damaged. Remove it, and import its key file."
           )}
         </p>
+        {notices.map((notice) => (
+          <p key={notice} class="notice">
+            {notice}
+          </p>
+        ))}
         {info?.isEncrypted && (
           <Form
-            fields={{
-              passphrase: {
-                ...PASSPHRASE_FIELD,
-                hint: "Unfinished payments continue once you unlock.",
-              },
-            }}
+            fields={{ passphrase: PASSPHRASE_FIELD }}
             submitLabel="Unlock"
             onSubmit={async ({ passphrase }) =>
-              setUnlocked(await unlockKey(client, storage, keyFile, passphrase))
+              setUnlocked({ key: await decryptKeyFile(keyFile, passphrase), keyFile })
             }
           />
         )}

@@ -1,50 +1,68 @@
 import {
-  createKey,
+  createKeysForNewWallet,
   decryptKeyFile,
-  encryptKeyFile,
   inspectKeyFile,
   type NetworkClient,
   Wallet,
-  type WalletKey,
 } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
-import { Form, readTextFile } from "../form.js";
+import { Form } from "../form.js";
 import { formatExact } from "../formatting.js";
-import { InputError } from "../messages.js";
+import { InputError, isNotFound } from "../messages.js";
 import type { LedgerSummary } from "../overview.js";
 import { Term } from "../terms.js";
-import { NEW_PASSPHRASE_FIELDS, PASSPHRASE_FIELD, parseRecipient } from "./inputs.js";
-import { createDownloadedKey, requireCompleted, type UnlockedKey } from "./session.js";
+import { NEW_PASSPHRASE_FIELDS, PASSPHRASE_FIELD, parseKeyFileInput } from "./inputs.js";
+import {
+  createEncryptedKey,
+  encryptKey,
+  recordOwnRecoveryKey,
+  storeUnsavedKey,
+  type UnlockedKey,
+} from "./key-files.js";
+import { FORM_TIMEOUT_MS, requireCompleted } from "./session.js";
+import { describeUnfinishedWork } from "./unfinished-work.js";
+import type { WalletStorage } from "./wallet-storage.js";
 
 interface Props {
   client: NetworkClient;
+  storage: WalletStorage;
   ledgers: LedgerSummary[];
   /** Stores the encrypted file, and opens its wallet. */
   onKey(key: UnlockedKey): void;
 }
 
-export async function encryptKey(key: WalletKey, passphrase: string): Promise<UnlockedKey> {
-  return { key, keyFile: await encryptKeyFile(key, passphrase) };
+/** A key file does not name its network, so only the ledger can tell that it belongs here. */
+async function decryptExistingKey(client: NetworkClient, keyFile: string, passphrase: string) {
+  const key = await decryptKeyFile(keyFile, passphrase);
+  await new Wallet(client, key).getBalance({ timeoutMs: FORM_TIMEOUT_MS }).catch((error) => {
+    throw isNotFound(error)
+      ? new InputError("This network has no such wallet. The file may be from another network.")
+      : error;
+  });
+  return key;
 }
 
-function ImportedKeyForm({ keyFile, client, onKey }: Omit<Props, "ledgers"> & { keyFile: string }) {
-  const { address, role, isEncrypted } = inspectKeyFile(keyFile);
+function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
+  const { keyFile, client, storage, onKey } = props;
+  const { address, publicKey, role, isEncrypted } = inspectKeyFile(keyFile);
   const passphraseField = { ...PASSPHRASE_FIELD, label: "The file's passphrase" };
   if (role === "recovery") {
     return (
       <>
         <p class="notice">
-          This is the recovery key of <code>{address}</code>. Recovering creates and downloads a new
-          wallet key. The old one and all view keys stop working. The recovery key is not stored.
+          This is the recovery key of <code>{address}</code>. Recovering creates a new wallet key.
+          The old one and all view keys stop working. The recovery key is not stored.
         </p>
         <Form<{ passphrase?: string; newPassphrase: string; repeatedPassphrase: unknown }>
           fields={{ ...(isEncrypted && { passphrase: passphraseField }), ...NEW_PASSPHRASE_FIELDS }}
           submitLabel="Recover wallet"
           onSubmit={async ({ passphrase = "", newPassphrase }) => {
-            const recovery = new Wallet(client, await decryptKeyFile(keyFile, passphrase));
-            await recovery.getBalance();
-            const newKey = await createDownloadedKey(address, "signing", newPassphrase);
-            requireCompleted(await recovery.rotateKey(newKey.key));
+            const recoveryKey = await decryptExistingKey(client, keyFile, passphrase);
+            const newKey = await createEncryptedKey(address, "signing", newPassphrase);
+            // The recovery key can repeat this, so an interruption before the key is stored loses nothing.
+            requireCompleted(await new Wallet(client, recoveryKey).rotateKey(newKey.key));
+            recordOwnRecoveryKey(storage, publicKey);
+            storeUnsavedKey(storage, newKey.keyFile);
             onKey(newKey);
           }}
         />
@@ -56,7 +74,7 @@ function ImportedKeyForm({ keyFile, client, onKey }: Omit<Props, "ledgers"> & { 
       fields={{ passphrase: passphraseField }}
       submitLabel="Import wallet"
       onSubmit={async ({ passphrase }) =>
-        onKey({ key: await decryptKeyFile(keyFile, passphrase), keyFile })
+        onKey({ key: await decryptExistingKey(client, keyFile, passphrase), keyFile })
       }
     />
   ) : (
@@ -64,26 +82,28 @@ function ImportedKeyForm({ keyFile, client, onKey }: Omit<Props, "ledgers"> & { 
       fields={NEW_PASSPHRASE_FIELDS}
       submitLabel="Import wallet"
       onSubmit={async ({ newPassphrase }) =>
-        onKey(await encryptKey(await decryptKeyFile(keyFile, ""), newPassphrase))
+        onKey(await encryptKey(await decryptExistingKey(client, keyFile, ""), newPassphrase))
       }
     />
   );
 }
 
-export function WalletSetup({ client, ledgers, onKey }: Props) {
+export function WalletSetup({ client, storage, ledgers, onKey }: Props) {
   const [importedFile, setImportedFile] = useState<string>();
-  async function parseKeyFileInput(text: string, input: HTMLInputElement): Promise<string> {
-    const keyFile = await readTextFile(text, input);
-    if (keyFile === undefined) throw new InputError("Choose a file.");
-    let address: string;
-    try {
-      ({ address } = inspectKeyFile(keyFile));
-    } catch {
-      throw new InputError("This is not a wallet's key file.");
-    }
-    parseRecipient(address, ledgers.length);
-    return keyFile;
+  const unfinishedWork =
+    importedFile && describeUnfinishedWork(storage, inspectKeyFile(importedFile).address);
+
+  async function createWallet(ledger: number, passphrase: string) {
+    const { key, recoveryKey } = createKeysForNewWallet(ledger);
+    const newKeys = await Promise.all([
+      encryptKey(key, passphrase),
+      encryptKey(recoveryKey, passphrase),
+    ]);
+    storage.requireKeyFile(undefined);
+    for (const { keyFile } of newKeys) storeUnsavedKey(storage, keyFile);
+    onKey(newKeys[0]);
   }
+
   const ledgerOptions = ledgers.map(({ id, fee, health }): [string, string] => [
     `${id}`,
     `Ledger ${id}: fee ${formatExact(fee)}, ${health}`,
@@ -93,8 +113,8 @@ export function WalletSetup({ client, ledgers, onKey }: Props) {
       <section id="create">
         <h2>Create a wallet</h2>
         <p class="muted">
-          Choose the <Term name="ledger">ledger</Term> that holds it. The key is created and stored
-          in this browser, and is never sent anywhere.
+          Choose the <Term name="ledger">ledger</Term> that holds it. Its key and its recovery key
+          are created in this browser, and are never sent anywhere.
         </p>
         <Form
           fields={{
@@ -102,9 +122,7 @@ export function WalletSetup({ client, ledgers, onKey }: Props) {
             ...NEW_PASSPHRASE_FIELDS,
           }}
           submitLabel="Create wallet"
-          onSubmit={async ({ ledger, newPassphrase }) =>
-            onKey(await encryptKey(createKey(ledger), newPassphrase))
-          }
+          onSubmit={({ ledger, newPassphrase }) => createWallet(ledger, newPassphrase)}
         />
       </section>
       <section id="import">
@@ -114,13 +132,14 @@ export function WalletSetup({ client, ledgers, onKey }: Props) {
         </p>
         {importedFile === undefined ? (
           <Form
-            fields={{ keyFile: { label: "Key file", type: "file", parse: parseKeyFileInput } }}
+            fields={{ file: { label: "Key file", type: "file", parse: parseKeyFileInput } }}
             submitLabel="Continue"
-            onSubmit={({ keyFile }) => setImportedFile(keyFile)}
+            onSubmit={({ file }) => setImportedFile(file.keyFile)}
           />
         ) : (
           <>
-            <ImportedKeyForm keyFile={importedFile} client={client} onKey={onKey} />
+            {unfinishedWork && <p class="notice">{unfinishedWork}</p>}
+            <ImportedKeyForm keyFile={importedFile} {...{ client, storage, onKey }} />
             <p class="controls">
               <button type="button" onClick={() => setImportedFile(undefined)}>
                 Choose another file

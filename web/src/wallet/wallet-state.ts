@@ -1,5 +1,6 @@
-import { type HistoryPage, ProblemError, type WalletEntry, type WalletKeys } from "@tarnwell/sdk";
+import type { HistoryPage, WalletEntry, WalletKeys } from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
+import { isNotFound } from "../messages.js";
 import type { Session } from "./session.js";
 
 export const PAGE_ENTRIES = 25;
@@ -31,7 +32,7 @@ export function useWalletState({ wallet, signal }: Session): WalletState {
       try {
         const options = { limit: PAGE_ENTRIES, signal };
         const page = await wallet.getHistory(options).catch(async (error) => {
-          if (!(error instanceof ProblemError && error.code === "not_found")) throw error;
+          if (!isNotFound(error)) throw error;
           await wallet.openWallet({ signal });
           return wallet.getHistory(options);
         });

@@ -1,16 +1,24 @@
+import { useEffect, useState } from "preact/hooks";
 import { InputError } from "../messages.js";
 
 /**
- * payment: a signed request that is not completed. attempt: its time and final status.
+ * payment: a signed request. attempt: its time and final status.
  * request: the URI of a payment request that the wallet has issued.
+ * batch: the rows of a batch that is being paid.
+ * unsaved-key: by public key, an encrypted key file that the user has not downloaded.
+ * key-name: by public key, the name of a view key.
+ * own-recovery-key: the public key of a recovery key that the user holds.
  */
-type RecordKind = "payment" | "attempt" | "request";
+type RecordKind =
+  "payment" | "attempt" | "request" | "batch" | "unsaved-key" | "key-name" | "own-recovery-key";
 
 /** next-key holds the new key file during a rotation, until the ledger has accepted it. */
 type KeySlot = "key" | "next-key";
 
 /** One network's encrypted key file and records in localStorage, which all tabs share. */
 export class WalletStorage {
+  /** Called after a write by this tab. The storage event reports those of other tabs. */
+  readonly listeners = new Set<() => void>();
   readonly #prefix: string;
 
   constructor(networkId: string) {
@@ -33,8 +41,7 @@ export class WalletStorage {
     slot: KeySlot = "key",
   ): void {
     this.requireKeyFile(expectedText, slot);
-    if (text === undefined) localStorage.removeItem(this.#prefix + slot);
-    else localStorage.setItem(this.#prefix + slot, text);
+    this.#writeItem(slot, text);
   }
 
   /** Returns each record's id and text. */
@@ -45,11 +52,38 @@ export class WalletStorage {
       .map(([item, text]) => [item.slice(prefix.length), text]);
   }
 
+  loadRecord(kind: RecordKind, id: string): string | undefined {
+    return localStorage.getItem(`${this.#prefix}${kind}/${id}`) ?? undefined;
+  }
+
   saveRecord(kind: RecordKind, id: string, text: string): void {
-    localStorage.setItem(`${this.#prefix}${kind}/${id}`, text);
+    this.#writeItem(`${kind}/${id}`, text);
   }
 
   removeRecord(kind: RecordKind, id: string): void {
-    localStorage.removeItem(`${this.#prefix}${kind}/${id}`);
+    this.#writeItem(`${kind}/${id}`, undefined);
   }
+
+  #writeItem(name: string, text: string | undefined): void {
+    if (text === undefined) localStorage.removeItem(this.#prefix + name);
+    else localStorage.setItem(this.#prefix + name, text);
+    for (const notify of this.listeners) notify();
+  }
+}
+
+/** Renders the component, with a higher number, after each write by any tab. */
+export function useStorageVersion(storage: WalletStorage): number {
+  const [version, setVersion] = useState(0);
+  useEffect(() => {
+    const handleWrite = () => setVersion((current) => current + 1);
+    storage.listeners.add(handleWrite);
+    addEventListener("storage", handleWrite);
+    // A write may lie between the first render and this effect.
+    handleWrite();
+    return () => {
+      storage.listeners.delete(handleWrite);
+      removeEventListener("storage", handleWrite);
+    };
+  }, [storage]);
+  return version;
 }

@@ -1,0 +1,45 @@
+import { getBalanceChange, type WalletEntry } from "@tarnwell/sdk";
+import { formatExact } from "../formatting.js";
+
+/** Shorter text occurs by chance in most ids and addresses. */
+const MIN_IDENTIFIER_CHARACTERS = 8;
+
+export interface Query {
+  text: string;
+  /** Inclusive */
+  from?: Date;
+  /** Exclusive */
+  to?: Date;
+}
+
+function normalizeText(text: string): string {
+  return text.normalize("NFKC").toLowerCase();
+}
+
+function hasWord(entry: WalletEntry, word: string): boolean {
+  const { memo, id, counterparty = "", amount, balance } = entry;
+  const change = getBalanceChange(entry);
+  const figures = [amount, change, change < 0n ? -change : change, balance];
+  const number = word.replace(/^\+/, "");
+  if (figures.some((figure) => number === `${figure}` || number === formatExact(figure)))
+    return true;
+  if (normalizeText(memo).includes(word)) return true;
+  // NFKC turns the ellipsis of an abbreviated address into three periods.
+  const parts = word.split("...");
+  return (
+    parts.join("").length >= MIN_IDENTIFIER_CHARACTERS &&
+    [id, counterparty].some((identifier) => parts.every((part) => identifier.includes(part)))
+  );
+}
+
+/** Each word must match something that the history shows. An undated entry is in no period. */
+export function isMatch(entry: WalletEntry, { text, from, to }: Query): boolean {
+  const timeMs = Number(entry.timeMillis || Number.NaN);
+  return (
+    (!from || timeMs >= from.getTime()) &&
+    (!to || timeMs < to.getTime()) &&
+    normalizeText(text)
+      .split(/\s+/)
+      .every((word) => hasWord(entry, word))
+  );
+}

@@ -1,0 +1,91 @@
+import type { WalletKeys } from "@tarnwell/sdk";
+import { useEffect } from "preact/hooks";
+import { ActionButton } from "../action-button.js";
+import { Form } from "../form.js";
+import { PASSPHRASE_FIELD } from "./inputs.js";
+import {
+  downloadKeyFile,
+  findOwnRecoveryKey,
+  listUnsavedKeys,
+  type UnlockedKey,
+} from "./key-files.js";
+import { finishRotation, PENDING_ROTATION_NOTICE } from "./key-rotation.js";
+import type { Session } from "./session.js";
+
+interface Props {
+  session: Session;
+  /** Absent until the ledger has answered. */
+  keys?: WalletKeys;
+  onKey(key: UnlockedKey): void;
+}
+
+/** Sends a stored recovery key to the ledger, and deletes it if the ledger names another. */
+function useRecoveryKeySubmission({ wallet, storage, signal }: Session, keys?: WalletKeys) {
+  const unsavedKey = listUnsavedKeys(storage, wallet.address).find(
+    ({ role, publicKey }) => role === "recovery" && publicKey !== keys?.recoveryKey,
+  );
+  useEffect(() => {
+    if (!keys || !unsavedKey || wallet.role !== "signing") return;
+    if (keys.recoveryKey) return storage.removeRecord("unsaved-key", unsavedKey.publicKey);
+    // Whatever the result, the wallet's proven keys show it. The next unlock repeats the request.
+    wallet
+      .setRecoveryKey(unsavedKey, { signal, timeoutMs: Number.POSITIVE_INFINITY })
+      .catch(() => {});
+  }, [unsavedKey?.publicKey, keys === undefined, keys?.recoveryKey]);
+}
+
+/** What the owner must do to keep the wallet. */
+export function KeyNotices({ session, keys, onKey }: Props) {
+  const { wallet, storage } = session;
+  useRecoveryKeySubmission(session, keys);
+  const nextKeyFile = storage.loadKeyFile("next-key");
+  const unsavedKeys = listUnsavedKeys(storage, wallet.address)
+    .filter(({ publicKey }) => publicKey === wallet.publicKey || publicKey === keys?.recoveryKey)
+    .sort((left, right) => right.role.localeCompare(left.role));
+  const hasUnknownRecoveryKey =
+    wallet.role === "signing" &&
+    keys?.recoveryKey !== undefined &&
+    !findOwnRecoveryKey(storage, wallet.address, keys.recoveryKey);
+  return (
+    <>
+      {unsavedKeys.length > 0 && (
+        <section id="unsaved-keys" class="wide notice">
+          <h2>Save your keys now</h2>
+          They exist only in this browser, and clearing its data would lose the wallet's money for
+          good. The recovery key replaces a lost or stolen wallet key, so keep its file offline and
+          apart from the other. Each file opens with the passphrase that you chose.
+          <p class="controls">
+            {unsavedKeys.map(({ role, publicKey, keyFile }) => (
+              <ActionButton
+                key={publicKey}
+                isPrimary
+                onClick={() => downloadKeyFile(storage, keyFile)}
+              >
+                Save {role === "signing" ? "wallet" : role} key
+              </ActionButton>
+            ))}
+          </p>
+        </section>
+      )}
+      {nextKeyFile !== undefined && (
+        <section id="pending-rotation" class="wide notice">
+          <p role="alert">{PENDING_ROTATION_NOTICE}</p>
+          <Form
+            fields={{ passphrase: PASSPHRASE_FIELD }}
+            submitLabel="Finish the replacement"
+            onSubmit={async ({ passphrase }) =>
+              onKey(await finishRotation(session, nextKeyFile, passphrase))
+            }
+          />
+        </section>
+      )}
+      {hasUnknownRecoveryKey && (
+        <p id="unknown-recovery-key" class="wide notice">
+          This wallet has a recovery key that this browser has not seen. Whoever holds it can take
+          the wallet, also after you replace the wallet key. If it is yours, confirm its file under
+          Keys. If not, move your money to a new wallet now.
+        </p>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,60 @@
+// A rotation is pending from the download of the new key file until the ledger names that key.
+import {
+  decryptKeyFile,
+  type NetworkClient,
+  UnexpectedRecoveryKeyError,
+  Wallet,
+} from "@tarnwell/sdk";
+import { isUnauthorized } from "../messages.js";
+import {
+  createEncryptedKey,
+  downloadKeyFile,
+  findOwnRecoveryKey,
+  type UnlockedKey,
+} from "./key-files.js";
+import { FORM_TIMEOUT_MS, requireCompleted, type Session } from "./session.js";
+import type { WalletStorage } from "./wallet-storage.js";
+
+export const PENDING_ROTATION_NOTICE =
+  "The replacement of this wallet's key is pending. Keep both key files: once it is finished, only the new one works.";
+
+/** Changes nothing unless the ledger answers, and names no recovery key but the user's. */
+export async function startRotation(session: Session, passphrase: string): Promise<void> {
+  const { wallet, storage, keyFile, signal } = session;
+  await decryptKeyFile(keyFile, passphrase);
+  const { keys } = await wallet.getHistory({ limit: 0, signal, timeoutMs: FORM_TIMEOUT_MS });
+  if (keys.recoveryKey && !findOwnRecoveryKey(storage, wallet.address, keys.recoveryKey))
+    throw new UnexpectedRecoveryKeyError(keys.recoveryKey, false);
+  const nextKey = await createEncryptedKey(wallet.address, "signing", passphrase);
+  storage.requireKeyFile(keyFile);
+  storage.replaceKeyFile(undefined, nextKey.keyFile, "next-key");
+  downloadKeyFile(storage, nextKey.keyFile);
+}
+
+/** Returns the new key, and stores it in place of the old one. If it throws, the rotation stays pending. */
+export async function finishRotation(
+  { client, storage, keyFile }: { client: NetworkClient; storage: WalletStorage; keyFile: string },
+  nextKeyFile: string,
+  passphrase: string,
+): Promise<UnlockedKey> {
+  const wallet = new Wallet(client, await decryptKeyFile(keyFile, passphrase));
+  const nextKey = await decryptKeyFile(nextKeyFile, passphrase);
+  const options = { limit: 0, timeoutMs: FORM_TIMEOUT_MS };
+  // The old key is refused if an interrupted call has succeeded.
+  const { keys } = await wallet.getHistory(options).catch((error) => {
+    if (!isUnauthorized(error)) throw error;
+    return new Wallet(client, nextKey).getHistory(options);
+  });
+  const expectedRecoveryKey = findOwnRecoveryKey(storage, wallet.address, keys.recoveryKey);
+  try {
+    requireCompleted(
+      await wallet.rotateKey(nextKey, { expectedRecoveryKey, timeoutMs: FORM_TIMEOUT_MS }),
+    );
+  } catch (error) {
+    // The owner needs the new key to move the money. The wallet warns of the recovery key.
+    if (!(error instanceof UnexpectedRecoveryKeyError && error.isRotated)) throw error;
+  }
+  storage.replaceKeyFile(keyFile, nextKeyFile);
+  storage.replaceKeyFile(nextKeyFile, undefined, "next-key");
+  return { key: nextKey, keyFile: nextKeyFile };
+}

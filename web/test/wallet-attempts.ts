@@ -1,0 +1,98 @@
+// Payments across tabs, reloads and keys.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createKeyForWallet } from "@tarnwell/sdk";
+import { checkNarrowLayout, openTab, saveScreenshot } from "./browser.js";
+import {
+  clickButton,
+  confirmPayment,
+  reviewPayment,
+  submitPayment,
+  unlockWallet,
+  waitForAttempt,
+  waitForBalance,
+} from "./wallet-driver.js";
+import {
+  blockCalls,
+  createSdkWallet,
+  errors,
+  fundWallet,
+  importKey,
+  openFundedWallet,
+} from "./wallet-fixture.js";
+
+const SUBMIT_CALL = '"kind":"submit"';
+
+test("another tab shows, warns of and finishes a payment whose tab is reloaded", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(1000n), createSdkWallet()]);
+  const otherTab = await openTab(page.context(), page.url(), errors);
+  await unlockWallet(otherTab);
+  for (const tab of [page, otherTab]) await blockCalls(tab, SUBMIT_CALL);
+  await submitPayment(page, payee.address, "400", "bill");
+  await waitForAttempt(otherTab, /400 to tw1.*bill.*In progress/);
+  await page.reload();
+  await page.getByText("1 unfinished payment").waitFor();
+  await reviewPayment(otherTab, payee.address, "400");
+  await otherTab.getByText("is still in progress. This would be a second one.").waitFor();
+  await saveScreenshot(otherTab, "second-tab");
+  await otherTab.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForAttempt(otherTab, /400 to tw1.*Completed/);
+  await otherTab.getByText("You paid this amount to this recipient").waitFor();
+  await page.getByText("1 unfinished payment").waitFor({ state: "detached" });
+  assert.equal(await payee.getBalance(), 400n);
+  await page.context().close();
+});
+
+test("a payment above the balance has a warning, and its repeat stays the newest after a reload", async () => {
+  const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(100n), createSdkWallet()]);
+  await reviewPayment(page, payee.address, "500");
+  await page.getByText("This is 401 more than your balance of 100").waitFor();
+  await checkNarrowLayout(page, "review-above-balance-narrow");
+  await confirmPayment(page);
+  await waitForAttempt(page, /Not paid/);
+  await fundWallet(wallet.address, 500n);
+  await submitPayment(page, payee.address, "500");
+  await waitForAttempt(page, /Completed/);
+  await page.reload();
+  await unlockWallet(page);
+  await waitForAttempt(page, /500 to tw1.*Completed/);
+  assert.match(await page.locator("#attempts li").nth(1).innerText(), /Not paid/);
+  await page.context().close();
+});
+
+test("removing and importing a key both warn of its unfinished payment", async () => {
+  const [{ page, key }, payee] = await Promise.all([openFundedWallet(100n), createSdkWallet()]);
+  await blockCalls(page, SUBMIT_CALL);
+  await submitPayment(page, payee.address, "40");
+  await waitForAttempt(page, /In progress/);
+  let question = "";
+  page.once("dialog", (dialog) => {
+    question = dialog.message();
+    dialog.accept();
+  });
+  await clickButton(page, "Remove key");
+  assert.match(question, /1 unfinished payment/);
+  await Promise.all([
+    page.locator("#import").getByText("1 unfinished payment").waitFor(),
+    importKey(page, key),
+  ]);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForBalance(page, "59");
+  await page.context().close();
+});
+
+test("a replaced key is refused before it signs, and then has no payment form", async () => {
+  const { page, wallet } = await openFundedWallet(100n);
+  await reviewPayment(page, wallet.address, "40");
+  // The page's follower hangs in this read, so only the payment can notice the rotation.
+  await page.route("**/v1/batch", (route) =>
+    route.request().postData()?.includes('"limit":0') ? route.continue() : route.abort(),
+  );
+  await wallet.rotateKey(createKeyForWallet(wallet.address, "signing"));
+  await confirmPayment(page);
+  await waitForAttempt(page, /Not sent. This key no longer has access/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByText("This key was replaced, and cannot pay.").waitFor();
+  assert.equal(await page.getByLabel("Recipient").count(), 0);
+  await page.context().close();
+});

@@ -1,0 +1,50 @@
+// Searching and paging through a history.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { clickButton, saveDownload } from "./wallet-driver.js";
+import { directory, fundWallet, openFundedWallet } from "./wallet-fixture.js";
+
+test("search results follow new entries, and the pages lead both ways", async () => {
+  const { page, wallet } = await openFundedWallet(5n);
+  const history = page.locator("#history");
+  await history.getByLabel("Memo, amount").fill("rent march");
+  await clickButton(history, "Search");
+  await history.getByText("Entries found: 0").waitFor();
+  await fundWallet(wallet.address, 7n, "March: the rent");
+  await history.getByText("Entries found: 1").waitFor();
+  await Promise.all(Array.from({ length: 50 }, () => fundWallet(wallet.address, 1n)));
+  await clickButton(history, "Show the newest");
+  const waitForTopBalance = (balance: number) =>
+    history.locator("li").first().getByText(`balance ${balance}`, { exact: true }).waitFor();
+  await waitForTopBalance(62);
+  for (const [buttonName, balance] of [
+    ["Older", 37],
+    ["Older", 12],
+    ["Newer", 37],
+    ["Newer", 62],
+  ] as const) {
+    await clickButton(history, buttonName);
+    await waitForTopBalance(balance);
+  }
+  await page.context().close();
+});
+
+test("a statement's days are in UTC in every time zone", async () => {
+  // At any time, the date in this zone differs from that in UTC.
+  const timezoneId = new Date().getUTCHours() < 11 ? "Etc/GMT+12" : "Etc/GMT-14";
+  const { page, wallet } = await openFundedWallet(5n, { timezoneId });
+  const [entry] = (await wallet.getHistory({ limit: 1 })).entries;
+  const time = new Date(Number(entry?.timeMillis)).toISOString();
+  const history = page.locator("#history");
+  for (const label of ["First day (UTC)", "Last day (UTC)"])
+    await history.getByLabel(label).fill(time.slice(0, 10));
+  await clickButton(history, "Search");
+  const file = await saveDownload(history, "Export results as CSV", directory);
+  assert.ok(readFileSync(file, "utf8").endsWith(`,${time}\r\n`));
+  assert.match(
+    await history.locator("li").first().innerText(),
+    RegExp(`${time.slice(11, 19)} UTC`),
+  );
+  await page.context().close();
+});
