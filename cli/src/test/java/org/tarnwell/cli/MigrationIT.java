@@ -11,9 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
@@ -25,39 +28,48 @@ import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.encoding.Json;
 
 /**
- * Starts this build on a network that commit 0acc51e wrote and then killed. WriteFixture.java,
- * beside the archive, is the scenario.
+ * Starts this build on networks that commits 0acc51e (format 1) and 3baa6b2 (format 2) wrote and
+ * then killed. WriteFixture.java, beside each archive, is the scenario.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class MigrationIT {
-  private static final Path FIXTURE =
-      CommandRun.ROOT.resolve("cli/src/test/resources/format-1/network.tar.xz");
-
-  /** The fixture's ports are fixed, so concurrent runs on one machine take turns. */
-  private static final Path PORT_LOCK =
-      Path.of("/tmp/tarnwell-migration-" + System.getProperty("user.name") + ".lock");
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   private TestCluster cluster;
 
-  @Test
-  void networkOfFormat1OpensWholeAndFinishesItsRequests() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oldNetworkOpensWholeAndFinishesItsRequests(int format) throws Exception {
+    Path fixture =
+        CommandRun.ROOT.resolve(
+            "cli/src/test/resources/format-%d/network.tar.xz".formatted(format));
     CommandRun.runProcess(
-            new ProcessBuilder("tar", "-xf", FIXTURE.toString(), "-C", directory.toString()))
+            new ProcessBuilder("tar", "-xf", fixture.toString(), "-C", directory.toString()))
         .requireSuccess();
     cluster = new TestCluster(directory, LocalCluster.openCluster(directory.resolve("cluster")));
-    try (FileChannel channel = FileChannel.open(PORT_LOCK, CREATE, WRITE);
+    // A fixture's ports are fixed, so concurrent runs on one machine take turns.
+    Path portLock =
+        Path.of(
+            "/tmp/tarnwell-migration-%s-%d.lock"
+                .formatted(System.getProperty("user.name"), format));
+    try (FileChannel channel = FileChannel.open(portLock, CREATE, WRITE);
         FileLock _ = channel.lock();
         TestCluster _ = cluster) {
-      nameAuditor();
+      if (format == 1) {
+        nameAuditor();
+      }
       cluster.runCluster("up").requireSuccess();
       finishRequests();
       requireOldOutcomes();
       restoreOldBackup();
       sendNewPayments();
-      requireOldHistories();
-      requireOldReceipts();
+      requireOldHistories("alice", "bob", "carol", "dave");
+      requireOldReceipts(
+          Map.of("first-epoch", "1000", "same-ledger", "200", "second-epoch", "300"));
+      if (format == 2) {
+        requireOldBusinessPayments();
+      }
       cluster.requireCleanAudit();
       try (NetworkClient client = cluster.openClient()) {
         assertThat(TestCluster.listBlocks(client))
@@ -135,9 +147,26 @@ class MigrationIT {
     assertThat(cluster.getBalance(getKey("dave"))).isEqualTo("790");
   }
 
+  /** The request and the batch are paid, and repeating either moves no money. */
+  private void requireOldBusinessPayments() throws Exception {
+    String uri = Files.readString(directory.resolve("paid-request.uri"));
+    assertThat(
+            cluster
+                .runWallet("wait", getKey("erin-view"), "--request", uri)
+                .requireSuccess()
+                .getString("status"))
+        .isEqualTo("completed");
+    cluster.runWallet("pay", getKey("frank"), "--request", uri);
+    cluster.runWallet("pay-batch", getKey("frank"), directory.resolve("payroll.csv"));
+    assertThat(cluster.getBalance(getKey("erin"))).isEqualTo("500");
+    assertThat(cluster.getBalance(getKey("frank"))).isEqualTo("4497");
+    requireOldHistories("erin");
+    requireOldReceipts(Map.of("paid-request", "450"));
+  }
+
   /** Later formats may add properties to an entry, but every old one keeps its value. */
-  private void requireOldHistories() throws Exception {
-    for (String name : List.of("alice", "bob", "carol", "dave")) {
+  private void requireOldHistories(String... names) throws Exception {
+    for (String name : names) {
       String saved = Files.readString(directory.resolve(name + ".history.json"));
       List<?> expected = (List<?>) new CommandRun(List.of(), 0, saved, "").getValue("entries");
       CommandRun history = cluster.runWallet("history", getKey(name)).requireSuccess();
@@ -149,21 +178,20 @@ class MigrationIT {
     }
   }
 
-  private void requireOldReceipts() {
-    Map.of("first-epoch", "1000", "same-ledger", "200", "second-epoch", "300")
-        .forEach(
-            (name, amount) ->
-                assertThat(
-                        CommandRun.runMain(
-                                "receipt",
-                                "verify",
-                                "--json",
-                                "--network",
-                                cluster.processes.getNetworkFile(),
-                                directory.resolve(name + ".receipt"))
-                            .requireSuccess()
-                            .getString("amount"))
-                    .isEqualTo(amount));
+  private void requireOldReceipts(Map<String, String> amounts) {
+    amounts.forEach(
+        (name, amount) ->
+            assertThat(
+                    CommandRun.runMain(
+                            "receipt",
+                            "verify",
+                            "--json",
+                            "--network",
+                            cluster.processes.getNetworkFile(),
+                            directory.resolve(name + ".receipt"))
+                        .requireSuccess()
+                        .getString("amount"))
+                .isEqualTo(amount));
   }
 
   private CommandRun sendPayment(String payer, String payee, long amount, int idNumber)
