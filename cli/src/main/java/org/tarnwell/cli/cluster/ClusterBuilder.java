@@ -1,7 +1,6 @@
 package org.tarnwell.cli.cluster;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,16 +79,6 @@ public final class ClusterBuilder {
     runInParallel(
         index -> writeNode(LocalCluster.getNodeFiles(directory, index), index, genesis, assigned));
     linkGenesisFiles(directory, genesis);
-    if (spec.getOperatorCount() >= MIN_LARGE_OPERATOR_COUNT
-        && JvmCommand.isDense(assigned)
-        && AotCache.isSupported(launch)) {
-      try {
-        AotCache.createFile(directory, launch);
-      } catch (InterruptedException interruption) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while recording the AOT cache");
-      }
-    }
 
     List<Integer> hostedWalletCounts =
         IntStream.range(0, spec.getOperatorCount())

@@ -1,5 +1,6 @@
 package org.tarnwell.cli.cluster;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +20,6 @@ final class JvmCommand {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
-  static final String C1_ONLY_FLAG = "-XX:TieredStopAtLevel=1";
-
   /**
    * For a machine with more servers than cores. The optimizing compiler would take longer than all
    * other work, and verifier threads would find no idle core. Huge pages reduce the TLB misses that
@@ -28,12 +27,11 @@ final class JvmCommand {
    */
   private static final List<String> DENSE_FLAGS =
       List.of(
-          C1_ONLY_FLAG,
+          "-XX:TieredStopAtLevel=1",
           "-XX:ActiveProcessorCount=1",
           "-XX:CICompilerCount=1",
           "-XX:CompileThresholdScaling=0.1",
-          "-XX:+UseTransparentHugePages",
-          "-Dio.netty.leakDetection.level=disabled");
+          "-XX:+UseTransparentHugePages");
 
   /** The launcher sets these so that all processes map one copy of the native libraries. */
   private static final List<String> INHERITED_PROPERTIES =
@@ -41,9 +39,6 @@ final class JvmCommand {
           "java.library.path",
           "com.amazon.corretto.crypto.provider.useExternalLib",
           "com.amazon.corretto.crypto.provider.registerEdKeyFactory");
-
-  /** A node that has its own machine gets the options that bin/tarnwell gives it. */
-  private static final int MAX_SMALL_MACHINE_CORES = 2;
 
   private static final double WEIGHT_RATIO_PER_NICE_LEVEL = 1.25;
   private static final int MAX_NICENESS = 10;
@@ -58,11 +53,32 @@ final class JvmCommand {
 
   private JvmCommand() {}
 
+  /** A node that has its own machine gets the options that bin/tarnwell gives it. */
+  static List<String> createFlags(
+      ClusterAddresses addresses, long hostedWalletCount, long largestLedgerWalletCount) {
+    List<String> flags = new ArrayList<>();
+    String root = System.getProperty("tarnwell.root");
+    if (root != null) {
+      flags.add("@" + Path.of(root, "bin", "lib", "node.options"));
+    }
+    String cache = System.getProperty("tarnwell.nodeCache");
+    if (cache != null && Files.exists(Path.of(cache))) {
+      flags.add("-XX:AOTCache=" + cache);
+    }
+    if (addresses.getMaxNodesPerHost() == 1) {
+      flags.addAll(NodeJvmOptions.listOptions());
+    } else {
+      flags.addAll(createHeapFlags(addresses, hostedWalletCount, largestLedgerWalletCount));
+      flags.addAll(isDense(addresses) ? DENSE_FLAGS : List.of());
+    }
+    return flags;
+  }
+
   /**
    * Sizes the heap. The serial collector commits only what it needs, so the maximum is generous: a
    * takeover or rotation can add the largest ledger to any node.
    */
-  static List<String> createHeapFlags(
+  private static List<String> createHeapFlags(
       ClusterAddresses addresses, long hostedWalletCount, long largestLedgerWalletCount) {
     long initialMib =
         BASE_INITIAL_HEAP_MIB + ((hostedWalletCount * INITIAL_HEAP_BYTES_PER_WALLET) >> 20);
@@ -71,9 +87,7 @@ final class JvmCommand {
             + (((hostedWalletCount + largestLedgerWalletCount) * MAXIMUM_HEAP_BYTES_PER_WALLET)
                 >> 20);
     long youngMib = Math.min(MAX_YOUNG_MIB, (hostedWalletCount * YOUNG_BYTES_PER_WALLET) >> 20);
-    if (isDense(addresses)
-        || addresses.getMaxNodesPerHost() == 1
-        || youngMib < BASE_INITIAL_HEAP_MIB) {
+    if (isDense(addresses) || youngMib < BASE_INITIAL_HEAP_MIB) {
       return List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m");
     }
     // Transfers in flight must die young, or collections take a tenth of all CPU and pause commits.
@@ -88,19 +102,6 @@ final class JvmCommand {
     return addresses.getMaxNodesPerHost() > Runtime.getRuntime().availableProcessors();
   }
 
-  static List<String> createDensityFlags(ClusterAddresses addresses) {
-    if (isDense(addresses)) {
-      return DENSE_FLAGS;
-    }
-    String root = System.getProperty("tarnwell.root");
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    if (root == null || addresses.getMaxNodesPerHost() > 1) {
-      return List.of();
-    }
-    String name = coreCount > MAX_SMALL_MACHINE_CORES ? "large.options" : "small.options";
-    return List.of("@" + Path.of(root, "bin", "lib", name));
-  }
-
   /**
    * Returns the command prefix that weights a node's share of a saturated machine by the wallets
    * that it hosts. With equal shares only the busiest nodes queue, so the others never batch more.
@@ -111,7 +112,7 @@ final class JvmCommand {
     return List.of("nice", "-n", Long.toString(Math.min(niceness, MAX_NICENESS)));
   }
 
-  static String getClassPath(LaunchOptions launch) {
+  private static String getClassPath(LaunchOptions launch) {
     return Objects.requireNonNullElse(launch.classPath(), System.getProperty("java.class.path"));
   }
 

@@ -55,7 +55,6 @@ public final class LocalCluster {
   private final ClusterManifest manifest;
   private final NetworkDescriptor network;
   private final boolean isDense;
-  private final List<String> densityFlags;
   private final ManagedProcess chain;
   private final List<ManagedProcess> nodes;
 
@@ -64,21 +63,16 @@ public final class LocalCluster {
     this.manifest = manifest;
     this.network = network;
     this.isDense = JvmCommand.isDense(manifest.addresses());
-    this.densityFlags = JvmCommand.createDensityFlags(manifest.addresses());
     this.chain =
         createProcess(
             "the chain",
             getChainFiles(directory),
             manifest.addresses().getChainUrl(),
             CHAIN_MAIN_CLASS,
-            0,
-            List.of());
-    Path aotCache = AotCache.getFile(directory);
-    List<String> aotFlags =
-        Files.exists(aotCache) ? List.of("-XX:AOTCache=" + aotCache) : List.of();
+            0);
     this.nodes =
         IntStream.range(0, manifest.addresses().nodes().size())
-            .mapToObj(index -> createNodeProcess(index, aotFlags))
+            .mapToObj(this::createNodeProcess)
             .toList();
   }
 
@@ -264,30 +258,20 @@ public final class LocalCluster {
     }
   }
 
-  /** Returns another handle on a node's process, which starts it with extraFlags. */
-  ManagedProcess createNodeProcess(int index, List<String> extraFlags) {
+  private ManagedProcess createNodeProcess(int index) {
     return createProcess(
         "operator " + index,
         getNodeFiles(directory, index),
         manifest.addresses().nodes().get(index).getApiUrl(),
         manifest.launch().nodeMainClass(),
-        manifest.hostedWalletCounts().get(index),
-        extraFlags);
+        manifest.hostedWalletCounts().get(index));
   }
 
   private ManagedProcess createProcess(
-      String name,
-      ProcessFiles files,
-      String url,
-      String mainClass,
-      int walletCount,
-      List<String> extraFlags) {
+      String name, ProcessFiles files, String url, String mainClass, int walletCount) {
     List<String> flags =
-        new ArrayList<>(
-            JvmCommand.createHeapFlags(
-                manifest.addresses(), walletCount, manifest.largestLedgerWalletCount()));
-    flags.addAll(densityFlags);
-    flags.addAll(extraFlags);
+        JvmCommand.createFlags(
+            manifest.addresses(), walletCount, manifest.largestLedgerWalletCount());
     List<String> command = new ArrayList<>();
     if (isDense && !mainClass.equals(CHAIN_MAIN_CLASS)) {
       command.addAll(

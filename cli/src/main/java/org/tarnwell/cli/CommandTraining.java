@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
-import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.transport.NetworkTrust;
@@ -30,11 +29,12 @@ import picocli.CommandLine;
  * The run from which the launcher records the JVM's ahead-of-time cache (journal/launchers.md). It
  * uses a temporary key, and contacts only its own loopback server, whose answers are all invalid.
  */
-public final class StartupTraining {
+public final class CommandTraining {
   private static final String CLASS_SUFFIX = ".class";
 
-  private StartupTraining() {}
+  private CommandTraining() {}
 
+  /** The one argument is an empty directory. */
   public static void main(String[] arguments) throws Exception {
     WarmUp.startThreads();
     loadClassesBeside(NetworkDescriptor.class);
@@ -54,12 +54,10 @@ public final class StartupTraining {
           exchange.close();
         });
     server.start();
-    Path directory = Files.createTempDirectory("tarnwell-training-");
     try {
-      runCommands(directory, "http://127.0.0.1:" + server.getAddress().getPort());
+      runCommands(Path.of(arguments[0]), "http://127.0.0.1:" + server.getAddress().getPort());
     } finally {
       server.stop(0);
-      FileTrees.deleteTree(directory);
     }
   }
 

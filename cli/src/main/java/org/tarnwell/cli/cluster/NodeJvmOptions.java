@@ -1,0 +1,55 @@
+package org.tarnwell.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM options of a node that has a machine or container to itself (journal/node-jvm.md). */
+public final class NodeJvmOptions {
+  private static final int MAX_SMALL_MACHINE_CORES = 2;
+
+  private NodeJvmOptions() {}
+
+  /** Prints the options for bin/tarnwell. */
+  public static void main(String[] arguments) {
+    System.out.println(String.join(" ", listOptions()));
+  }
+
+  static List<String> listOptions() {
+    OperatingSystemMXBean system =
+        (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return listOptions(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+  }
+
+  static List<String> listOptions(int coreCount, long memoryMib) {
+    boolean isSmall = coreCount <= MAX_SMALL_MACHINE_CORES;
+    // The other half is for the store, socket buffers and the page cache. Larger heaps lose
+    // compressed pointers, and with them the AOT cache.
+    long maxHeapMib = Math.min(memoryMib / 2, 30 << 10);
+    long initialHeapMib = Math.min(maxHeapMib, isSmall ? 512 : 1024);
+    long youngMib = Math.min(initialHeapMib / 3, isSmall ? 48 : 96);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + maxHeapMib + "m",
+                "-Xms" + initialHeapMib + "m",
+                "-Xmn" + youngMib + "m",
+                // Survivors are copied once.
+                "-XX:InitialTenuringThreshold=1",
+                "-XX:MaxTenuringThreshold=1",
+                // Virtual machines take long to fault in a page, which must not happen in a pause.
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                // Growth of the code cache or the metaspace would trigger full collections.
+                "-XX:-UseCodeCacheFlushing",
+                "-XX:MetaspaceSize=128m"));
+    options.addAll(
+        isSmall
+            // The optimizing compiler would take a fifth of a core from the node for minutes.
+            ? List.of("-XX:TieredStopAtLevel=1")
+            // A pause of one replica delays all transfers of its ledgers, so all cores collect.
+            : List.of("-XX:-UseSerialGC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy"));
+    return options;
+  }
+}
