@@ -65,6 +65,10 @@ class ClientIsolationTest {
     return ServerFixture.readMetrics(fixture.apiPort).contains("\"429\"");
   }
 
+  private boolean hasRefusedCall() {
+    return ServerFixture.readMetrics(fixture.apiPort).contains("code=\"overloaded\"");
+  }
+
   @Test
   void unfinishedBodiesLeaveBufferSpaceForOthers() throws Exception {
     int bodyBytes = 1 << 20;
@@ -114,7 +118,7 @@ class ClientIsolationTest {
           }
         };
     sendWatchBatches(40, 1024);
-    waitUntil("a batch is refused", this::hasRefusedRequest);
+    waitUntil("a call is refused", this::hasRefusedCall);
     Request request =
         new Request(
             new Address(7, fixture.accountSigner.getPublicKey()),
@@ -130,6 +134,26 @@ class ClientIsolationTest {
           .startsWith("HTTP/1.1 200")
           .doesNotContain("overloaded");
     }
+  }
+
+  @Test
+  void saturatedLedgerLeavesSlotsForTheSameClientsOtherLedgers() throws Exception {
+    fixture.node.callHandler =
+        (call, reply) -> {
+          if (call.ledger() != 7) {
+            reply.accept(StubNode.HEAD);
+          }
+        };
+    sendWatchBatches(40, 1024);
+    waitUntil("a call is refused", this::hasRefusedCall);
+    String body =
+        Json.writeString(
+            new Batch(Collections.nCopies(1024, new LedgerCall(8, false, new Call.GetHead()))));
+    sendFromOtherAddress(createPost(body, body.length()));
+    assertThat(
+            new String(sockets.getLast().getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContain("overloaded");
   }
 
   @Test

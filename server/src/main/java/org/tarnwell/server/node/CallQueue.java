@@ -1,20 +1,17 @@
 package org.tarnwell.server.node;
 
 import java.net.InetAddress;
-import java.util.ArrayDeque;
-import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.http.ApiException;
@@ -24,20 +21,16 @@ import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LatencyHistogram;
 
 /**
- * Admits client calls, and passes them to the node a few at a time. Only submissions create work,
- * so overload refuses them first, and the other calls go ahead of them: most of those complete a
- * transfer whose cost is already spent (journal/overload.md).
+ * Admits client calls by ledger and {@link CallClass}, so that a saturated ledger takes neither the
+ * time nor the capacity of the others (journal/call-admission.md). Confined to the core loop.
  */
-final class CallQueue implements CoreLoop.BackgroundWork {
-  private static final int SLICE_CALLS = 128;
-  private static final long SLICE_NANOS = 1_000_000;
-
-  /** Well below the time after which a wallet escalates. */
-  private static final long MAX_SUBMIT_WAIT_NANOS = 500_000_000;
+final class CallQueue {
+  /** A ledger may always have this many submissions in progress, whoever fills the verifier. */
+  private static final int MIN_STARTED_SUBMISSIONS = 256;
 
   private static final Answer QUEUE_FULL =
       Answer.Problem.createProblem(
-          ProblemCode.OVERLOADED, "the node's queue of submissions is full");
+          ProblemCode.OVERLOADED, "the node's queue of such calls for this ledger is full");
   private static final Answer SLOW_READER =
       Answer.Problem.createProblem(
           ProblemCode.OVERLOADED, "the client has not read earlier answers");
@@ -53,51 +46,37 @@ final class CallQueue implements CoreLoop.BackgroundWork {
     final long[] problemCounts = new long[ProblemCode.values().length];
   }
 
-  /** Some of the calls of one request. */
-  private static final class CallGroup {
-    final Exchange exchange;
-    final @Nullable LedgerCall[] calls;
-    final BitSet unstarted;
-    final AnswerSink sink;
-    final long startNanos = System.nanoTime();
-
-    CallGroup(Exchange exchange, @Nullable LedgerCall[] calls, BitSet unstarted, AnswerSink sink) {
-      this.exchange = exchange;
-      this.calls = calls;
-      this.unstarted = unstarted;
-      this.sink = sink;
-    }
-
-    /** Drops the reference, or one waiting call would retain its whole batch. */
-    LedgerCall takeCall(int index) {
-      LedgerCall call = Objects.requireNonNull(calls[index]);
-      calls[index] = null;
-      return call;
-    }
-  }
-
   private final CoreLoop loop;
   private final BiConsumer<LedgerCall, Consumer<Answer>> handler;
-  private final BooleanSupplier paused;
+  private final BooleanSupplier verifierBacklogged;
+  private final int maxPendingCalls;
   private final SharedCapacity pendingCalls;
-  private final ArrayDeque<CallGroup> submissions = new ArrayDeque<>();
-  private final SequencedMap<InetAddress, ArrayDeque<CallGroup>> queriesByClient =
-      new LinkedHashMap<>();
+  private final CallScheduler scheduler = new CallScheduler(System::nanoTime);
+  private final Map<Integer, LedgerQueues> hostedLedgers = new HashMap<>();
+
+  /** One for all, or a client could multiply its share by naming ledgers. */
+  private final LedgerQueues otherLedgers;
+
   private final Map<Class<?>, CallStatistics> statistics = new HashMap<>();
-  private long sliceStartNanos;
-  private int sliceCallCount;
   private long abandonedCount;
 
   CallQueue(
       CoreLoop loop,
       BiConsumer<LedgerCall, Consumer<Answer>> handler,
-      BooleanSupplier paused,
+      BooleanSupplier verifierBacklogged,
       int maxPendingCalls) {
     this.loop = loop;
     this.handler = handler;
-    this.paused = paused;
+    this.verifierBacklogged = verifierBacklogged;
+    this.maxPendingCalls = maxPendingCalls;
     this.pendingCalls = new SharedCapacity(maxPendingCalls);
-    loop.addBackgroundWork(this);
+    this.otherLedgers = new LedgerQueues();
+    loop.addBackgroundWork(scheduler);
+  }
+
+  void setHostedLedgers(Set<Integer> ledgers) {
+    hostedLedgers.keySet().retainAll(ledgers);
+    ledgers.forEach(ledger -> hostedLedgers.computeIfAbsent(ledger, _ -> new LedgerQueues()));
   }
 
   long getAbandonedCount() {
@@ -112,126 +91,136 @@ final class CallQueue implements CoreLoop.BackgroundWork {
     return statistics;
   }
 
-  /**
-   * Answers each of at least one call through sink, or throws {@link ApiException} without effect.
-   */
-  void submitCalls(Exchange exchange, List<LedgerCall> calls, AnswerSink sink) {
-    BitSet submitIndexes = new BitSet();
-    BitSet queryIndexes = new BitSet();
-    for (int index = 0; index < calls.size(); index++) {
-      LedgerCall call = calls.get(index);
-      // A member must see escalations whatever the load of the ledgers that its node operates.
-      boolean isSubmission = call.call() instanceof Call.Submit && !call.escalate();
-      (isSubmission ? submitIndexes : queryIndexes).set(index);
-    }
+  /** Throws {@link ApiException} if no call would be admitted, which saves decoding the request. */
+  void requireRoom(Exchange exchange) {
     InetAddress client = exchange.getClientAddress();
-    if (!pendingCalls.hasRoom(client, queryIndexes.cardinality())) {
+    if (!pendingCalls.hasRoom(client, 1)) {
       throw new ApiException(
           ProblemCode.OVERLOADED,
           "this address has pending_calls=%d, which is its share of the node's free_calls=%d"
               .formatted(pendingCalls.getHeld(client), pendingCalls.getFree()));
     }
-    @Nullable LedgerCall[] unstartedCalls = calls.toArray(new LedgerCall[0]);
-    CallGroup group = new CallGroup(exchange, unstartedCalls, submitIndexes, sink);
-    // For a client that is alone, the first condition is half of the capacity.
-    boolean isFull =
-        pendingCalls.getHeld(client) > pendingCalls.getFree()
-            || !pendingCalls.hasRoom(client, calls.size())
-            || (!submissions.isEmpty()
-                && group.startNanos - submissions.element().startNanos > MAX_SUBMIT_WAIT_NANOS);
-    pendingCalls.addUsage(client, calls.size());
-    if (!queryIndexes.isEmpty()) {
-      queriesByClient
-          .computeIfAbsent(client, _ -> new ArrayDeque<>())
-          .add(new CallGroup(exchange, unstartedCalls, queryIndexes, sink));
-    }
-    if (isFull) {
-      submitIndexes.stream()
-          .forEach(
-              index -> finishCall(group, index, getCounters(group.takeCall(index)), QUEUE_FULL));
-    } else if (!submitIndexes.isEmpty()) {
-      submissions.add(group);
+  }
+
+  /** Answers each call through sink; one that is refused, within this method. */
+  void submitCalls(Exchange exchange, List<LedgerCall> calls, AnswerSink sink) {
+    InetAddress client = exchange.getClientAddress();
+    long nowNanos = System.nanoTime();
+    for (int index = 0; index < calls.size(); index++) {
+      PendingCall pending = new PendingCall(exchange, sink, index, calls.get(index), nowNanos);
+      if (!pending.ledger.offerCall(client, pending)) {
+        pending.sendAnswer(QUEUE_FULL);
+      }
     }
   }
 
-  @Override
-  public boolean hasRunnableWork() {
-    return !queriesByClient.isEmpty() || (!submissions.isEmpty() && !paused.getAsBoolean());
+  private final class LedgerQueues {
+    final SharedCapacity ledgerCalls = new SharedCapacity(maxPendingCalls);
+    final Map<CallClass, CallScheduler.Queue> queues = new EnumMap<>(CallClass.class);
+    final int[] startedCounts = new int[CallClass.values().length];
+
+    LedgerQueues() {
+      for (CallClass type : CallClass.values()) {
+        queues.put(type, scheduler.new Queue(type.getMaxWaitNanos(), () -> isPaused(type)));
+      }
+    }
+
+    /** Submissions wait here, where their time is bounded, and not in the verifier's queue. */
+    private boolean isPaused(CallClass type) {
+      return (type == CallClass.SUBMISSION || type == CallClass.ESCALATION)
+          && startedCounts[type.ordinal()] >= MIN_STARTED_SUBMISSIONS
+          && verifierBacklogged.getAsBoolean();
+    }
+
+    /**
+     * A client that is alone gets a third of the capacity for one ledger's submissions, and two
+     * thirds for all its calls. All clients together leave an eighth to the other ledgers.
+     */
+    boolean offerCall(InetAddress client, PendingCall call) {
+      boolean isSubmission = call.type == CallClass.SUBMISSION;
+      long freeCount = pendingCalls.getFree();
+      boolean isAdmitted =
+          pendingCalls.hasRoom(client, 1)
+              && ledgerCalls.getHeld(client) <= (isSubmission ? freeCount / 2 : 2 * freeCount)
+              && ledgerCalls.getFree() > maxPendingCalls / 8
+              // Submissions start in order of arrival, so that their wait measures the ledger.
+              && Objects.requireNonNull(queues.get(call.type))
+                  .offerTask(isSubmission ? this : client, call, call.arrivalNanos);
+      if (isAdmitted) {
+        addUsage(client, 1);
+      }
+      return isAdmitted;
+    }
+
+    void addUsage(InetAddress client, int count) {
+      pendingCalls.addUsage(client, count);
+      ledgerCalls.addUsage(client, count);
+    }
   }
 
-  @Override
-  public void runSlice() {
-    // Queries differ widely in cost, so clients take turns, and so do the requests of one client.
-    beginSlice();
-    while (!queriesByClient.isEmpty() && hasSliceBudget()) {
-      Map.Entry<InetAddress, ArrayDeque<CallGroup>> client = queriesByClient.firstEntry();
-      ArrayDeque<CallGroup> queries = client.getValue();
-      startCalls(queries);
-      if (queries.isEmpty()) {
-        queriesByClient.remove(client.getKey());
+  private final class PendingCall implements CallScheduler.Task {
+    final Exchange exchange;
+    final AnswerSink sink;
+    final int index;
+    final long arrivalNanos;
+    final CallClass type;
+    final LedgerQueues ledger;
+    final CallStatistics counters;
+
+    /** Null once started. */
+    @Nullable LedgerCall call;
+
+    PendingCall(Exchange exchange, AnswerSink sink, int index, LedgerCall call, long arrivalNanos) {
+      this.exchange = exchange;
+      this.sink = sink;
+      this.index = index;
+      this.call = call;
+      this.arrivalNanos = arrivalNanos;
+      this.type = CallClass.classifyCall(call);
+      this.ledger = hostedLedgers.getOrDefault(call.ledger(), otherLedgers);
+      this.counters = statistics.computeIfAbsent(call.call().getClass(), _ -> new CallStatistics());
+    }
+
+    @Override
+    public void startCall() {
+      LedgerCall started = Objects.requireNonNull(call);
+      call = null;
+      if (!exchange.isOpen()) {
+        // Its client has retried by now, so serving it would double the work under overload.
+        ledger.addUsage(exchange.getClientAddress(), -1);
+        abandonedCount++;
+      } else if (!exchange.isWritable()) {
+        finishCall(SLOW_READER);
       } else {
-        queries.add(queries.remove());
-        queriesByClient.putLast(client.getKey(), queries);
+        ledger.startedCounts[type.ordinal()]++;
+        loop.runEvent(() -> handler.accept(started, this::acceptAnswer));
       }
     }
-    if (!paused.getAsBoolean()) {
-      beginSlice();
-      startCalls(submissions);
+
+    @Override
+    public void expireCall() {
+      finishCall(QUEUE_FULL);
     }
-  }
 
-  private void beginSlice() {
-    sliceStartNanos = System.nanoTime();
-    sliceCallCount = 0;
-  }
+    private void acceptAnswer(Answer answer) {
+      ledger.startedCounts[type.ordinal()]--;
+      // A retryable problem is always a correct answer, and bounds the memory of a slow reader.
+      finishCall(exchange.isOpen() && !exchange.isWritable() ? SLOW_READER : answer);
+    }
 
-  /** The first call always fits, so that every slice makes progress. */
-  private boolean hasSliceBudget() {
-    return sliceCallCount == 0
-        || (sliceCallCount < SLICE_CALLS && System.nanoTime() - sliceStartNanos < SLICE_NANOS);
-  }
+    private void finishCall(Answer answer) {
+      ledger.addUsage(exchange.getClientAddress(), -1);
+      sendAnswer(answer);
+    }
 
-  private void startCalls(ArrayDeque<CallGroup> queue) {
-    for (; !queue.isEmpty() && hasSliceBudget(); sliceCallCount++) {
-      CallGroup group = queue.element();
-      int index = group.unstarted.nextSetBit(0);
-      group.unstarted.clear(index);
-      if (group.unstarted.isEmpty()) {
-        queue.remove();
+    void sendAnswer(Answer answer) {
+      counters.latency.recordNanos(System.nanoTime() - arrivalNanos);
+      if (answer instanceof Answer.Problem problem) {
+        counters.problemCounts[problem.code().ordinal()]++;
       }
-      loop.runEvent(() -> startCall(group, index));
-    }
-  }
-
-  private void startCall(CallGroup group, int index) {
-    LedgerCall call = group.takeCall(index);
-    CallStatistics counters = getCounters(call);
-    if (!group.exchange.isOpen()) {
-      // Its client has retried by now, so serving it would double the work under overload.
-      pendingCalls.addUsage(group.exchange.getClientAddress(), -1);
-      abandonedCount++;
-    } else if (!group.exchange.isWritable()) {
-      finishCall(group, index, counters, SLOW_READER);
-    } else {
-      handler.accept(call, answer -> finishCall(group, index, counters, answer));
-    }
-  }
-
-  private CallStatistics getCounters(LedgerCall call) {
-    return statistics.computeIfAbsent(call.call().getClass(), _ -> new CallStatistics());
-  }
-
-  private void finishCall(CallGroup group, int index, CallStatistics counters, Answer answer) {
-    pendingCalls.addUsage(group.exchange.getClientAddress(), -1);
-    // A retryable problem is always a correct answer, and bounds the memory of a slow reader.
-    Answer delivered =
-        group.exchange.isOpen() && !group.exchange.isWritable() ? SLOW_READER : answer;
-    counters.latency.recordNanos(System.nanoTime() - group.startNanos);
-    if (delivered instanceof Answer.Problem problem) {
-      counters.problemCounts[problem.code().ordinal()]++;
-    }
-    if (group.exchange.isOpen()) {
-      group.sink.acceptAnswer(index, delivered);
+      if (exchange.isOpen()) {
+        sink.acceptAnswer(index, answer);
+      }
     }
   }
 }

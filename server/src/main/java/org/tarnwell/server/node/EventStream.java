@@ -63,13 +63,8 @@ final class EventStream {
   }
 
   private void watchWallet() {
-    if (!exchange.isOpen()) {
-      return;
-    }
-    try {
+    if (exchange.isOpen()) {
       submitCall(new Call.Watch(address.key(), cursor), this::handleAnswer);
-    } catch (ApiException overloaded) {
-      watchLater();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -24,6 +25,7 @@ import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainApi;
@@ -164,6 +166,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   /** Starts the state machine, and returns once all that it wrote is durable. */
   public void startNode(List<Update> genesis) {
     node.startNode(genesis);
+    updateHostedLedgers();
     store.syncBlocking();
     follower.pollBlocks();
     scheduleHeapCheck();
@@ -307,6 +310,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public void updateParticipants(BitSet participants) {
     transport.updateParticipants(participants);
+    loop.deferEvent(this::updateHostedLedgers);
+  }
+
+  private void updateHostedLedgers() {
+    calls.setHostedLedgers(
+        node.getStatus().replicas().stream()
+            .map(NodeStatus.ReplicaStatus::ledger)
+            .collect(Collectors.toSet()));
   }
 
   @Override

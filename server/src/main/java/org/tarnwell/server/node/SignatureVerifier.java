@@ -2,10 +2,10 @@ package org.tarnwell.server.node;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -14,6 +14,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 
 /**
  * Checks signatures on the core loop when a thread handoff would not pay, and otherwise on a pool.
+ * Jobs advance round-robin, a slice at a time, so that a busy ledger's do not delay another's.
  */
 final class SignatureVerifier implements AutoCloseable {
   /** About half a millisecond of work. */
@@ -22,7 +23,6 @@ final class SignatureVerifier implements AutoCloseable {
   /** Fewer checks than this cost less than the two thread wake-ups of a handoff. */
   private static final int MIN_POOLED_CHECKS = 4;
 
-  private static final int MAX_QUEUED_SLICES = 4096;
   private static final int BACKLOG_CHECKS_PER_THREAD = 256;
 
   private final CoreLoop loop;
@@ -44,8 +44,9 @@ final class SignatureVerifier implements AutoCloseable {
                 threadCount,
                 30,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_SLICES),
-                Thread.ofPlatform().daemon().name("verifier-", 0).factory());
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name("verifier-", 0).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
     if (pool != null) {
       pool.allowCoreThreadTimeOut(true);
     }
@@ -68,16 +69,12 @@ final class SignatureVerifier implements AutoCloseable {
     Job job = new Job(List.copyOf(checks), callback);
     pendingChecks += checks.size();
     if (pool == null || checks.size() < MIN_POOLED_CHECKS) {
-      loop.deferEvent(() -> job.runInline(0));
+      loop.deferEvent(job::runInline);
       return;
     }
-    for (int offset = 0; offset < checks.size(); offset += SLICE_CHECKS) {
-      int start = offset;
-      try {
-        pool.execute(() -> job.runPooled(start));
-      } catch (RejectedExecutionException exception) {
-        loop.deferEvent(() -> job.runPooled(start));
-      }
+    int sliceCount = Math.ceilDiv(checks.size(), SLICE_CHECKS);
+    for (int count = Math.min(sliceCount, pool.getMaximumPoolSize()); count > 0; count--) {
+      pool.execute(() -> job.runPooled(pool));
     }
   }
 
@@ -85,6 +82,7 @@ final class SignatureVerifier implements AutoCloseable {
     private final List<SignatureCheck> checks;
     private final Consumer<BitSet> callback;
     private final BitSet passed = new BitSet();
+    private final AtomicInteger nextIndex = new AtomicInteger();
     private int remaining;
 
     Job(List<SignatureCheck> checks, Consumer<BitSet> callback) {
@@ -93,19 +91,24 @@ final class SignatureVerifier implements AutoCloseable {
       this.remaining = checks.size();
     }
 
-    /** Requeues itself after each slice, so a large job delays votes by one slice only. */
-    void runInline(int start) {
-      if (runSlice(start)) {
+    void runInline() {
+      if (runSlice(nextIndex.getAndAdd(SLICE_CHECKS))) {
         completeJob();
       } else {
-        loop.deferEvent(() -> runInline(start + SLICE_CHECKS));
+        loop.deferEvent(this::runInline);
       }
     }
 
-    void runPooled(int start) {
+    void runPooled(ThreadPoolExecutor executor) {
       try {
-        if (runSlice(start)) {
-          loop.postEvent(this::completeJob);
+        for (int start;
+            loop.isRunning() && (start = nextIndex.getAndAdd(SLICE_CHECKS)) < checks.size(); ) {
+          if (runSlice(start)) {
+            loop.postEvent(this::completeJob);
+          } else if (!executor.getQueue().isEmpty()) {
+            executor.execute(() -> runPooled(executor));
+            return;
+          }
         }
       } catch (Throwable error) {
         loop.reportFailure(error);

@@ -94,6 +94,7 @@ final class WalletApi {
   }
 
   private void handleBatch(Exchange exchange) {
+    calls.requireRoom(exchange);
     List<LedgerCall> batch = exchange.parseBody(Batch.class).calls();
     WireFormat format = exchange.getResponseFormat();
     String mediaType = format == WireFormat.JSON ? "application/x-ndjson" : format.getMediaType();
@@ -127,6 +128,7 @@ final class WalletApi {
 
   private void handleSubmit(Exchange exchange) {
     int ledger = parseLedger(exchange);
+    calls.requireRoom(exchange);
     SignedRequest signed = exchange.parseBody(SignedRequest.class);
     Request request = signed.request();
     if (request.wallet().ledger() != ledger) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -17,6 +19,23 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.runtime.CoreLoop;
 
 class SignatureVerifierTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void smallJobOvertakesALargeOne(int threadCount) {
+    Signer signer = new Signer(Ed25519.SCHEME, Hash.ZERO, new byte[32]);
+    SignatureCheck check =
+        new SignatureCheck(signer.getPublicKey(), Hash.ZERO, signer.signDigest(Hash.ZERO));
+    try (CoreLoop loop = new CoreLoop();
+        SignatureVerifier verifier =
+            new SignatureVerifier(loop, new Verifier(Ed25519.SCHEME, Hash.ZERO), threadCount)) {
+      for (int checkCount : List.of(1_000_000, 40)) {
+        verifier.verifyChecks(Collections.nCopies(checkCount, check), _ -> loop.stopLoop());
+      }
+      assertThat(loop.runUntilStopped()).isNull();
+      assertThat(verifier.getCompletedChecks()).isEqualTo(40);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"0,0", "0,16", "0,301", "3,0", "3,17", "3,301"})
   void reportsEachCheckInLaterEvent(int threadCount, int checkCount) {
