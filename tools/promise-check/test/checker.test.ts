@@ -344,6 +344,14 @@ for (const [check, delayTransfer] of [
       epoch.members = [{ operator: epoch.ledger, key: ZERO_HASH }];
     assert.ok(countViolations(1) > 0, "the partition has ended");
     assert.equal(countViolations(Date.now() + 60_000), 0);
+    const [first, second] = record.blocks;
+    assert.ok(first && second);
+    second.epochs = first.epochs.map((epoch) => ({
+      ...epoch,
+      members: [{ operator: 0, key: ZERO_HASH }],
+    }));
+    for (const block of record.blocks.slice(2)) block.epochs = [];
+    assert.ok(countViolations(Date.now() + 60_000) > 0, "later epochs share a side");
   });
 }
 

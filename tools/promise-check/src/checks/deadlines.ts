@@ -6,36 +6,44 @@ import { listRequestEntries } from "./transfers.js";
 
 const DEADLINE_BLOCKS = 3;
 
-/** Lists the partitions that put majorities of the two quorums on different sides. */
+/** Lists the periods in which a partition put majorities of the two quorums on different sides. */
 function listSeparations(record: RunRecord, ledgers: number[]): Partition[] {
-  return record.partitions.filter(({ start_ms, end_ms, sides }) => {
-    const listSides = (ledger: number) => {
-      const epochs = record.blocks
-        .filter((block) => Number(block.timestamp_ms) < end_ms)
-        .flatMap((block) =>
-          block.epochs
-            .filter((epoch) => epoch.ledger === ledger && epoch.state === "active")
-            .map(({ members }) => ({ members, startMs: Number(block.timestamp_ms) })),
-        );
-      return epochs
-        .filter((_, index) => (epochs[index + 1]?.startMs ?? end_ms) > start_ms)
-        .flatMap(({ members }) =>
-          sides.filter(
-            (side) =>
-              2 * members.filter((seat) => side.includes(seat.operator)).length > members.length,
-          ),
-        );
-    };
-    const [sourceSides = [], destinationSides = []] = ledgers.map(listSides);
-    return (
-      ledgers[0] !== ledgers[1] &&
-      sourceSides.some((side) => destinationSides.some((other) => other !== side))
-    );
+  const [sourceEpochs = [], destinationEpochs = []] = ledgers.map((ledger) =>
+    record.blocks
+      .flatMap((block) =>
+        block.epochs
+          .filter((epoch) => epoch.ledger === ledger && epoch.state === "active")
+          .map(({ members }) => ({ members, startMs: Number(block.timestamp_ms) })),
+      )
+      .map((epoch, index, epochs) => ({
+        ...epoch,
+        endMs: epochs[index + 1]?.startMs ?? Number.POSITIVE_INFINITY,
+      })),
+  );
+  return record.partitions.flatMap(({ start_ms, end_ms, sides }) => {
+    const findSide = ({ members }: { members: { operator: number }[] }) =>
+      sides.find(
+        (side) =>
+          2 * members.filter((seat) => side.includes(seat.operator)).length > members.length,
+      );
+    return sourceEpochs
+      .flatMap((source) =>
+        destinationEpochs
+          .filter(
+            (other) => findSide(source) && findSide(other) && findSide(source) !== findSide(other),
+          )
+          .map((other) => ({
+            start_ms: Math.max(start_ms, source.startMs, other.startMs),
+            end_ms: Math.min(end_ms, source.endMs, other.endMs),
+            sides,
+          })),
+      )
+      .filter((period) => period.start_ms < period.end_ms);
   });
 }
 
 /**
- * A ledger is live at a chain height if it saved a linearizable read there within half a block. A
+ * A ledger is live at a chain height if it committed a linearizable read there within half a block. A
  * transfer must not stay open through four consecutive heights at which both ledgers are live and
  * not separated.
  */

@@ -1,7 +1,14 @@
 package org.tarnwell.lab.check;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tarnwell.lab.check.ChainAudit.TakeoverRecord;
 import org.tarnwell.lab.fault.FaultImpact;
 import org.tarnwell.lab.record.ChainState;
@@ -11,13 +18,19 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.wallet.Address;
 
 /** Checks reserves, conservation and stake in the chain's blocks, and extracts the takeovers. */
 public final class ChainChecker {
+  private record Payout(Address wallet, long amount, Hash entryHash) {}
+
   private final List<Block> blocks;
   private final FaultImpact impact;
   private final long startAtMs;
@@ -65,6 +78,34 @@ public final class ChainChecker {
     }
   }
 
+  /**
+   * Checks that the final history holds each withdrawal that the chain has paid during the run.
+   *
+   * @param readHistory returns all entries of a wallet
+   */
+  public void checkPayouts(
+      IntPredicate isAvailable, Function<Address, List<Result.WalletEntry>> readHistory) {
+    Map<Address, Set<Hash>> hashesByWallet = new HashMap<>();
+    blocks.stream()
+        .filter(block -> block.timestampMs() >= startAtMs)
+        .flatMap(ChainChecker::listPayouts)
+        .filter(payout -> isAvailable.test(payout.wallet().ledger()))
+        .forEach(
+            payout -> {
+              Set<Hash> hashes =
+                  hashesByWallet.computeIfAbsent(
+                      payout.wallet(),
+                      wallet ->
+                          readHistory.apply(wallet).stream()
+                              .map(Result::computeHash)
+                              .collect(Collectors.toSet()));
+              if (!hashes.remove(payout.entryHash())) {
+                violations.addViolation(
+                    "P4", "the chain paid " + payout + " twice, or the final history lacks it");
+              }
+            });
+  }
+
   public ChainAudit auditBlocks() {
     ChainState state = new ChainState();
     state.applyBlock(blocks.getFirst());
@@ -82,7 +123,8 @@ public final class ChainChecker {
             .forEach(_ -> handoversAtMs.add(block.timestampMs()));
       }
       state.applyBlock(block);
-      // No workload deposits or withdraws, so only operators' liquidity may change the sum.
+      // No workload deposits, and checkPayouts checks what a Byzantine operator withdraws.
+      expectedReserves -= listPayouts(block).mapToLong(Payout::amount).sum();
       expectedReserves +=
           block.vaultEvents().stream()
               .filter(event -> event.kind() == VaultEvent.Kind.ADD_LIQUIDITY)
@@ -101,6 +143,28 @@ public final class ChainChecker {
         TakeoverFinder.joinVacancies(takeovers),
         handoversAtMs,
         honestStakeLost);
+  }
+
+  private static Stream<Payout> listPayouts(Block block) {
+    return block.transactions().stream()
+        .mapMulti(
+            (transaction, payouts) -> {
+              switch (transaction) {
+                case Transaction.Withdrawal withdrawal ->
+                    payouts.accept(
+                        createPayout(
+                            withdrawal.proof().header().getHeader().ledger(),
+                            withdrawal.proof().result()));
+                case Transaction.ApprovePayout approved ->
+                    payouts.accept(createPayout(approved.ledger(), approved.entry()));
+                default -> {}
+              }
+            });
+  }
+
+  private static Payout createPayout(int ledger, Result result) {
+    Result.Posting entry = (Result.Posting) result;
+    return new Payout(new Address(ledger, entry.wallet()), entry.amount(), entry.computeHash());
   }
 
   private static boolean isHandedOver(EpochRecord epoch, List<TakeoverRecord> takeovers) {

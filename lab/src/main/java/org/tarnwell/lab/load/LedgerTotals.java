@@ -109,8 +109,7 @@ record LedgerTotals(Header header, long operatorBalances, long operatorNetInflow
         : CompletableFuture.failedFuture(failure);
   }
 
-  private static CompletableFuture<List<WalletEntry>> readHistory(
-      NetworkClient client, Address wallet) {
+  static CompletableFuture<List<WalletEntry>> readHistory(NetworkClient client, Address wallet) {
     List<WalletEntry> entries = new ArrayList<>();
     return appendPages(client, wallet, entries)
         .exceptionallyCompose(LedgerTotals::ignoreAbsentWallet)

@@ -401,6 +401,9 @@ public final class LoadShard implements AutoCloseable {
         header ->
             ChainChecker.checkReserves(
                 header, state.getLedger(header.ledger()).vault(), violations));
+    checker.checkPayouts(
+        ledger -> headers.stream().anyMatch(header -> header.ledger() == ledger),
+        wallet -> LedgerTotals.readHistory(checkClient, wallet).join());
     return checker.auditBlocks();
   }
 

@@ -7,11 +7,10 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 
 /** Runs a range of seeds on several threads. */
@@ -22,12 +21,17 @@ public final class SeedRunner {
   /**
    * The result of all seeds.
    *
-   * @param capturedSeedCount the seeds in which ledger 0, the main target, lost its honest majority
+   * @param capturedSeedCount the seeds in which any ledger lost its honest majority, and so all
+   *     checks
+   * @param stalledSeedCount the seeds in which any other ledger was exempt from {@code Liveness}
    * @param coveragePoints the number of seeds that reached each case
    */
   public record Summary(
       int seedCount,
       int capturedSeedCount,
+      int stalledSeedCount,
+      int ledgerCount,
+      int capturedLedgerCount,
       List<Failure> failures,
       Map<String, Integer> coveragePoints,
       double cpuMsPerSeed) {}
@@ -37,7 +41,10 @@ public final class SeedRunner {
   private final int maxFailures;
   private final Consumer<Failure> failureListener;
   private int seedCount;
-  private final AtomicInteger capturedSeedCount = new AtomicInteger();
+  private int capturedSeedCount;
+  private int stalledSeedCount;
+  private int ledgerCount;
+  private int capturedLedgerCount;
   private long cpuNanos;
 
   /** No seed starts after maxFailures failures. */
@@ -72,15 +79,10 @@ public final class SeedRunner {
   private void runSeed(long seed) {
     ThreadMXBean threadBean = ManagementFactory.getThreadMXBean();
     long startNanos = threadBean.getCurrentThreadCpuTime();
-    Set<CoveragePoint> reachedPoints = Set.of();
+    Simulation simulation = Simulation.createSimulation(seed);
     Failure failure = null;
     try {
-      Simulation simulation = Simulation.createSimulation(seed);
-      reachedPoints = simulation.getReachedPoints();
       simulation.runRandomFaults();
-      if (simulation.getModel().isCaptured(0)) {
-        capturedSeedCount.incrementAndGet();
-      }
     } catch (InvariantViolation violation) {
       failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
     } catch (RuntimeException | Error exception) {
@@ -90,15 +92,21 @@ public final class SeedRunner {
               "NoCrash",
               exception + " at " + Arrays.stream(exception.getStackTrace()).limit(3).toList());
     }
-    recordSeed(reachedPoints, failure, threadBean.getCurrentThreadCpuTime() - startNanos);
+    recordSeed(simulation, failure, threadBean.getCurrentThreadCpuTime() - startNanos);
   }
 
   private synchronized void recordSeed(
-      Set<CoveragePoint> reachedPoints, @Nullable Failure failure, long seedCpuNanos) {
+      Simulation simulation, @Nullable Failure failure, long seedCpuNanos) {
     seedCount++;
     cpuNanos += seedCpuNanos;
-    reachedPoints.forEach(
-        coveragePoint -> coveragePoints.merge(coveragePoint.name(), 1, Integer::sum));
+    FaultModel model = simulation.getModel();
+    capturedSeedCount += Math.min(1, model.countCapturedLedgers());
+    stalledSeedCount += Math.min(1, model.countStalledLedgers());
+    ledgerCount += simulation.getWorld().getChainLedgerCount();
+    capturedLedgerCount += model.countCapturedLedgers();
+    simulation
+        .getReachedPoints()
+        .forEach(coveragePoint -> coveragePoints.merge(coveragePoint.name(), 1, Integer::sum));
     if (failure != null) {
       failures.add(failure);
       failureListener.accept(failure);
@@ -112,7 +120,10 @@ public final class SeedRunner {
   private synchronized Summary createSummary() {
     return new Summary(
         seedCount,
-        capturedSeedCount.get(),
+        capturedSeedCount,
+        stalledSeedCount,
+        ledgerCount,
+        capturedLedgerCount,
         List.copyOf(failures),
         coveragePoints,
         cpuNanos / 1e6 / seedCount);

@@ -78,11 +78,16 @@ public final class SimulateCommand implements Callable<Integer> {
                   System.out.printf("  %-28s %d%n", name.toLowerCase(Locale.ROOT), seeds));
       System.out.printf(
           Locale.ROOT,
-          "%d seeds, %d failed, %d captured the main ledger, %.0f ms of CPU per seed%n",
+          "%d seeds, %d failed, %.0f ms of CPU per seed%n"
+              + "%d seeds exempted %d of %d ledgers from all checks, as captured%n"
+              + "%d seeds exempted a ledger from Liveness, as stalled%n",
           summary.seedCount(),
           summary.failures().size(),
+          summary.cpuMsPerSeed(),
           summary.capturedSeedCount(),
-          summary.cpuMsPerSeed());
+          summary.capturedLedgerCount(),
+          summary.ledgerCount(),
+          summary.stalledSeedCount());
     }
     return summary.failures().isEmpty() ? 0 : 1;
   }

@@ -7,8 +7,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.coalition.Coalition;
@@ -17,6 +19,7 @@ import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.fault.Triggers;
 import org.tarnwell.lab.simulator.invariant.Invariants;
+import org.tarnwell.lab.simulator.invariant.Progress;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
@@ -39,10 +42,8 @@ import org.tarnwell.replication.host.NodeStatus;
  * {@link InvariantViolation} from the method that advances time.
  */
 public final class Simulation {
-  /**
-   * A coalition can stall every quorum that seats it, so this allows for a long run of such draws.
-   */
-  private static final int LIVENESS_TIMEOUT_BLOCKS = 400;
+  /** So many redraws, each with a chance of 20% to end a stall, fail once in ten million runs. */
+  private static final int MAX_BLOCKED_REDRAWS = 72;
 
   private static final double POLL_INTERVAL_BLOCKS = 0.125;
 
@@ -158,7 +159,7 @@ public final class Simulation {
     randomFaults.runRound(true);
     if (hasSpareNode) {
       faults.healAll();
-      runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+      drainPendingWork();
       randomFaults.setMainLedger(world.getLedgerCount() - 1);
       randomFaults.runRound(false);
     }
@@ -215,7 +216,7 @@ public final class Simulation {
 
   /** Advances time until condition holds, which must happen within timeoutBlocks. */
   public void runUntil(String description, double timeoutBlocks, BooleanSupplier condition) {
-    runWhilePending(timeoutBlocks, () -> condition.getAsBoolean() ? null : description);
+    runWhilePending(_ -> timeoutBlocks, () -> condition.getAsBoolean() ? null : description);
   }
 
   /**
@@ -224,7 +225,7 @@ public final class Simulation {
    */
   public void finishSimulation() {
     faults.stopFaults();
-    runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+    drainPendingWork();
     int ledgerCount = world.getLedgerCount();
     for (int ledger = 0; ledger < ledgerCount; ledger++) {
       int index = world.getRandom().nextInt(Topology.WALLETS_PER_LEDGER);
@@ -232,7 +233,7 @@ public final class Simulation {
       wallets.sendPayment(wallet, wallets.getAddress((ledger + 1) % ledgerCount, index), 1);
       wallets.readHistory(wallet, world.getRandom().nextInt(4, 20), (_, _) -> {});
     }
-    runWhilePending(LIVENESS_TIMEOUT_BLOCKS, this::findPendingWork);
+    drainPendingWork();
     checkHistories();
   }
 
@@ -240,7 +241,7 @@ public final class Simulation {
   private void checkHistories() {
     for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
       for (int node : world.getChain().getCurrentEpoch(ledger).listParticipants()) {
-        if (!model.isCaptured(ledger)
+        if (model.mustProgress(ledger)
             && !model.isByzantine(node)
             && world.getNode(node).isRunning()) {
           wallets.checkOldestEntry(node, wallets.getAddress(ledger, 0));
@@ -249,9 +250,33 @@ public final class Simulation {
     }
   }
 
-  private void runWhilePending(double timeoutBlocks, Supplier<@Nullable String> findPending) {
+  /** Only a ledger that misses the ordinary deadline can become exempt as stalled. */
+  private void drainPendingWork() {
+    int[] initialCounts =
+        IntStream.range(0, world.getChainLedgerCount()).map(model::countBlockedRedraws).toArray();
+    runWhilePending(
+        elapsedBlocks -> {
+          if (elapsedBlocks < Progress.RECOVERY_BLOCKS) {
+            return Progress.RECOVERY_BLOCKS;
+          }
+          model.exemptStalledLedgers();
+          int redrawCount =
+              IntStream.range(0, initialCounts.length)
+                  .map(ledger -> model.countBlockedRedraws(ledger) - initialCounts[ledger])
+                  .max()
+                  .orElseThrow();
+          return Progress.RECOVERY_BLOCKS
+              + Math.min(redrawCount, MAX_BLOCKED_REDRAWS) * Progress.BLOCKED_REDRAW_BLOCKS;
+        },
+        this::findPendingWork);
+  }
+
+  /** computeTimeout maps the elapsed blocks to the timeout in blocks. */
+  private void runWhilePending(
+      DoubleUnaryOperator computeTimeout, Supplier<@Nullable String> findPending) {
     double elapsedBlocks = 0;
     for (String pending = findPending.get(); pending != null; pending = findPending.get()) {
+      double timeoutBlocks = computeTimeout.applyAsDouble(elapsedBlocks);
       if (elapsedBlocks >= timeoutBlocks) {
         world
             .getNodes()
@@ -268,7 +293,7 @@ public final class Simulation {
 
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       LedgerRecord record = world.getChain().getLedger(ledger);
-      if (record.takeover() != null && !model.isCaptured(ledger)) {
+      if (record.takeover() != null && model.mustProgress(ledger)) {
         return "the takeover of ledger=" + ledger + " " + record.takeover();
       }
     }
@@ -295,7 +320,7 @@ public final class Simulation {
         EpochRecord epoch = world.getChain().getCurrentEpoch(replica.ledger());
         boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
         if (seated
-            && !model.isCaptured(replica.ledger())
+            && model.mustProgress(replica.ledger())
             && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
           return "replica of node=" + node.getId() + " " + replica;
         }

@@ -3,6 +3,7 @@ package org.tarnwell.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.fault.FaultImpact;
@@ -15,23 +16,37 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
 
 class ChainCheckerTest {
   private final Violations violations = new Violations();
 
   private static Block createBlock(
       long height, long vaultBalance, long poolBalance, StakeEvent... events) {
+    return createBlock(height, vaultBalance, poolBalance, List.of(), events);
+  }
+
+  private static Block createBlock(
+      long height,
+      long vaultBalance,
+      long poolBalance,
+      List<Transaction> transactions,
+      StakeEvent... events) {
     LedgerRecord ledger =
         new LedgerRecord(0, 1, 0, 3, 1, 1, 0, 2, 10, new Vault(vaultBalance, 0, 0, 0, 0), null);
     return new Block(
         height,
         Hash.ZERO,
         height * 1000,
-        List.of(),
+        transactions,
         List.of(),
         List.of(ledger),
         List.of(),
@@ -56,6 +71,36 @@ class ChainCheckerTest {
     createChecker(List.of(), createBlock(1, 100, 0), createBlock(2, 90, 10), createBlock(3, 89, 10))
         .auditBlocks();
     assertThat(violations.listViolations()).singleElement().asString().contains("P4", "block 3");
+  }
+
+  @Test
+  void acceptsOnlyPayoutsThatTheFinalHistoryHolds() {
+    PublicKey key = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
+    Result.WalletEntry withdrawal =
+        new Result.WalletEntry(
+            key,
+            1,
+            Hash.ZERO,
+            1,
+            EntryType.WITHDRAWAL,
+            10,
+            0,
+            0,
+            new UUID(0, 1),
+            new Address(0, key),
+            0,
+            "",
+            0,
+            null);
+    Transaction payout = new Transaction.ApprovePayout(0, 1, withdrawal, List.of());
+    ChainChecker checker =
+        createChecker(List.of(), createBlock(1, 100, 0), createBlock(2, 90, 0, List.of(payout)));
+
+    checker.auditBlocks();
+    checker.checkPayouts(_ -> true, _ -> List.of(withdrawal));
+    assertThat(violations.listViolations()).isEmpty();
+    checker.checkPayouts(_ -> true, _ -> List.of());
+    assertThat(violations.listViolations()).singleElement().asString().contains("P4", "lacks");
   }
 
   @Test

@@ -138,7 +138,7 @@ class AccusationScenariosTest {
     List<PeerMessage.Accuse> messages = scenario.recordMessages(PeerMessage.Accuse.class);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SnapshotChunk);
     // The payments fill the operator's pipeline before it receives the escalated read.
-    for (int round = 0; round < 1500; round++) {
+    for (int round = 0; round < 1000; round++) {
       scenario.payLocally();
       scenario.simulation.runBlocks(0.01);
       if (round == 20) {

@@ -117,11 +117,15 @@ class FieldFaultScenariosTest {
         8);
     assertThat(scenario.faults.terminateNode(0)).isTrue();
     assertThat(scenario.faults.terminateNode(4)).isTrue();
-    scenario.simulation.runBlocks(40);
+    scenario.simulation.runUntil(
+        "both successors",
+        21,
+        () ->
+            Stream.of(0, 4)
+                .map(ledger -> scenario.world.getChain().getCurrentEpoch(ledger).operator())
+                .noneMatch(operator -> operator == 0 || operator == 4));
     scenario.finishScenario();
     assertThat(scenario.simulation.getReachedPoints()).contains(CoveragePoint.FULL_BLOCK);
-    assertThat(scenario.getEpoch().operator()).isNotIn(0, 4);
-    assertThat(scenario.world.getChain().getCurrentEpoch(4).operator()).isNotIn(0, 4);
   }
 
   @ParameterizedTest

@@ -64,7 +64,7 @@ final class HostilePeerTest {
         ScriptedLeader.createStrategy(0.2, 0, Set.of(LeadingPolicy.Omission.HANDOVER), null));
     simulation.getFaults().terminateNode(5);
 
-    simulation.runUntil("member 5 to lose its seat", 24, () -> getEpoch().findSeat(5) == null);
+    simulation.runUntil("member 5 to lose its seat", 22, () -> getEpoch().findSeat(5) == null);
     assertThat(simulation.getOutcomes()).isEmpty();
   }
 
@@ -103,7 +103,7 @@ final class HostilePeerTest {
         });
     simulation.runUntil("a freeze", 3, () -> !simulation.getOutcomes().isEmpty());
     simulation.runUntil(
-        "a quorum without both", 40, () -> !getEpoch().listMembers().containsAll(List.of(4, 5)));
+        "a quorum without both", 5, () -> !getEpoch().listMembers().containsAll(List.of(4, 5)));
     awaitPayment(1);
   }
 
@@ -115,7 +115,7 @@ final class HostilePeerTest {
                 && message instanceof PeerMessage.Status status
                 && status.epoch() == 2);
     simulation.getFaults().terminateNode(3);
-    simulation.runUntil("a rotation", 20, () -> getEpoch().epoch() == 2);
+    simulation.runUntil("a rotation", 19, () -> getEpoch().epoch() == 2);
     awaitPayment(1);
   }
 
@@ -146,7 +146,8 @@ final class HostilePeerTest {
     faults.crashNode(2, 6);
     assertThat(faults.restoreDisk(oldDisk, false, 3)).isTrue();
     simulation.runUntil("a freeze", 3, () -> getEpoch().state() == EpochRecord.State.FROZEN);
-    simulation.runUntil("the report of member 1", 3, () -> !reports.isEmpty());
+    simulation.runUntil("the restart of member 1", 3, simulation.getWorld().getNode(1)::isRunning);
+    simulation.runUntil("the report of member 1", 0.25, () -> !reports.isEmpty());
     assertThat(reports.getFirst().recovered()).isTrue();
   }
 

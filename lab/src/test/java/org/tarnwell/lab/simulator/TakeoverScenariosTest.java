@@ -422,8 +422,10 @@ class TakeoverScenariosTest {
           .submitTransaction(
               member, new Transaction.Equivocation(votes.getFirst(), votes.getLast()));
     }
-    scenario.simulation.runUntil("a successor", 20, () -> scenario.getEpoch().operator() != 0);
-    assertThat(scenario.getEpoch().operator()).isNotIn(1, 2);
+    scenario.simulation.runUntil("a successor", 8, () -> scenario.getEpoch().operator() != 0);
+    assertThat(scenario.getEpoch().operator()).isEqualTo(3);
+    assertThat(scenario.simulation.getModel().isCaptured(0)).isTrue();
+    scenario.finishScenario();
   }
 
   /** Member 3 and two liars freeze ledger 0 on a stale head, unheard by those who know better. */

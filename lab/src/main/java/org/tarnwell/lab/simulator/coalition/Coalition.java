@@ -60,6 +60,7 @@ public final class Coalition implements Interceptor {
       new TreeMap<>();
   private final List<Branch> branches = new ArrayList<>();
   private final Map<Integer, Integer> viewsByLedger = new HashMap<>();
+  private boolean hasSentBulk;
 
   public Coalition(
       World world,
@@ -312,6 +313,13 @@ public final class Coalition implements Interceptor {
   /** Returns the view that the coalition last heard of on ledger. */
   int getView(int ledger) {
     return viewsByLedger.getOrDefault(ledger, 0);
+  }
+
+  /** Returns true once. A bulk in each view would make the cost of a run unbounded. */
+  boolean claimBulkTransfers() {
+    boolean isFirst = !hasSentBulk;
+    hasSentBulk = true;
+    return isFirst;
   }
 
   void onProposal(int proposer, UpdateId id) {

@@ -221,6 +221,9 @@ final class CoalitionLeader {
           coalition.repeatTask(
               EventLoop.BLOCK_MICROS / 10, () -> canPropose() && !sendPrematureUpdate(subset));
       case BULK_TRANSFERS -> {
+        if (!coalition.claimBulkTransfers()) {
+          return;
+        }
         bulkCount = Limits.MAX_CHANNEL_BACKLOG * new int[] {1, 1, 1, 2, 7}[random.nextInt(5)];
         world.getRowPool().setCapacity(1 << 16);
         coalition.depositFunds(

@@ -1,8 +1,10 @@
 package org.tarnwell.lab.simulator.fault;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -20,6 +22,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -27,8 +30,9 @@ import org.tarnwell.replication.message.PeerMessage;
  * it from a task of the event loop, never from within a node's event.
  */
 public final class FaultInjector implements SimulationObserver {
-  /** A disk's content at timeMicros. */
-  public record DiskImage(int node, long timeMicros, SimulatedDisk disk) {}
+  /** A disk's content at timeMicros, and the height of each ledger's log on it. */
+  public record DiskImage(
+      int node, long timeMicros, SimulatedDisk disk, Map<Integer, Long> headHeights) {}
 
   private final World world;
   private final FaultModel model;
@@ -203,8 +207,16 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   public DiskImage captureDisk(int node) {
+    Map<Integer, Long> headHeights = new HashMap<>();
+    NodeStatus status = world.getNode(node).findStatus();
+    if (status != null) {
+      status.replicas().forEach(replica -> headHeights.put(replica.ledger(), replica.headHeight()));
+    }
     return new DiskImage(
-        node, world.getLoop().getTimeMicros(), world.getNode(node).getDisk().createCopy());
+        node,
+        world.getLoop().getTimeMicros(),
+        world.getNode(node).getDisk().createCopy(),
+        headHeights);
   }
 
   /** Restarts node on an empty disk. Returns false if the fault model forbids that. */
@@ -224,7 +236,7 @@ public final class FaultInjector implements SimulationObserver {
       return false;
     }
     if (!announced) {
-      model.recordRollback(image.node(), image.timeMicros());
+      model.recordRollback(image);
     }
     return true;
   }

@@ -3,11 +3,9 @@ package org.tarnwell.lab.simulator.fault;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -18,12 +16,13 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Takeover;
-import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * Tracks which ledgers the promises cover. A ledger is covered until, in one of its epochs, the
  * members that are Byzantine, have lost their disk or are gone for good form a majority. No fault
- * is injected that would cause that at once, but nothing keeps a draw from causing it.
+ * is injected that would cause that at once, but nothing keeps a draw from causing it. A faulty
+ * minority that blocks commits voids no safety promise.
  */
 public final class FaultModel implements SimulationObserver {
   /** How long after its restart a node with a lost disk may still be named by a new epoch. */
@@ -32,12 +31,14 @@ public final class FaultModel implements SimulationObserver {
   /** Below this, so few staked operators are honest that redraws end a stall only by luck. */
   private static final double MIN_LIVE_DRAW_PROBABILITY = 0.2;
 
-  /** After this many quorums in a row that can block commits, a run ends the ledger's promises. */
-  private static final int MAX_BLOCKED_DRAWS = 3;
-
   private record EpochKey(int ledger, int epoch) {}
 
-  private record Rollback(int node, long fromMicros, long toMicros) {}
+  private record Rollback(
+      int node, long fromMicros, long toMicros, Map<Integer, Long> headHeights) {
+    boolean discardsWrite(int writer, long timeMicros) {
+      return node == writer && fromMicros <= timeMicros && timeMicros <= toMicros;
+    }
+  }
 
   private static final class EpochFaults {
     private final BitSet faulty = new BitSet();
@@ -51,7 +52,8 @@ public final class FaultModel implements SimulationObserver {
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
-  private final Map<Integer, Set<List<Integer>>> blockedQuorumsByLedger = new HashMap<>();
+  private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
+  private final BitSet stalledLedgers = new BitSet();
   private final BitSet capturedLedgers = new BitSet();
   private final BitSet exposedNodes = new BitSet();
   private final BitSet terminatedNodes = new BitSet();
@@ -85,6 +87,33 @@ public final class FaultModel implements SimulationObserver {
 
   public int countCapturedLedgers() {
     return capturedLedgers.cardinality();
+  }
+
+  /** Returns whether a run waits for the calls, transfers and replicas of ledger. */
+  public boolean mustProgress(int ledger) {
+    return !isCaptured(ledger) && !stalledLedgers.get(ledger);
+  }
+
+  public int countStalledLedgers() {
+    return stalledLedgers.cardinality();
+  }
+
+  /** Returns how many epochs of ledger have frozen with too few honest members to commit. */
+  public int countBlockedRedraws(int ledger) {
+    return blockedRedrawCounts.getOrDefault(ledger, 0);
+  }
+
+  /** Stops waiting for each blocked ledger that redraws are unlikely to help. */
+  public void exemptStalledLedgers() {
+    for (int ledger : blockedRedrawCounts.keySet()) {
+      EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+      if (mustProgress(ledger)
+          && canBlockCommits(epoch)
+          && computeLiveDrawProbability(epoch) < MIN_LIVE_DRAW_PROBABILITY) {
+        stalledLedgers.set(ledger);
+        world.logEvent("ledger_stalled", "ledger=" + ledger);
+      }
+    }
   }
 
   /** Returns whether node has taken part in a captured ledger, whose majority can frame it. */
@@ -127,21 +156,32 @@ public final class FaultModel implements SimulationObserver {
 
   /** Returns whether an unannounced rollback has discarded what node wrote at timeMicros. */
   public boolean isRolledBack(int node, long timeMicros) {
+    return rollbacks.stream().anyMatch(rollback -> rollback.discardsWrite(node, timeMicros));
+  }
+
+  /**
+   * Returns whether node has lost the update id, whose signature it sent at sentMicros. A signature
+   * leaves after its sync, so an earlier disk image may already hold it.
+   */
+  public boolean hasLostUpdate(int node, UpdateId id, long sentMicros) {
     return rollbacks.stream()
         .anyMatch(
             rollback ->
-                rollback.node() == node
-                    && rollback.fromMicros() <= timeMicros
-                    && timeMicros <= rollback.toMicros());
+                rollback.discardsWrite(node, sentMicros)
+                    && id.height() > rollback.headHeights().getOrDefault(id.ledger(), 0L));
   }
 
-  void recordRollback(int node, long imageMicros) {
+  void recordRollback(FaultInjector.DiskImage image) {
+    int node = image.node();
     rolledBackNodes.set(node);
     world
         .getObservers()
         .forEach(
-            observer -> observer.onLog(node, "rollback_disk", -1, "imageMicros=" + imageMicros));
-    rollbacks.add(new Rollback(node, imageMicros, world.getLoop().getTimeMicros()));
+            observer ->
+                observer.onLog(node, "rollback_disk", -1, "imageMicros=" + image.timeMicros()));
+    rollbacks.add(
+        new Rollback(
+            node, image.timeMicros(), world.getLoop().getTimeMicros(), image.headHeights()));
   }
 
   /** Returns whether node may misbehave as a member of epoch. */
@@ -223,18 +263,12 @@ public final class FaultModel implements SimulationObserver {
         epoch.listParticipants().forEach(exposedNodes::set);
       }
     }
-    for (TakeoverOutcome outcome : block.outcomes()) {
-      EpochRecord next = world.getChain().getCurrentEpoch(outcome.base().ledger());
-      Set<List<Integer>> blockedQuorums =
-          blockedQuorumsByLedger.computeIfAbsent(next.ledger(), _ -> new HashSet<>());
-      if (!canBlockCommits(next)) {
-        blockedQuorums.clear();
-        continue;
-      }
-      blockedQuorums.add(next.listMembers());
-      if (blockedQuorums.size() > MAX_BLOCKED_DRAWS
-          || computeLiveDrawProbability(next) < MIN_LIVE_DRAW_PROBABILITY) {
-        recordCapture(next);
+    for (EpochRecord epoch : block.epochs()) {
+      if (epoch.end() != null
+          && block.outcomes().stream()
+              .anyMatch(outcome -> outcome.base().ledger() == epoch.ledger())
+          && canBlockCommits(epoch)) {
+        blockedRedrawCounts.merge(epoch.ledger(), 1, Integer::sum);
       }
     }
     // The report windows count a convicted member as one of the Byzantine minority.

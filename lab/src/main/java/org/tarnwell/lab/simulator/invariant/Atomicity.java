@@ -56,7 +56,13 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
   public @Nullable String findOpenTransfer() {
-    return openTransfers.isEmpty() ? null : openTransfers.keySet().iterator().next().toString();
+    return openTransfers.keySet().stream()
+        .filter(
+            position ->
+                model.mustProgress(position.source()) && model.mustProgress(position.destination()))
+        .findFirst()
+        .map(Position::toString)
+        .orElse(null);
   }
 
   @Override

@@ -142,7 +142,7 @@ public final class Durability implements SimulationObserver {
     certifiableUpdates.removeIf(id -> isCommitted(id) || model.isCaptured(id.ledger()));
     for (UpdateId id : certifiableUpdates) {
       if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null
-          && unseenBases.isEmpty()) {
+          && unseenBases.stream().noneMatch(base -> base.ledger() == id.ledger())) {
         throw new InvariantViolation(
             NAME,
             "update=%s is outside its ended epoch, yet Byzantine members could certify it",

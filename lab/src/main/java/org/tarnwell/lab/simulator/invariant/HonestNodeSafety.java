@@ -92,7 +92,7 @@ public final class HonestNodeSafety implements SimulationObserver {
     if (status.yourAttestation() != null) {
       UpdateId id = status.yourAttestation().attestation().update();
       Signed signed = signatures.get(new Position(recipient, id.ledger(), id.epoch(), id.height()));
-      if (signed != null && model.isRolledBack(recipient, signed.timeMicros())) {
+      if (signed != null && model.hasLostUpdate(recipient, id, signed.timeMicros())) {
         detectedRollbacks.add(new SignerEpoch(recipient, id.ledger(), id.epoch()));
       }
     }

@@ -58,7 +58,7 @@ public final class NoSilentLoss implements CommittedUpdateListener {
     for (Result result : committedResults) {
       if (result instanceof Result.Rejection rejection) {
         results.put(new RequestKey(rejection.request().wallet(), rejection.request().id()), result);
-      } else if (result instanceof Result.WalletEntry entry && entry.type().isOutflow()) {
+      } else if (result instanceof Result.WalletEntry entry && entry.type().isRequestOutcome()) {
         results.put(new RequestKey(new Address(ledger, entry.wallet()), entry.id()), result);
       }
     }

@@ -15,7 +15,6 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.crypto.Hash;
@@ -49,6 +48,23 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
   /** The reveals, a turn for every rank, and the longest wait for a handover. */
   private static final int VACANCY_BLOCKS = 30;
 
+  /** The longest recovery with a vote threshold of honest members: a freeze and a vacancy. */
+  public static final int RECOVERY_BLOCKS = 60;
+
+  /** Added for each quorum without that threshold: its stall, and the longest report window. */
+  public static final int BLOCKED_REDRAW_BLOCKS = 36;
+
+  /** The consecutive blocks without a transient fault that one ledger has spent in each state. */
+  private static final class LedgerProgress {
+    private int epoch;
+    private int committedEpoch;
+    private int frozenBlockCount;
+    private int emptyEpochBlockCount;
+    private int blockCountSinceCommit;
+    private int redrawCountAtCommit;
+    private @Nullable Totals totals;
+  }
+
   private static final class Obligation {
     private final String invariant;
     private final List<Integer> ledgers;
@@ -75,21 +91,13 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final List<Obligation> obligations = new ArrayList<>();
-  private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
-  private final int[] frozenBlockCounts;
-  private final int[] epochs;
-  private final int[] committedEpochs;
-  private final int[] emptyBlockCounts;
+  private final Map<Integer, LedgerProgress> progressByLedger = new HashMap<>();
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
   public Progress(World world, FaultModel model, BooleanSupplier networkHealthy) {
     this.world = world;
     this.model = model;
     this.networkHealthy = networkHealthy;
-    frozenBlockCounts = new int[world.getNodes().size()];
-    epochs = new int[world.getNodes().size()];
-    committedEpochs = new int[epochs.length];
-    emptyBlockCounts = new int[epochs.length];
   }
 
   /**
@@ -106,7 +114,9 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
     return obligations.stream()
         .filter(
             obligation ->
-                obligation.invariant.equals("WithdrawalsArePaid") && !isDischarged(obligation))
+                obligation.invariant.equals("WithdrawalsArePaid")
+                    && obligation.ledgers.stream().allMatch(model::mustProgress)
+                    && !isDischarged(obligation))
         .map(obligation -> obligation.description.get())
         .findFirst()
         .orElse(null);
@@ -138,9 +148,13 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
                         + update.header().height()));
       }
     }
-    committedEpochs[ledger] = update.header().epoch();
+    LedgerProgress progress = getProgress(ledger);
+    progress.committedEpoch = update.header().epoch();
+    progress.blockCountSinceCommit = 0;
+    progress.redrawCountAtCommit = model.countBlockedRedraws(ledger);
     long paidToPool = update.header().totals().paidToPool();
-    Totals previous = totalsByLedger.put(ledger, update.header().totals());
+    Totals previous = progress.totals;
+    progress.totals = update.header().totals();
     if (previous != null && paidToPool > previous.paidToPool()) {
       obligations.add(
           new Obligation(
@@ -158,39 +172,16 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
     boolean hasRoom = block.transactions().size() < world.getTopology().blockCapacity();
     BitSet interruptedLedgers = new BitSet();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
-      LedgerRecord record = world.getChain().getLedger(ledger);
-      boolean isNewEpoch = record.currentEpoch() != epochs[ledger];
-      boolean isFrozen =
-          world.getChain().getCurrentEpoch(ledger).state() != EpochRecord.State.ACTIVE;
-      epochs[ledger] = record.currentEpoch();
-      boolean hasCommitted = committedEpochs[ledger] >= record.currentEpoch();
-      interruptedLedgers.set(ledger, isFrozen || isNewEpoch || !hasCommitted);
-      emptyBlockCounts[ledger] =
-          !isFrozen && !hasCommitted && isHealthy && !isNewEpoch ? emptyBlockCounts[ledger] + 1 : 0;
-      if (emptyBlockCounts[ledger] > EMPTY_EPOCH_BLOCKS && !model.isCaptured(ledger)) {
-        throw new InvariantViolation(
-            "StallsEnd",
-            "after %d blocks epoch=%d of ledger=%d has no update",
-            EMPTY_EPOCH_BLOCKS,
-            record.currentEpoch(),
-            ledger);
+      interruptedLedgers.set(ledger, advanceLedger(ledger, isHealthy));
+      if (!model.isCaptured(ledger)) {
+        checkLedger(ledger);
       }
-      frozenBlockCounts[ledger] =
-          isFrozen && isHealthy && !isNewEpoch ? frozenBlockCounts[ledger] + 1 : 0;
-      Vacancy vacancy = record.vacancy();
+      Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
       // Every member may decline a resignation.
       if (vacancy != null
           && vacancy.vacatedAt() == block.height()
           && vacancy.cause() != Vacancy.Cause.RESIGNATION) {
         expectSuccessor(ledger, vacancy);
-      }
-      if (frozenBlockCounts[ledger] > FREEZE_BLOCKS && !model.isCaptured(ledger)) {
-        throw new InvariantViolation(
-            "FreezesEnd",
-            "after %d blocks ledger=%d has %s",
-            FREEZE_BLOCKS,
-            ledger,
-            String.valueOf(record.takeover()));
       }
     }
     obligations.removeIf(this::isDischarged);
@@ -210,10 +201,54 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
     }
   }
 
+  private LedgerProgress getProgress(int ledger) {
+    return progressByLedger.computeIfAbsent(ledger, _ -> new LedgerProgress());
+  }
+
+  /** Counts one block, and returns whether ledger is frozen or has yet to commit in its epoch. */
+  private boolean advanceLedger(int ledger, boolean isHealthy) {
+    LedgerProgress progress = getProgress(ledger);
+    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    boolean isNewEpoch = epoch.epoch() != progress.epoch;
+    boolean isFrozen = epoch.state() != EpochRecord.State.ACTIVE;
+    boolean hasCommitted = progress.committedEpoch >= epoch.epoch();
+    boolean isCounted = isHealthy && !isNewEpoch;
+    progress.epoch = epoch.epoch();
+    progress.emptyEpochBlockCount =
+        isCounted && !isFrozen && !hasCommitted ? progress.emptyEpochBlockCount + 1 : 0;
+    progress.frozenBlockCount = isCounted && isFrozen ? progress.frozenBlockCount + 1 : 0;
+    progress.blockCountSinceCommit = isHealthy ? progress.blockCountSinceCommit + 1 : 0;
+    return isFrozen || isNewEpoch || !hasCommitted;
+  }
+
+  private void checkLedger(int ledger) {
+    LedgerProgress progress = getProgress(ledger);
+    int redrawCount = model.countBlockedRedraws(ledger) - progress.redrawCountAtCommit;
+    checkDeadline("EmptyEpochsEnd", ledger, progress.emptyEpochBlockCount, EMPTY_EPOCH_BLOCKS);
+    checkDeadline("FreezesEnd", ledger, progress.frozenBlockCount, FREEZE_BLOCKS);
+    checkDeadline(
+        "StallsEnd",
+        ledger,
+        progress.blockCountSinceCommit,
+        RECOVERY_BLOCKS + redrawCount * BLOCKED_REDRAW_BLOCKS);
+  }
+
+  private void checkDeadline(String invariant, int ledger, int blockCount, int maxBlocks) {
+    if (blockCount > maxBlocks) {
+      throw new InvariantViolation(
+          invariant,
+          "after %d blocks ledger=%d is in epoch=%d with takeover=%s",
+          maxBlocks,
+          ledger,
+          getProgress(ledger).epoch,
+          String.valueOf(world.getChain().getLedger(ledger).takeover()));
+    }
+  }
+
   /** A ledger that is owed more than it owes may wait for the pool. */
   private boolean isSettled(int ledger, long paidToPool) {
     Vault vault = world.getChain().getLedger(ledger).vault();
-    Totals totals = Objects.requireNonNull(totalsByLedger.get(ledger));
+    Totals totals = Objects.requireNonNull(getProgress(ledger).totals);
     return vault.paidToPool() >= paidToPool
         || totals.drawnFromPool() + totals.netPosition() - vault.drawnFromPool()
             > totals.paidToPool() - vault.paidToPool();

@@ -3,7 +3,6 @@ package org.tarnwell.lab.simulator.invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
@@ -24,13 +23,18 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
   private static final String NAME = "Solvency";
   private static final String CONSERVATION = "ValueConservation";
 
+  /** What the entries and vault events of one ledger add up to. */
+  private static final class Flows {
+    private long unbookedDeposits;
+    private long unearnedFees;
+    private long committedWithdrawals;
+  }
+
   private final World world;
   private final FaultModel model;
   private final LinearHistory history;
   private final Map<Integer, Totals> totalsByLedger = new HashMap<>();
-  private final long[] unbookedDeposits;
-  private final long[] unearnedFees;
-  private final long[] committedWithdrawals;
+  private final Map<Integer, Flows> flowsByLedger = new HashMap<>();
   private long genesisSupply;
 
   /** history must receive each committed update before this checker does. */
@@ -38,37 +42,35 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
     this.world = world;
     this.model = model;
     this.history = history;
-    unbookedDeposits = new long[world.getNodes().size()];
-    unearnedFees = new long[world.getNodes().size()];
-    committedWithdrawals = new long[world.getNodes().size()];
   }
 
   public boolean hasUnbookedDeposit() {
-    return IntStream.range(0, unbookedDeposits.length)
-        .anyMatch(ledger -> unbookedDeposits[ledger] > 0 && !model.isCaptured(ledger));
+    return flowsByLedger.keySet().stream()
+        .anyMatch(ledger -> getFlows(ledger).unbookedDeposits > 0 && model.mustProgress(ledger));
   }
 
   @Override
   public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
+    Flows flows = getFlows(ledger);
     for (Result result : results) {
       if (result instanceof Result.WalletEntry entry) {
-        unearnedFees[ledger] += entry.type().isOutflow() ? entry.fee() : -entry.fee();
+        flows.unearnedFees += entry.type().isOutflow() ? entry.fee() : -entry.fee();
         switch (entry.type()) {
-          case DEPOSIT -> unbookedDeposits[ledger] -= entry.amount();
-          case FEE -> unearnedFees[ledger] -= entry.amount();
-          case WITHDRAWAL -> committedWithdrawals[ledger] += entry.amount();
+          case DEPOSIT -> flows.unbookedDeposits -= entry.amount();
+          case FEE -> flows.unearnedFees -= entry.amount();
+          case WITHDRAWAL -> flows.committedWithdrawals += entry.amount();
           default -> {}
         }
       }
     }
-    if (unbookedDeposits[ledger] < 0 || unearnedFees[ledger] < 0) {
+    if (flows.unbookedDeposits < 0 || flows.unearnedFees < 0) {
       throw new InvariantViolation(
           CONSERVATION,
           "ledger=%d credited more than was paid: unbookedDeposits=%d unearnedFees=%d",
           ledger,
-          unbookedDeposits[ledger],
-          unearnedFees[ledger]);
+          flows.unbookedDeposits,
+          flows.unearnedFees);
     }
     Totals totals = update.header().totals();
     if (totals.balances() != history.getBalanceSum(ledger)) {
@@ -87,7 +89,7 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
   public void onBlock(Block block) {
     for (VaultEvent event : block.vaultEvents()) {
       if (event.kind() == VaultEvent.Kind.DEPOSIT) {
-        unbookedDeposits[event.ledger()] += event.amount();
+        getFlows(event.ledger()).unbookedDeposits += event.amount();
       }
     }
     totalsByLedger.forEach(this::checkVault);
@@ -109,6 +111,10 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
     }
   }
 
+  private Flows getFlows(int ledger) {
+    return flowsByLedger.computeIfAbsent(ledger, _ -> new Flows());
+  }
+
   private void checkVault(int ledger, Totals totals) {
     if (model.isCaptured(ledger)) {
       return;
@@ -118,13 +124,13 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
       throw new InvariantViolation(
           NAME, "ledger=%d has totals=%s, which exceed vault=%s", ledger, totals, vault);
     }
-    if (vault.withdrawn() > committedWithdrawals[ledger]) {
+    if (vault.withdrawn() > getFlows(ledger).committedWithdrawals) {
       throw new InvariantViolation(
           NAME,
           "ledger=%d paid out withdrawn=%d, but committed only %d",
           ledger,
           vault.withdrawn(),
-          committedWithdrawals[ledger]);
+          getFlows(ledger).committedWithdrawals);
     }
   }
 }

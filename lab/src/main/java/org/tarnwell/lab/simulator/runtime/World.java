@@ -117,9 +117,13 @@ public final class World {
     fundedLedgerCount++;
   }
 
-  /** Also counts a ledger that the spare node has opened, but not yet funded. */
+  /** Also counts the ledgers that the spare node or the coalition has opened and not funded. */
   public int getChainLedgerCount() {
-    return fundedLedgerCount + (chain.findLedger(fundedLedgerCount) == null ? 0 : 1);
+    int count = fundedLedgerCount;
+    while (chain.findLedger(count) != null) {
+      count++;
+    }
+    return count;
   }
 
   /** Returns the mutable list of observers, which are called in order. */

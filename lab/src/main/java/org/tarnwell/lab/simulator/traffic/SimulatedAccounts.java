@@ -91,7 +91,7 @@ public final class SimulatedAccounts implements SimulationObserver {
     return world.getChain().getState().getOrderStatus(account, id).appliedAt() > 0;
   }
 
-  static Transaction.SubmitOrder signOrder(
+  public static Transaction.SubmitOrder signOrder(
       World world, Signer signer, UUID id, AccountOrder.Instruction instruction) {
     OrderRequest order =
         new OrderRequest(

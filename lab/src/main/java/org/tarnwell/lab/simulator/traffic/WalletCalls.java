@@ -74,7 +74,11 @@ public final class WalletCalls {
 
   /** Describes a call that has no accepted answer yet, or returns null. */
   public @Nullable String findPendingCall() {
-    return pendingCalls.isEmpty() ? null : pendingCalls.iterator().next().toString();
+    return pendingCalls.stream()
+        .filter(pending -> pending.listLedgers().stream().allMatch(model::mustProgress))
+        .findFirst()
+        .map(PendingCall::toString)
+        .orElse(null);
   }
 
   private int getLeader(int ledger) {

@@ -1,0 +1,124 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.coalition.Forger;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Executions that the invariant checkers must reject, or must not. */
+class CheckerScenariosTest {
+  /** With four operators, every redraw seats member 3 again. */
+  @Test
+  void stalledLedgerIsExemptOnlyFromLiveness() {
+    Scenario scenario = new Scenario(createTopology(4), 1);
+    FaultModel model = scenario.simulation.getModel();
+    scenario.corruptNodes(List.of(3), Behavior.WITHHOLD_VOTES);
+    scenario.payLocally();
+    scenario.finishScenario();
+    assertThat(model.mustProgress(0)).isFalse();
+    assertThat(model.isCaptured(0)).isFalse();
+    assertThat(model.mayLoseStake(1)).isFalse();
+
+    UpdateId pastEnd = new UpdateId(0, 1, scenario.getCommittedHead().height() + 1, Hash.ZERO);
+    SignedAttestation cosignature =
+        new Forger(scenario.world, Set.of(1)).signAttestation(1, Attestation.Kind.COSIGN, pastEnd);
+    scenario
+        .simulation
+        .getInvariants()
+        .getDurability()
+        .onSend(1, 3, new PeerMessage.Attest(0, cosignature));
+    assertThatThrownBy(() -> scenario.simulation.runBlocks(1.5))
+        .hasMessageContaining("is outside its ended epoch");
+  }
+
+  @Test
+  void emptyEpochsOfAnHonestQuorumViolateStallsEnd() {
+    Scenario scenario = new Scenario(createTopology(4), 1);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Propose || message instanceof PeerMessage.Updates);
+
+    assertThatThrownBy(() -> scenario.simulation.runBlocks(63)).hasMessageStartingWith("StallsEnd");
+    assertThat(scenario.listOutcomes()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void moreLedgersThanNodesAreChecked() {
+    Scenario scenario = new Scenario(createTopology(4), 1);
+    for (int operator = 0; operator < 2; operator++) {
+      scenario
+          .world
+          .getChain()
+          .submitTransaction(
+              operator,
+              SimulatedAccounts.signOrder(
+                  scenario.world,
+                  scenario.world.getNode(operator).getSigner(),
+                  new UUID(0, 1),
+                  new AccountOrder.OpenLedger(1, 0, 3, 100)));
+    }
+    scenario.simulation.runBlocks(5);
+
+    assertThat(scenario.simulation.getInvariants().getDurability().getCommittedHead(5).height())
+        .isPositive();
+  }
+
+  @Test
+  void diskImageHoldsAVoteThatLeavesAfterItsSync() {
+    Scenario scenario = new Scenario(createTopology(6), 1);
+    scenario.faults.slowDisk(1, 100_000, 0.1);
+    SimulatedRequest held = scenario.payLocally();
+    scenario.simulation.runBlocks(0.005);
+    FaultInjector.DiskImage image = scenario.faults.captureDisk(1);
+    assertThat(held.isFinal()).isFalse();
+    scenario.awaitOutcome(held, 0.2);
+    scenario.awaitOutcome(scenario.payLocally(), 0.2);
+    scenario.faults.restoreDisk(image, false, 0.1);
+
+    FaultModel model = scenario.simulation.getModel();
+    UpdateId heldId = new UpdateId(0, 1, image.headHeights().getOrDefault(0, 0L), Hash.ZERO);
+    assertThat(model.hasLostUpdate(1, heldId, image.timeMicros() + 1)).isFalse();
+    assertThat(model.hasLostUpdate(1, scenario.getCommittedHead(), image.timeMicros() + 1))
+        .isTrue();
+  }
+
+  @Test
+  void outcomeOfARequestWithoutOutflowIsRecorded() {
+    Scenario scenario = new Scenario(createTopology(4), 1);
+    Action action = new Action.AddViewKey(scenario.getWallet(1).key());
+    SimulatedRequest request =
+        scenario.wallets.submitRequest(
+            scenario.wallets.signRequest(scenario.getWallet(0), action, 5));
+
+    assertThat(scenario.awaitOutcome(request, 0.2)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThatThrownBy(
+            () ->
+                scenario
+                    .simulation
+                    .getInvariants()
+                    .getNoSilentLoss()
+                    .checkExpired(request.getRequest()))
+        .hasMessageContaining("was proven expired, but has entry");
+  }
+
+  private static Topology createTopology(int operatorCount) {
+    return Topology.createTopology(operatorCount, 3).withEncoding(false);
+  }
+}
