@@ -94,8 +94,10 @@ public final class ChainFixture {
                 NodeHost.class.getClassLoader(),
                 new Class<?>[] {NodeHost.class},
                 (_, _, arguments) -> {
-                  submitted.add((Transaction) arguments[0]);
-                  created.submitTransaction(submitted.getLast());
+                  if (arguments[0] instanceof Transaction transaction) {
+                    submitted.add(transaction);
+                    created.submitTransaction(transaction);
+                  }
                   return null;
                 });
     view = new ChainView(store, createSettings(0));
