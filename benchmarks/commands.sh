@@ -38,7 +38,7 @@ if "$tarnwell" wallet --help | grep pay-batch >/dev/null; then
       print "address,amount,memo"
       for (row = 0; row < rows; row++) print address[row % NR] "," 1 + row % 97 ",salary " batch "/" row
     }' addresses >"$batch.csv"
-    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv")
+    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv" --id "$(</proc/sys/kernel/random/uuid)")
     echo "batch_ms: $batch_ms"
   done
 fi

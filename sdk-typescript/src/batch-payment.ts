@@ -1,24 +1,33 @@
-// Pays many rows, each once however often the batch is repeated (docs/client.md, "Derived ids").
+// Pays many rows, each once however often the batch is repeated (docs/client.md, "Batches").
 import { parseAddress } from "./address.js";
-import { ConflictError, FormatError, InsufficientFundsError, InvalidRowError } from "./errors.js";
-import { computeRowId, parseId } from "./ids.js";
+import {
+  ChangedRowError,
+  ConflictError,
+  FormatError,
+  InsufficientFundsError,
+  InvalidRowError,
+} from "./errors.js";
+import { computeBatchUuid } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { createTransfer, type Payment } from "./payment-fields.js";
 import type { RequestSender } from "./request-sender.js";
 import { MAX_SIGNED_BATCH } from "./request-signer.js";
-import type { Action, Answer_Outcome } from "./schema.generated.js";
+import type { Answer_Outcome } from "./schema.generated.js";
+import { type Attempt, type Content, type Slot, SlotTree } from "./slot-tree.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import { checkContent } from "./verification.js";
+import { isPosting } from "./verification.js";
 import type { WalletReader } from "./wallet-reader.js";
 
-/** Of MAX_SIGNED_BATCH rows each. A ledger queues 8,192 calls from all of its clients. */
+/** Of MAX_SIGNED_BATCH calls each. A ledger queues 8,192 calls from all of its clients. */
 const CONCURRENT_GROUP_COUNT = 8;
 
+export type BatchPayment = Pick<Payment, "to" | "amount" | "memo" | "maxFee">;
+
 export interface PaymentBatch {
-  /** A UUID. Repeat the call with the same one to finish an interrupted batch. */
+  /** Any name or UUID, which no other batch of the wallet has. A repeat has the same one. */
   id: string;
-  rows: readonly Payment[];
+  rows: readonly BatchPayment[];
 }
 
 /** The timeout applies to each row, from its submission. */
@@ -27,25 +36,36 @@ export interface BatchOptions extends CallOptions {
   onResult?(rowIndex: number, result: RequestResult): void;
 }
 
-interface Row {
-  index: number;
-  id: string;
-  action: Action & { kind: "transfer" };
-  /** What an earlier run has saved. */
-  outcome?: Answer_Outcome;
+export interface BatchRowState {
+  /**
+   * failed is unpaid after a rejected or refunded attempt. unknown means that a debit to the row's
+   * recipient has no confirmed credit or refund yet.
+   */
+  status: "paid" | "unpaid" | "failed" | "unknown";
+  /** Absent exactly if the status is unpaid. */
+  result?: RequestResult;
 }
 
-async function runInGroups(rows: Row[], runGroup: (group: Row[]) => Promise<unknown>) {
+export interface BatchReview {
+  rows: BatchRowState[];
+  /** The amounts and fees of the unpaid and failed rows. */
+  requiredAmount: bigint;
+  balance: bigint;
+}
+
+type Transfer = ReturnType<typeof createTransfer>;
+
+async function runInGroups<T>(items: T[], runGroup: (group: T[]) => Promise<unknown>) {
   let nextIndex = 0;
   const runGroups = async () => {
     try {
-      while (nextIndex < rows.length) {
-        const group = rows.slice(nextIndex, nextIndex + MAX_SIGNED_BATCH);
+      while (nextIndex < items.length) {
+        const group = items.slice(nextIndex, nextIndex + MAX_SIGNED_BATCH);
         nextIndex += group.length;
         await runGroup(group);
       }
     } finally {
-      nextIndex = rows.length;
+      nextIndex = items.length;
     }
   };
   const settlements = await Promise.allSettled(
@@ -55,98 +75,169 @@ async function runInGroups(rows: Row[], runGroup: (group: Row[]) => Promise<unkn
     if (settlement.status === "rejected") throw settlement.reason;
 }
 
-function createRows({ id: batchId, rows }: PaymentBatch, fee: bigint): Row[] {
-  const rowCountsByRecipient = new Map<string, number>();
-  const ids = new Set<string>();
-  const parentId = parseId(batchId);
-  return rows.map((payment, index) => {
-    try {
-      const action = createTransfer(payment, fee);
-      const rowCount = rowCountsByRecipient.get(action.recipient) ?? 0;
-      if (payment.id === undefined) rowCountsByRecipient.set(action.recipient, rowCount + 1);
-      const id = parseId(payment.id ?? computeRowId(parentId, action.recipient, rowCount));
-      if (ids.has(id)) throw new FormatError(`id=${id} is also the id of an earlier row`);
-      ids.add(id);
-      return { index, id, action };
-    } catch (cause) {
-      throw new InvalidRowError(index, cause as Error);
-    }
-  });
+function findContent(
+  { proof: { result } }: Answer_Outcome,
+  recipient: string,
+): Content | undefined {
+  if (result.kind === "rejection") {
+    const { action } = result.request;
+    return action.kind === "transfer" && action.recipient === recipient ? action : undefined;
+  }
+  return isPosting(result) && result.type === "debit" && result.counterparty === recipient
+    ? result
+    : undefined;
 }
 
+/** What a run of a batch uses of its wallet. */
+export interface BatchContext {
+  client: Pick<NetworkClient, "hasLedger">;
+  wallet: Pick<WalletReader, "getBalance">;
+  outcomes: Pick<OutcomeReader, "findOutcome" | "completeOutcome">;
+  sender: Pick<RequestSender, "submitOnce">;
+  fee: bigint;
+}
+
+/**
+ * One run of a batch. It reads the outcomes of each recipient's SlotTree from the ledger, and sends
+ * the unpaid rows in rounds, one per level of the trees.
+ */
 export class BatchPayer {
+  readonly #transfers: Transfer[];
+  readonly #trees: SlotTree[];
+  readonly #results = new Map<number, RequestResult>();
+  #isSending = false;
+
   constructor(
-    private readonly client: NetworkClient,
-    private readonly wallet: WalletReader,
-    private readonly outcomes: OutcomeReader,
-    private readonly sender: RequestSender,
-  ) {}
-
-  async sendBatch(
+    private readonly context: BatchContext,
     batch: PaymentBatch,
-    fee: bigint,
-    options: BatchOptions,
-  ): Promise<RequestResult[]> {
-    const rows = createRows(batch, fee);
-    await this.#checkLedgers(rows, options);
-    await runInGroups(rows, (group) =>
-      runWithOptions(options, (signal) =>
-        Promise.all(group.map((row) => this.#findOutcome(row, signal))),
-      ),
-    );
-    await this.#checkBalance(rows, fee, options);
-    const results = new Array<RequestResult>(rows.length);
-    const payRow = async ({ index, id, action, outcome }: Row, signal: AbortSignal) => {
-      const result = await (outcome
-        ? this.sender.resumeRequest({ id, action }, outcome, signal)
-        : this.sender.submitOnce({ id, action, isNewId: false, renewsOnExpiry: true }, signal)
-      ).catch((cause): RequestResult => ({ id, status: "unknown", cause }));
-      results[index] = result;
-      options.onResult?.(index, result);
+    private readonly options: BatchOptions,
+  ) {
+    const batchUuid = computeBatchUuid(batch.id);
+    const trees = new Map<string, SlotTree>();
+    const finishRow = (rowIndex: number, result: RequestResult) => {
+      this.#results.set(rowIndex, result);
+      if (this.#isSending) options.onResult?.(rowIndex, result);
     };
-    await runInGroups(rows, (group) => {
-      const payGroup = (signal: AbortSignal) =>
-        Promise.all(group.map((row) => payRow(row, signal)));
-      return options.signal?.aborted ? payGroup(options.signal) : runWithOptions(options, payGroup);
+    this.#transfers = batch.rows.map((payment, rowIndex) => {
+      try {
+        if ((payment as Payment).id !== undefined)
+          throw new FormatError("property=id is not supported: the batch's id identifies its rows");
+        const transfer = createTransfer(payment, context.fee);
+        const { recipient } = transfer;
+        const tree = trees.get(recipient) ?? new SlotTree(batchUuid, recipient, finishRow);
+        trees.set(recipient, tree);
+        tree.addRow(rowIndex, transfer);
+        return transfer;
+      } catch (cause) {
+        throw new InvalidRowError(rowIndex, cause as Error);
+      }
     });
-    return results;
+    this.#trees = [...trees.values()];
   }
 
-  async #checkLedgers(rows: Row[], options: CallOptions): Promise<void> {
-    const getLedger = (row: Row) => parseAddress(row.action.recipient).ledger;
-    // Ledgers are numbered without gaps, so the highest one decides.
-    const highestRow = rows.reduce<Row | undefined>(
-      (highest, row) => (highest && getLedger(highest) >= getLedger(row) ? highest : row),
-      undefined,
-    );
-    if (!highestRow || (await this.client.hasLedger(getLedger(highestRow), options))) return;
-    const cause = new FormatError(`the network has no ledger=${getLedger(highestRow)}`);
-    throw new InvalidRowError(highestRow.index, cause);
+  async reviewRows(): Promise<BatchReview> {
+    await this.#checkLedgers();
+    // Read first: a debit between the two reads then cannot count as unpaid and as spent.
+    const balance = await this.context.wallet.getBalance(this.options);
+    const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
+    const review = this.#createReview(balance);
+    if (review.requiredAmount <= balance) return review;
+    // Members may not yet have committed the rows that an interrupted run has just paid.
+    await this.#readTrees(absentSlots);
+    return this.#createReview(balance);
   }
 
-  async #findOutcome(row: Row, signal: AbortSignal): Promise<void> {
-    row.outcome = await this.outcomes.findOutcome(row.id, 0n, signal);
-    try {
-      if (row.outcome) checkContent({ ...row, wallet: this.wallet.address }, row.outcome);
-    } catch (cause) {
-      throw cause instanceof ConflictError ? new InvalidRowError(row.index, cause) : cause;
+  async sendRows(): Promise<RequestResult[]> {
+    const { options } = this;
+    const { requiredAmount, balance } = await this.reviewRows();
+    if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
+    this.#isSending = true;
+    for (const [rowIndex, result] of this.#results) options.onResult?.(rowIndex, result);
+    while (this.#results.size < this.#transfers.length) {
+      const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
+      await runInGroups(attempts, (group) => {
+        const sendGroup = (signal: AbortSignal) =>
+          Promise.all(group.map((attempt) => this.#sendAttempt(attempt, signal)));
+        return options.signal?.aborted
+          ? sendGroup(options.signal)
+          : runWithOptions(options, sendGroup);
+      });
     }
+    return this.#transfers.map((_, rowIndex) => this.#results.get(rowIndex) as RequestResult);
   }
 
-  /** A rejection uses up its row's id, so that a repeat with more funds could not pay the row. */
-  async #checkBalance(rows: Row[], fee: bigint, options: CallOptions): Promise<void> {
-    const sumUnpaidRows = () =>
-      rows.reduce((sum, row) => (row.outcome ? sum : sum + row.action.amount + fee), 0n);
-    const balance = await this.wallet.getBalance(options);
-    if (sumUnpaidRows() <= balance) return;
-    // Rows that an interrupted run left in flight may have been debited since they were looked up.
-    await runInGroups(
-      rows.filter((row) => !row.outcome),
-      (group) =>
-        runWithOptions(options, (signal) =>
-          Promise.all(group.map((row) => this.#findOutcome(row, signal))),
+  async #checkLedgers(): Promise<void> {
+    const ledgers = this.#transfers.map(({ recipient }) => parseAddress(recipient).ledger);
+    // Ledgers are numbered without gaps, so the highest one decides.
+    const highest = ledgers.reduce((left, right) => Math.max(left, right), 0);
+    if (await this.context.client.hasLedger(highest, this.options)) return;
+    const cause = new FormatError(`the network has no ledger=${highest}`);
+    throw new InvalidRowError(ledgers.indexOf(highest), cause);
+  }
+
+  /** Reads firstSlots and the descendants of the used ones. Returns those without an outcome. */
+  async #readTrees(firstSlots: Slot[]): Promise<Slot[]> {
+    const levels: Slot[][] = [];
+    for (let slots = firstSlots; slots.length > 0; ) {
+      await runInGroups(slots, (group) =>
+        runWithOptions(this.options, (signal) =>
+          Promise.all(
+            group.map(async (slot) => {
+              const found = await this.#findResult(slot, signal);
+              if (found) slot.tree.recordResult(slot, found.content, found.result);
+            }),
+          ),
         ),
+      );
+      levels.push(slots);
+      slots = this.#trees.flatMap((tree) => tree.listNextSlots());
+    }
+    return levels.flat().filter(({ result }) => !result);
+  }
+
+  async #findResult({ id, tree }: Slot, signal: AbortSignal) {
+    const { outcomes } = this.context;
+    const outcome = await outcomes.findOutcome(id, 0n, signal);
+    if (!outcome) return undefined;
+    const result = await outcomes.completeOutcome(id, outcome, signal).then(
+      (final): RequestResult => ({ ...final, isRepeat: true }),
+      (cause): RequestResult => ({ id, status: "unknown", cause }),
     );
-    if (sumUnpaidRows() > balance) throw new InsufficientFundsError(sumUnpaidRows(), balance);
+    return { content: findContent(outcome, tree.recipient), result };
+  }
+
+  #createReview(balance: bigint): BatchReview {
+    const rows = new Array<BatchRowState>(this.#transfers.length);
+    let requiredAmount = 0n;
+    for (const tree of this.#trees) {
+      const paid = tree.findUnmatchedPayment();
+      if (paid) {
+        const cause = new ChangedRowError(paid.amount, paid.memo);
+        throw new InvalidRowError(tree.listOpenRows()[0]?.rowIndex as number, cause);
+      }
+      tree.finishBlockedRows();
+      for (const { rowIndex, failure } of tree.listOpenRows()) {
+        requiredAmount += (this.#transfers[rowIndex] as Transfer).amount + this.context.fee;
+        rows[rowIndex] = failure ? { status: "failed", result: failure } : { status: "unpaid" };
+      }
+    }
+    for (const [rowIndex, result] of this.#results)
+      rows[rowIndex] = { status: result.status === "completed" ? "paid" : "unknown", result };
+    return { rows, requiredAmount, balance };
+  }
+
+  /** submitOnce proves the id's absence before it signs. A conflict is another run's outcome. */
+  async #sendAttempt({ slot, rowIndex }: Attempt, signal: AbortSignal): Promise<void> {
+    const { id } = slot;
+    const action = this.#transfers[rowIndex] as Transfer;
+    const found = await this.context.sender
+      .submitOnce({ id, action, isNewId: false, renewsOnExpiry: true }, signal)
+      .then(
+        (result) => ({ content: action, result }),
+        (error) =>
+          error instanceof ConflictError ? this.#findResult(slot, signal) : Promise.reject(error),
+      )
+      .catch((cause) => ({ content: action, result: { id, status: "unknown" as const, cause } }));
+    if (found) slot.tree.recordResult(slot, found.content, found.result);
   }
 }

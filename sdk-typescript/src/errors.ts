@@ -85,6 +85,20 @@ export class ConflictError extends Error {
   override name = "ConflictError";
 }
 
+/** An unpaid row whose recipient the batch has paid something that no row has any more. */
+export class ChangedRowError extends ConflictError {
+  override name = "ChangedRowError";
+
+  constructor(
+    readonly paidAmount: bigint,
+    readonly paidMemo: string,
+  ) {
+    super(
+      `this batch has already paid the recipient amount=${paidAmount} with memo='${escapeText(paidMemo)}', and no row has that payment`,
+    );
+  }
+}
+
 /** A refusal by a node or the chain. It carries no proof. */
 export class ProblemError extends Error {
   override name = "ProblemError";

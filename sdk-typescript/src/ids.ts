@@ -4,6 +4,9 @@ import { hex } from "@scure/base";
 import { v4, v7 } from "uuid";
 import { FormatError } from "./errors.js";
 
+const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
+const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
+
 /** Returns a version 7 UUID, which nodes index most cheaply. */
 export function createRequestId(): string {
   return v7();
@@ -21,7 +24,7 @@ export function createReadNonce(): string {
 
 /** Returns the canonical form of a UUID of any version. */
 export function parseId(id: string): string {
-  if (typeof id !== "string" || !/^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(id))
+  if (typeof id !== "string" || !UUID_PATTERN.test(id))
     throw new FormatError("id is not a UUID of the form 8-4-4-4-12");
   return id.toLowerCase();
 }
@@ -36,9 +39,20 @@ export function deriveId(parentId: string, label: string): string {
   return id.slice(0, 14) + hex.encode(digest.subarray(6, 16)).replace(/^(.{4})(.{4})/, "$1-$2-");
 }
 
-/** `occurrence` counts the earlier rows to the recipient that have no id of their own. */
-export function computeRowId(batchId: string, recipient: string, occurrence: number): string {
-  return deriveId(batchId, `row:${recipient.toLowerCase()}:${occurrence}`);
+/**
+ * Returns batchId itself if it is a UUID, and otherwise a hash of that name. Case, spacing and
+ * Unicode normalization form do not distinguish names.
+ */
+export function computeBatchUuid(batchId: string): string {
+  if (typeof batchId !== "string" || /^\s*$|[\p{Cs}\ufffd]/u.test(batchId))
+    throw new FormatError("the batch id must be valid Unicode, and not empty");
+  const name = batchId.trim().normalize("NFKC").replace(/\s+/g, " ").toLowerCase();
+  return UUID_PATTERN.test(name) ? name : deriveId(BATCH_NAMESPACE, `batch:${name}`);
+}
+
+/** Returns the id of a slot of the recipient's SlotTree. */
+export function computeRowId(batchUuid: string, recipient: string, slotIndex: bigint): string {
+  return deriveId(batchUuid, `row:${recipient.toLowerCase()}:${slotIndex}`);
 }
 
 /** Returns the id of a payment's refund after `attempt` earlier ones have failed. */

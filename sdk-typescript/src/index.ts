@@ -5,8 +5,15 @@ export {
   parseAccountAddress,
   parseAddress,
 } from "./address.js";
-export type { BatchOptions, PaymentBatch } from "./batch-payment.js";
+export type {
+  BatchOptions,
+  BatchPayment,
+  BatchReview,
+  BatchRowState,
+  PaymentBatch,
+} from "./batch-payment.js";
 export {
+  ChangedRowError,
   ConflictError,
   escapeControls,
   FormatError,

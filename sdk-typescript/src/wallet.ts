@@ -1,6 +1,11 @@
 import { NIL } from "uuid";
 import { parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
-import { type BatchOptions, BatchPayer, type PaymentBatch } from "./batch-payment.js";
+import {
+  type BatchOptions,
+  BatchPayer,
+  type BatchReview,
+  type PaymentBatch,
+} from "./batch-payment.js";
 import { FormatError, hasProblemCode, ProblemError, UnexpectedRecoveryKeyError } from "./errors.js";
 import { computeRefundId, createRecoveryId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
@@ -148,11 +153,25 @@ export class Wallet extends WalletReader {
     return runWithOptions(options, (signal) => this.#sender.sendSigned(signed, signal));
   }
 
-  /** Returns one result per row. Every row is validated before the first is sent. */
+  /**
+   * Pays the rows that the batch's id has not paid yet, and returns one result per row. A repeat
+   * retries failed rows, and may reorder rows, add some and correct unpaid ones.
+   */
   async sendBatch(batch: PaymentBatch, options: BatchOptions = {}): Promise<RequestResult[]> {
     this.#requireRole("signing");
-    const payer = new BatchPayer(this.client, this, this.outcomes, this.#sender);
-    return payer.sendBatch(batch, await this.getFee(options), options);
+    return (await this.#createBatchPayer(batch, options)).sendRows();
+  }
+
+  /** Reads from the ledger which rows are paid. Checks them as sendBatch does, and sends nothing. */
+  async reviewBatch(batch: PaymentBatch, options: CallOptions = {}): Promise<BatchReview> {
+    return (await this.#createBatchPayer(batch, options)).reviewRows();
+  }
+
+  async #createBatchPayer(batch: PaymentBatch, options: BatchOptions): Promise<BatchPayer> {
+    const { client, outcomes } = this;
+    const fee = await this.getFee(options);
+    const context = { client, wallet: this, outcomes, sender: this.#sender, fee };
+    return new BatchPayer(context, batch, options);
   }
 
   /** Pays a request at most once. After a rejection, refund or expiry, a further call tries again. */

@@ -73,21 +73,18 @@ test("an interrupted, reordered and repeated batch pays each row once", async ()
 test("a bad row is named, and nothing is sent", async () => {
   const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
   const row = { to: payer.address, amount: 1n };
-  const usedId = (await payer.sendPayment({ ...row, amount: 2n })).id;
-  const repeatedId = createRequestId();
   const { sequence } = await payer.getHistory();
   for (const badRow of [
     { ...row, amount: 0n },
     { ...row, to: payer.address.slice(1) },
     { ...row, to: getKeyAddress(createKey(99)) },
     { ...row, memo: "x".repeat(129) },
-    { ...row, id: repeatedId },
-    { ...row, id: usedId },
+    { ...row, id: createRequestId() },
   ]) {
-    await assert.rejects(
-      payer.sendBatch({ id: createRequestId(), rows: [{ ...row, id: repeatedId }, badRow, row] }),
-      { name: "InvalidRowError", rowIndex: 1 },
-    );
+    await assert.rejects(payer.sendBatch({ id: createRequestId(), rows: [row, badRow, row] }), {
+      name: "InvalidRowError",
+      rowIndex: 1,
+    });
   }
   await assert.rejects(
     payer.sendBatch({ id: createRequestId(), rows: [row, { ...row, amount: 100n }] }),

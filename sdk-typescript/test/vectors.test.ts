@@ -162,7 +162,7 @@ test("client-formats.json", async () => {
   assert.equal(formatAccountAddress(vector.account_key), vector.account_address);
   assert.equal(parseAccountAddress(vector.account_address), vector.account_key);
   for (const { parent, address, number, id } of vector.row_ids)
-    assert.equal(computeRowId(parent, address, number), id);
+    assert.equal(computeRowId(parent, address, BigInt(number)), id);
   for (const { parent, address, number, id } of vector.refund_ids)
     assert.equal(computeRefundId(address, parent, number), id);
   for (const { uri, id, recipient, amount, reference, expires } of vector.payment_requests) {

@@ -13,11 +13,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
 
 /** Payrolls, checkouts, fees and keys, through the command line. The tests share one cluster. */
 class BusinessIT {
@@ -97,6 +101,8 @@ class BusinessIT {
                 cluster.processes.getNetworkFile(),
                 "--key",
                 payer,
+                "--id",
+                "January",
                 file)
             .start();
     try (BufferedReader progress = first.errorReader()) {
@@ -105,9 +111,9 @@ class BusinessIT {
       first.destroyForcibly().waitFor();
     }
 
-    // The result file keeps the batch's id, so an added row does not make this a new batch.
+    Files.deleteIfExists(directory.resolve("payroll.results.csv"));
     Files.writeString(file, rows + payeeAddress + ",2,bonus\n");
-    CommandRun second = cluster.runWallet("pay-batch", payer, file).requireSuccess();
+    CommandRun second = payBatch(file, "January").requireSuccess();
     assertThat(second.getValue("completed")).isEqualTo(rowCount + 1);
     assertThat((Integer) second.getValue("paid_earlier")).isBetween(1, rowCount);
     List<CSVRecord> results =
@@ -120,10 +126,8 @@ class BusinessIT {
     assertThat(cluster.verifyReceipt(Path.of(results.get(17).get("receipt"))).getString("memo"))
         .isEqualTo("salary 17");
 
-    // Without the result file, the same rows in another file are still the same batch.
-    Path copy = Files.writeString(directory.resolve("copy.csv"), rows);
-    assertThat(
-            cluster.runWallet("pay-batch", payer, copy).requireSuccess().getValue("paid_earlier"))
+    Path copy = Files.writeString(directory.resolve("payroll (1).csv"), rows);
+    assertThat(payBatch(copy, "january").requireSuccess().getValue("paid_earlier"))
         .isEqualTo(rowCount);
     assertThat(cluster.getBalance(payee)).isEqualTo(Long.toString(2L * (rowCount + 1)));
     assertThat(cluster.getBalance(payer))
@@ -131,33 +135,67 @@ class BusinessIT {
   }
 
   @Test
-  void batchWithABadRowSendsNothing() throws Exception {
+  void batchNamesBadAndFailedRowsAndRetriesTheFailedOnes() throws Exception {
     String header = "address,amount\n" + payeeAddress + ",5\n";
     Path file = directory.resolve("batch.csv");
+    Path resultFile = directory.resolve("batch.results.csv");
     for (String row :
         List.of(
             payeeAddress + ",1.50",
             "x" + payeeAddress + ",1",
             KeyFile.generateKey(99).getAddress() + ",1")) {
-      cluster
-          .runWallet("pay-batch", payer, Files.writeString(file, header + row + "\n"))
-          .requireFailure("batch.csv:3: ");
+      payBatch(Files.writeString(file, header + row + "\n"), "a").requireFailure("batch.csv:3: ");
     }
     Files.writeString(file, header + payeeAddress + "," + OPENING_BALANCE + "\n");
-    cluster.runWallet("pay-batch", payer, file).requireFailure("exceeds the balance");
-    cluster
-        .runWallet("pay-batch", payer, file, "--results", payee)
-        .requireFailure("never overwritten");
+    payBatch(file, "a", "--dry-run").requireFailure("exceeds the balance");
+    payBatch(file, "a").requireFailure("exceeds the balance");
+    payBatch(file, "a", "--results", payee).requireFailure("never overwritten");
+    assertThat(resultFile).doesNotExist();
     assertThat(cluster.getBalance(payee)).isEqualTo("0");
 
-    Files.writeString(file, header + KeyFile.generateKey(1).getAddress() + ",1\n");
-    assertThat(cluster.runWallet("pay-batch", payer, file).exitCode()).isEqualTo(3);
-    assertThat(CommandRun.parseCsv(Files.readString(directory.resolve("batch.results.csv"))))
-        .extracting(row -> row.get("status") + " " + row.get("reason"))
-        .containsExactly("completed ", "refunded unknown_recipient");
-    Files.writeString(file, header.replace(",5", ",6"));
-    cluster.runWallet("pay-batch", payer, file).requireFailure("batch.csv:2: ");
+    KeyFile unopened = KeyFile.generateKey(1);
+    String rows = header + unopened.getAddress() + ",1\n";
+    CommandRun failed = payBatch(Files.writeString(file, rows), "a");
+    assertThat(failed.exitCode()).isEqualTo(3);
+    assertThat(failed.errors()).contains("batch.csv:3: unknown_recipient");
+    assertThat(payBatch(file, "a", "--dry-run").requireSuccess().output())
+        .contains(
+            "{\"line\":2,\"status\":\"paid\"},"
+                + "{\"line\":3,\"status\":\"failed\",\"reason\":\"unknown_recipient\"}");
+    Path unopenedFile = directory.resolve("unopened.key");
+    KeyFiles.writeKeyFile(unopenedFile, unopened, null);
+    cluster.runWallet("open", unopenedFile).requireSuccess();
+    payBatch(file, "a").requireSuccess();
+    assertThat(CommandRun.parseCsv(Files.readString(resultFile)))
+        .extracting(row -> row.get("status") + " " + row.get("paid_earlier"))
+        .containsExactly("completed true", "completed false");
+    payBatch(Files.writeString(file, rows.replace(",5", ",6")), "a")
+        .requireFailure("batch.csv:2: ");
     assertThat(cluster.getBalance(payee)).isEqualTo("5");
+  }
+
+  @Test
+  void equalRowsArePaidUnderANewIdUnlessTheEarlierReleaseBeganThem() throws Exception {
+    Path file = directory.resolve("batch.csv");
+    Files.writeString(file, "address,amount\n" + payeeAddress + ",5\n");
+    payBatch(file, "January").requireSuccess();
+    payBatch(file, "February").requireFailure("results of another batch");
+    payBatch(file, "February", "--results", directory.resolve("2.csv")).requireSuccess();
+    String implicitId =
+        UUID.nameUUIDFromBytes(
+                "[\"%s\",\"5\",\"\"]".formatted(payeeAddress).getBytes(StandardCharsets.UTF_8))
+            .toString();
+    payBatch(file, implicitId, "--results", directory.resolve("3.csv")).requireSuccess();
+    payBatch(file, "March", "--results", directory.resolve("4.csv"))
+        .requireFailure("--id " + implicitId);
+    assertThat(cluster.getBalance(payee)).isEqualTo("15");
+  }
+
+  private CommandRun payBatch(Path file, String id, Object... options) throws Exception {
+    return cluster.runWallet(
+        "pay-batch",
+        payer,
+        Stream.concat(Stream.of(file, "--id", id), Stream.of(options)).toArray());
   }
 
   @Test
@@ -234,7 +272,7 @@ class BusinessIT {
     Path batch =
         Files.writeString(
             directory.resolve("batch.csv"), "address,amount\n" + payeeAddress + ",1\n");
-    cluster.runWallet("pay-batch", key, batch).requireFailure("--max-fee 900000");
+    cluster.runWallet("pay-batch", key, batch, "--id", "a").requireFailure("--max-fee 900000");
     assertThat(
             cluster
                 .runWallet("pay", key, "--to", payeeAddress, "--amount", 1, "--dry-run")

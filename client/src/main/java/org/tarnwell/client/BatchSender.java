@@ -1,14 +1,16 @@
 package org.tarnwell.client;
 
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,130 +18,129 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.SlotTree.Content;
+import org.tarnwell.client.SlotTree.Slot;
 import org.tarnwell.protocol.Limits;
-import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
-import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
- * One run of a batch payment, on one virtual thread. Row ids depend only on the batch, so a repeat
- * needs no journal: it asks the ledger which rows have an outcome, and sends the others.
+ * One run of a batch payment, on one virtual thread. It reads the outcomes of each recipient's
+ * {@link SlotTree} from the ledger, and sends the unpaid rows in rounds, one per level of the
+ * trees.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class BatchSender {
   /** Half of what a ledger queues, which leaves room for its other customers. */
-  private static final int MAX_OPEN_ROWS = 4096;
+  private static final int MAX_OPEN_CALLS = 4096;
 
   private static final int ROWS_PER_SIGNATURE = 256;
 
   private final NetworkClient client;
-  private final RequestTracker tracker;
   private final WalletReader wallet;
   private final Signer signer;
-  private final List<Row> rows = new ArrayList<>();
-  private final BlockingQueue<Row> finishedRows = new LinkedBlockingQueue<>();
+  private final List<Action.Transfer> transfers = new ArrayList<>();
+  private final Map<Address, SlotTree> trees = new LinkedHashMap<>();
+  private final @Nullable RequestResult[] results;
+  private final Queue<Integer> unreportedRowIndexes = new ArrayDeque<>();
 
-  /** The rows without an outcome had none below this chain height. */
-  private long absenceHeight;
+  private record Submission(Slot slot, CompletableFuture<RequestResult> result) {}
 
-  private static final class Row {
-    final int index;
-    final UUID id;
-    final Action.Transfer transfer;
-    final CompletableFuture<RequestResult> result = new CompletableFuture<>();
-    Optional<Answer.Outcome> outcome = Optional.empty();
-
-    Row(int index, UUID id, Action.Transfer transfer) {
-      this.index = index;
-      this.id = id;
-      this.transfer = transfer;
-    }
-  }
-
-  BatchSender(NetworkClient client, WalletReader wallet, Signer signer) {
+  BatchSender(
+      NetworkClient client,
+      WalletReader wallet,
+      Signer signer,
+      UUID batchUuid,
+      List<Payment> payments,
+      Function<Payment, Action.Transfer> createTransfer) {
     this.client = client;
-    this.tracker = client.getRequestTracker();
     this.wallet = wallet;
     this.signer = signer;
-  }
-
-  List<RequestResult> sendBatch(
-      UUID batchId,
-      List<Payment> payments,
-      Function<Payment, Action.Transfer> createTransfer,
-      BiConsumer<Integer, RequestResult> onResult)
-      throws InterruptedException {
-    addRows(batchId, payments, createTransfer);
-    requireLedgers();
-    if (!lookUpRows()) {
-      // Members may not yet have committed the rows that an interrupted run has just paid.
-      TimeUnit.NANOSECONDS.sleep(client.getTiming().getStatementPollIntervalNs());
-      if (!lookUpRows()) {
-        throw new ClientException(
-            ProblemCode.INVALID_TRANSACTION,
-            "the unpaid rows need "
-                + sumUnpaidRows()
-                + " with their fees, which exceeds the balance; nothing was sent");
-      }
-    }
-    int startedCount = 0;
-    for (int finishedCount = 0; finishedCount < rows.size(); finishedCount++) {
-      while (startedCount < rows.size()
-          && startedCount - finishedCount + ROWS_PER_SIGNATURE <= MAX_OPEN_ROWS) {
-        int endIndex = Math.min(rows.size(), startedCount + ROWS_PER_SIGNATURE);
-        startRows(rows.subList(startedCount, endIndex));
-        startedCount = endIndex;
-      }
-      Row row = finishedRows.take();
-      onResult.accept(row.index, Scheduler.awaitResult(row.result));
-    }
-    return rows.stream().map(row -> row.result.resultNow()).toList();
-  }
-
-  private void addRows(
-      UUID batchId, List<Payment> payments, Function<Payment, Action.Transfer> createTransfer) {
-    Map<Address, Integer> rowCounts = new HashMap<>();
-    Set<UUID> ids = new HashSet<>();
+    this.results = new RequestResult[payments.size()];
     for (Payment payment : payments) {
-      UUID id =
-          Objects.requireNonNullElseGet(
-              payment.id(),
-              () ->
-                  RequestIds.deriveRowId(
-                      batchId,
-                      payment.recipient(),
-                      rowCounts.merge(payment.recipient(), 1, Integer::sum) - 1));
-      if (!ids.add(id)) {
-        throw new InvalidRowException(
-            rows.size(), ProblemCode.CONFLICT, "id=" + id + " is also that of an earlier row");
-      }
+      int rowIndex = transfers.size();
       try {
-        rows.add(new Row(rows.size(), id, createTransfer.apply(payment)));
+        transfers.add(createTransfer.apply(payment));
       } catch (IllegalArgumentException exception) {
-        throw new InvalidRowException(
-            rows.size(), ProblemCode.MALFORMED, "" + exception.getMessage());
+        throw new InvalidRowException(rowIndex, ProblemCode.MALFORMED, "" + exception.getMessage());
       }
+      trees
+          .computeIfAbsent(
+              payment.recipient(), recipient -> new SlotTree(batchUuid, recipient, this::finishRow))
+          .addRow(rowIndex, new Content(payment.amount(), payment.memo()));
     }
+  }
+
+  BatchReview reviewRows() throws InterruptedException {
+    requireLedgers();
+    // Read first: a debit between the two reads then cannot count as unpaid and as spent.
+    long balance = Scheduler.awaitResult(client.readBalance(wallet)).getBalance();
+
+    List<Slot> absentSlots = new ArrayList<>();
+    readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
+    BatchReview review = createReview(balance);
+    if (review.hasSufficientBalance()) {
+      return review;
+    }
+    // Members may not yet have committed the rows that an interrupted run has just paid.
+    TimeUnit.NANOSECONDS.sleep(client.getTiming().getStatementPollIntervalNs());
+    readTrees(absentSlots, new ArrayList<>());
+    return createReview(balance);
+  }
+
+  List<RequestResult> sendRows(BiConsumer<Integer, RequestResult> onResult)
+      throws InterruptedException {
+    BatchReview review = reviewRows();
+    if (!review.hasSufficientBalance()) {
+      throw new ClientException(
+          ProblemCode.INVALID_TRANSACTION,
+          "the unpaid rows need %d with their fees, which exceeds the balance of %d; nothing was sent"
+              .formatted(review.requiredAmount(), review.balance()));
+    }
+    List<Slot> attempts;
+    do {
+      attempts = collectSlots(SlotTree::planAttempts);
+      reportRows(onResult);
+      sendAttempts(attempts, onResult);
+    } while (!attempts.isEmpty());
+    return Arrays.stream(results).map(Objects::requireNonNull).toList();
+  }
+
+  private void finishRow(int rowIndex, RequestResult result) {
+    results[rowIndex] = result;
+    unreportedRowIndexes.add(rowIndex);
+  }
+
+  private void reportRows(BiConsumer<Integer, RequestResult> onResult) {
+    while (!unreportedRowIndexes.isEmpty()) {
+      int rowIndex = unreportedRowIndexes.remove();
+      onResult.accept(rowIndex, Objects.requireNonNull(results[rowIndex]));
+    }
+  }
+
+  private List<Slot> collectSlots(Function<SlotTree, List<Slot>> listSlots) {
+    return trees.values().stream().flatMap(tree -> listSlots.apply(tree).stream()).toList();
   }
 
   private void requireLedgers() throws InterruptedException {
     Map<Integer, CompletableFuture<?>> routes = new HashMap<>();
-    rows.forEach(
-        row -> routes.computeIfAbsent(row.transfer.recipient().ledger(), client::getRoute));
-    for (Row row : rows) {
-      int ledger = row.transfer.recipient().ledger();
+    trees.keySet().forEach(address -> routes.computeIfAbsent(address.ledger(), client::getRoute));
+    for (int rowIndex = 0; rowIndex < transfers.size(); rowIndex++) {
+      int ledger = transfers.get(rowIndex).recipient().ledger();
       try {
         Scheduler.awaitResult(Objects.requireNonNull(routes.get(ledger)));
       } catch (ClientException exception) {
         throw exception.getCode() == ProblemCode.NOT_FOUND
             ? new InvalidRowException(
-                row.index,
+                rowIndex,
                 ProblemCode.NOT_FOUND,
                 "ledger=" + ledger + " of the recipient does not exist")
             : exception;
@@ -147,93 +148,183 @@ final class BatchSender {
     }
   }
 
-  /**
-   * Finds the rows' outcomes, and returns whether the balance covers the rest. A row rejected for
-   * lack of funds would use up its id, and no repeat could pay it.
-   */
-  private boolean lookUpRows() throws InterruptedException {
-    long balance = Scheduler.awaitResult(client.readBalance(wallet)).getBalance();
-    long expiry = Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger()));
-    // Halfway to the chain's height: members have reached it, and it covers later signatures too.
-    absenceHeight = expiry - (Limits.MAX_EXPIRY_BLOCKS + client.getOptions().expiryBlocks()) / 2;
-    for (int start = 0; start < rows.size(); start += MAX_OPEN_ROWS) {
-      List<Row> group = rows.subList(start, Math.min(rows.size(), start + MAX_OPEN_ROWS));
-      long deadlineNs = client.computeDeadlineNs();
-      List<CompletableFuture<Optional<Answer.Outcome>>> outcomes =
-          group.stream()
-              .map(row -> wallet.outcomes().findOutcome(row.id, absenceHeight, deadlineNs))
-              .toList();
-      for (Row row : group) {
-        row.outcome = Scheduler.awaitResult(outcomes.get(row.index - start));
-        if (row.outcome.isPresent()
-            && !OutcomeChecks.hasSameContent(
-                createRequest(row, 0), row.outcome.get().proof().result())) {
-          throw new InvalidRowException(
-              row.index,
-              ProblemCode.CONFLICT,
-              "id=" + row.id + " was already used for a different recipient, amount or memo");
-        }
+  /** Reads firstSlots and the descendants of the used ones. Adds the others to absentSlots. */
+  private void readTrees(List<Slot> firstSlots, List<Slot> absentSlots)
+      throws InterruptedException {
+    for (List<Slot> slots = firstSlots;
+        !slots.isEmpty();
+        slots = collectSlots(SlotTree::listNextSlots)) {
+      readSlots(slots, chooseExpiry(), false);
+      slots.stream().filter(slot -> !slot.hasResult()).forEach(absentSlots::add);
+    }
+  }
+
+  private BatchReview createReview(long balance) {
+    BatchReview.Row[] rows = new BatchReview.Row[transfers.size()];
+    BigInteger requiredAmount = BigInteger.ZERO;
+    for (SlotTree tree : trees.values()) {
+      Content paid = tree.findUnmatchedPayment();
+      if (paid != null) {
+        throw new InvalidRowException(
+            tree.listOpenRows().keySet().iterator().next(),
+            ProblemCode.CONFLICT,
+            "this batch has already paid the recipient amount=%d with memo='%s', and no row has that payment"
+                .formatted(paid.amount(), paid.memo()));
+      }
+      tree.finishBlockedRows();
+      for (var row : tree.listOpenRows().entrySet()) {
+        Action.Transfer transfer = transfers.get(row.getKey());
+        requiredAmount =
+            requiredAmount
+                .add(BigInteger.valueOf(transfer.amount()))
+                .add(BigInteger.valueOf(transfer.maxFee()));
+        rows[row.getKey()] =
+            new BatchReview.Row(
+                row.getValue() == null ? BatchReview.Status.UNPAID : BatchReview.Status.FAILED,
+                row.getValue());
       }
     }
-    return sumUnpaidRows().compareTo(BigInteger.valueOf(balance)) <= 0;
-  }
-
-  private BigInteger sumUnpaidRows() {
-    return rows.stream()
-        .filter(row -> row.outcome.isEmpty())
-        .map(
-            row ->
-                BigInteger.valueOf(row.transfer.amount())
-                    .add(BigInteger.valueOf(row.transfer.maxFee())))
-        .reduce(BigInteger.ZERO, BigInteger::add);
-  }
-
-  private void startRows(List<Row> group) throws InterruptedException {
-    long deadlineNs = client.computeDeadlineNs();
-    long expiry = Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger()));
-    List<Row> unpaid = new ArrayList<>();
-    for (Row row : group) {
-      row.outcome.ifPresentOrElse(
-          outcome -> trackRow(row, tracker.finishOutcome(wallet, row.id, outcome, deadlineNs)),
-          () -> unpaid.add(row));
+    for (int rowIndex : unreportedRowIndexes) {
+      RequestResult result = Objects.requireNonNull(results[rowIndex]);
+      rows[rowIndex] =
+          new BatchReview.Row(
+              result.status() == Status.COMPLETED
+                  ? BatchReview.Status.PAID
+                  : BatchReview.Status.UNKNOWN,
+              result);
     }
+    return new BatchReview(List.of(rows), requiredAmount, balance);
+  }
+
+  /** Records each slot's result, or an absence that allows a signature with expiry. */
+  private void readSlots(List<Slot> slots, long expiry, boolean recordsTimeouts)
+      throws InterruptedException {
+    // Halfway to the chain's height: members have reached it, and it covers later signatures too.
+    long height = expiry - (Limits.MAX_EXPIRY_BLOCKS + client.getOptions().expiryBlocks()) / 2;
+    for (int start = 0; start < slots.size(); start += MAX_OPEN_CALLS) {
+      List<Slot> group = slots.subList(start, Math.min(slots.size(), start + MAX_OPEN_CALLS));
+      long deadlineNs = client.computeDeadlineNs();
+      List<CompletableFuture<Optional<RequestResult>>> lookups =
+          group.stream().map(slot -> findResult(slot.id, height, deadlineNs)).toList();
+      for (int index = 0; index < group.size(); index++) {
+        Slot slot = group.get(index);
+        CompletableFuture<Optional<RequestResult>> lookup = lookups.get(index);
+        if (recordsTimeouts) {
+          lookup =
+              lookup.exceptionally(
+                  failure -> Optional.of(RequestTracker.createUnknown(slot.id, null, failure)));
+        }
+        Scheduler.awaitResult(lookup)
+            .ifPresentOrElse(
+                result -> slot.tree.recordResult(slot, findContent(slot, result), result),
+                () -> slot.absenceHeight = height);
+      }
+    }
+  }
+
+  private CompletableFuture<Optional<RequestResult>> findResult(
+      UUID id, long minChainHeight, long deadlineNs) {
+    return wallet
+        .outcomes()
+        .findOutcome(id, minChainHeight, deadlineNs)
+        .thenCompose(
+            outcome ->
+                outcome.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : client
+                        .getRequestTracker()
+                        .finishOutcome(wallet, id, outcome.get(), deadlineNs)
+                        .thenApply(Optional::of));
+  }
+
+  private static @Nullable Content findContent(Slot slot, RequestResult result) {
+    Address recipient = slot.tree.getRecipient();
+    return switch (result.outcome() == null ? null : result.outcome().result()) {
+      case Result.Posting entry
+          when entry.type() == EntryType.DEBIT && recipient.equals(entry.counterparty()) ->
+          new Content(entry.amount(), entry.memo());
+      case Result.Rejection rejection
+          when rejection.request().action() instanceof Action.Transfer transfer
+              && recipient.equals(transfer.recipient()) ->
+          new Content(transfer.amount(), transfer.memo());
+      case null, default -> null;
+    };
+  }
+
+  /** Returns the slots that may be signed with expiry, after reading those that lack the proof. */
+  private List<Slot> proveAbsence(List<Slot> slots, long expiry) throws InterruptedException {
+    readSlots(
+        slots.stream()
+            .filter(slot -> slot.absenceHeight < expiry - Limits.MAX_EXPIRY_BLOCKS)
+            .toList(),
+        expiry,
+        true);
+    return slots.stream().filter(slot -> !slot.hasResult()).toList();
+  }
+
+  private void sendAttempts(List<Slot> attempts, BiConsumer<Integer, RequestResult> onResult)
+      throws InterruptedException {
+    List<Slot> slots = proveAbsence(attempts, chooseExpiry());
+    BlockingQueue<Submission> finished = new LinkedBlockingQueue<>();
+    int openCount = 0;
+    for (int start = 0; start < slots.size() || openCount > 0; ) {
+      if (start < slots.size() && openCount + ROWS_PER_SIGNATURE <= MAX_OPEN_CALLS) {
+        int end = Math.min(slots.size(), start + ROWS_PER_SIGNATURE);
+        openCount += submitSlots(slots.subList(start, end), finished);
+        start = end;
+      } else {
+        recordSubmission(finished.take());
+        openCount--;
+        reportRows(onResult);
+      }
+    }
+  }
+
+  /** Returns the number of submissions. A signature discloses all its requests, so all are sent. */
+  private int submitSlots(List<Slot> group, Queue<Submission> finished)
+      throws InterruptedException {
+    long expiry = chooseExpiry();
+    List<Slot> slots = proveAbsence(group, expiry);
     List<SignedRequest> signed =
         SignedRequest.signRequests(
-            signer, unpaid.stream().map(row -> createRequest(row, expiry)).toList());
-    for (int index = 0; index < unpaid.size(); index++) {
-      Row row = unpaid.get(index);
-      CompletableFuture<RequestResult> sent =
-          expiry - Limits.MAX_EXPIRY_BLOCKS <= absenceHeight
-              ? tracker.sendRequest(wallet, signed.get(index), false, deadlineNs)
-              : tracker.sendIfAbsent(wallet, signed.get(index), deadlineNs);
-      trackRow(row, sent.thenCompose(result -> resendIfExpired(row, result, deadlineNs)));
+            signer, slots.stream().map(slot -> createRequest(slot, expiry)).toList());
+    long deadlineNs = client.computeDeadlineNs();
+    for (int index = 0; index < slots.size(); index++) {
+      Slot slot = slots.get(index);
+      slot.deadlineNs = Objects.requireNonNullElse(slot.deadlineNs, deadlineNs);
+      CompletableFuture<RequestResult> result =
+          client.getRequestTracker().sendRequest(wallet, signed.get(index), false, slot.deadlineNs);
+      result.whenComplete((_, _) -> finished.add(new Submission(slot, result)));
+    }
+    return slots.size();
+  }
+
+  /** After an expiry, or another run's outcome, the next round reads the slot again. */
+  private void recordSubmission(Submission submission) throws InterruptedException {
+    Slot slot = submission.slot;
+    slot.absenceHeight = Long.MIN_VALUE;
+    try {
+      RequestResult result = Scheduler.awaitResult(submission.result);
+      if (result.status() != Status.EXPIRED || result.outcome() != null) {
+        slot.tree.recordResult(slot, slot.content, result);
+      }
+    } catch (ConflictException _) {
+      slot.deadlineNs = null;
     }
   }
 
-  /** A repeat of the batch would pay the row, so its expiry is not final. */
-  private CompletableFuture<RequestResult> resendIfExpired(
-      Row row, RequestResult result, long deadlineNs) {
-    if (result.status() != Status.EXPIRED || result.outcome() != null) {
-      return CompletableFuture.completedFuture(result);
-    }
-    return client
-        .chooseExpiry(wallet.address().ledger(), deadlineNs)
-        .thenCompose(
-            expiry ->
-                tracker.sendIfAbsent(
-                    wallet,
-                    SignedRequest.signRequest(signer, createRequest(row, expiry)),
-                    deadlineNs))
-        .thenCompose(next -> resendIfExpired(row, next, deadlineNs))
-        .exceptionally(failure -> RequestTracker.createUnknown(row.id, null, failure));
+  private long chooseExpiry() throws InterruptedException {
+    return Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger()));
   }
 
-  private void trackRow(Row row, CompletableFuture<RequestResult> future) {
-    Scheduler.forwardResult(future, row.result);
-    row.result.whenComplete((_, _) -> finishedRows.add(row));
-  }
-
-  private Request createRequest(Row row, long expiry) {
-    return new Request(wallet.address(), row.id, expiry, row.transfer);
+  private Request createRequest(Slot slot, long expiry) {
+    Content content = Objects.requireNonNull(slot.content);
+    // All rows have the ledger's fee as their maxFee.
+    long maxFee = transfers.getFirst().maxFee();
+    return new Request(
+        wallet.address(),
+        slot.id,
+        expiry,
+        new Action.Transfer(slot.tree.getRecipient(), content.amount(), maxFee, content.memo()));
   }
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
@@ -21,14 +22,9 @@ public final class RequestIds {
         random.getLeastSignificantBits());
   }
 
-  /**
-   * Returns the id of a batch's row. It does not depend on the row's position or amount, so
-   * reordering rows pays nobody twice, and a changed amount is a conflict.
-   *
-   * @param occurrence the number of earlier rows to recipient that have no id of their own
-   */
-  public static UUID deriveRowId(UUID batchId, Address recipient, int occurrence) {
-    return deriveId(batchId, "row:" + recipient + ":" + occurrence);
+  /** Returns the id of a slot of recipient's {@link SlotTree}. */
+  static UUID deriveRowId(UUID batchUuid, Address recipient, BigInteger slotIndex) {
+    return deriveId(batchUuid, "row:" + recipient + ":" + slotIndex);
   }
 
   /** Returns the id of a refund of payer's payment, after attempt earlier ones have failed. */
@@ -37,7 +33,7 @@ public final class RequestIds {
   }
 
   /** Keeps the first 48 bits of parent, which are the time of a version 7 UUID. */
-  private static UUID deriveId(UUID parent, String label) {
+  static UUID deriveId(UUID parent, String label) {
     byte[] text = label.getBytes(StandardCharsets.UTF_8);
     byte[] input =
         ByteBuffer.allocate(16 + text.length)

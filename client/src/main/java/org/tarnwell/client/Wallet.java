@@ -148,28 +148,42 @@ public final class Wallet {
   }
 
   /**
-   * Pays each row once, however often and late the batch is repeated with the same batchId, and
-   * returns the results in the order of the rows. Nothing is sent if a row is invalid ({@link
-   * InvalidRowException}) or the balance does not cover the unpaid rows. The timeout applies to
-   * each row from its submission.
+   * Pays the rows that batchId has not paid yet, and returns the results in the order of the rows.
+   * A repeat retries failed rows, and may reorder rows, add some and correct unpaid ones. Nothing
+   * is sent if a row is invalid or replaces a paid one ({@link InvalidRowException}), or the
+   * balance does not cover the unpaid rows. The timeout applies to each row from its submission.
    *
+   * @param batchId any name or UUID, which no other batch of this wallet has
    * @param onResult gets each row's index and result as it ends, on one thread, and may block
    */
   public CompletableFuture<List<RequestResult>> sendBatch(
-      UUID batchId, List<Payment> rows, BiConsumer<Integer, RequestResult> onResult) {
+      String batchId, List<Payment> rows, BiConsumer<Integer, RequestResult> onResult) {
     List<Payment> payments = List.copyOf(rows);
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              long fee = Scheduler.awaitResult(getFee());
-              return new BatchSender(client, reader, signer)
-                  .sendBatch(
-                      batchId,
-                      payments,
-                      row -> createTransfer(row.recipient(), row.amount(), fee, row.memo()),
-                      onResult);
-            });
+    UUID uuid = BatchIds.deriveBatchUuid(batchId);
+    return client.getScheduler().runBlocking(() -> createBatch(uuid, payments).sendRows(onResult));
+  }
+
+  public CompletableFuture<List<RequestResult>> sendBatch(
+      UUID batchId, List<Payment> rows, BiConsumer<Integer, RequestResult> onResult) {
+    return sendBatch(batchId.toString(), rows, onResult);
+  }
+
+  /** Reads from the ledger which rows are paid. Checks them as {@link #sendBatch} does. */
+  public CompletableFuture<BatchReview> reviewBatch(String batchId, List<Payment> rows) {
+    List<Payment> payments = List.copyOf(rows);
+    UUID uuid = BatchIds.deriveBatchUuid(batchId);
+    return client.getScheduler().runBlocking(() -> createBatch(uuid, payments).reviewRows());
+  }
+
+  private BatchSender createBatch(UUID uuid, List<Payment> rows) throws InterruptedException {
+    long fee = Scheduler.awaitResult(getFee());
+    return new BatchSender(
+        client,
+        reader,
+        signer,
+        uuid,
+        rows,
+        row -> createTransfer(row.recipient(), row.amount(), fee, row.memo()));
   }
 
   /**

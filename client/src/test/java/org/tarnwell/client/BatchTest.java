@@ -3,11 +3,13 @@ package org.tarnwell.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
@@ -19,6 +21,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 class BatchTest extends NetworkFixture {
   private static final Payment ROW = new Payment(RECIPIENT, 5, "salary");
+  private static final Payment BONUS = new Payment(RECIPIENT, 7, "bonus");
 
   @Test
   void interruptedBatchPaysEachRowOnceADayLater() {
@@ -56,28 +59,89 @@ class BatchTest extends NetworkFixture {
     List<SignedRequest> resent =
         listSubmissions().filter(signed -> signed.request().expiry() > 1000).toList();
     assertThat(resent).noneMatch(signed -> paidIds.contains(signed.request().id()));
-    assertThat(resent.stream().map(SignedRequest::signature).distinct()).hasSizeBetween(1, 3);
+    assertThat(resent.stream().map(SignedRequest::signature).distinct()).hasSizeBetween(1, 15);
   }
 
   @Test
   void invalidRowIsNamedAndNothingIsSent() {
-    wallet.sendPayment(ID, RECIPIENT, 1, "").join();
-    network.receivedCalls.clear();
-    UUID batchId = new UUID(3, 3);
     for (Payment invalid :
         List.of(
             new Payment(RECIPIENT, 0, ""),
             new Payment(RECIPIENT, 1, "x".repeat(129)),
-            new Payment(new Address(7, RECIPIENT.key()), 1, ""),
-            new Payment(RECIPIENT, 2, "", ID),
-            new Payment(RECIPIENT, 5, "salary", RequestIds.deriveRowId(batchId, RECIPIENT, 0)))) {
-      assertThatThrownBy(wallet.sendBatch(batchId, List.of(ROW, invalid, ROW), (_, _) -> {})::join)
+            new Payment(new Address(7, RECIPIENT.key()), 1, ""))) {
+      assertThatThrownBy(wallet.sendBatch(ID, List.of(ROW, invalid, ROW), (_, _) -> {})::join)
           .cause()
           .isInstanceOfSatisfying(
               InvalidRowException.class,
               exception -> assertThat(exception.getRowIndex()).isEqualTo(1));
     }
-    assertThat(listSubmissions()).allMatch(signed -> signed.request().id().equals(ID));
+    assertThat(listSubmissions()).isEmpty();
+  }
+
+  @Test
+  void failedRowIsShownAndRetriedAndPaidRowIsNot() {
+    Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
+    network.ledgers.get(1).isRefusing = true;
+    assertThat(sendRows(local, ROW)).containsExactly(Status.COMPLETED, Status.REFUNDED);
+    network.ledgers.get(1).isRefusing = false;
+    network.receivedCalls.clear();
+    BatchReview review = wallet.reviewBatch(" MARCH", List.of(ROW, local, BONUS)).join();
+    assertThat(review.rows())
+        .extracting(BatchReview.Row::status)
+        .containsExactly(
+            BatchReview.Status.FAILED, BatchReview.Status.PAID, BatchReview.Status.UNPAID);
+    assertThat(review.requiredAmount()).isEqualTo(ROW.amount() + BONUS.amount() + 2);
+    assertThat(listSubmissions()).isEmpty();
+    assertThat(sendRows(ROW, local, BONUS)).containsOnly(Status.COMPLETED);
+    assertThat(listSubmissions().distinct()).hasSize(2);
+  }
+
+  /** The chain advances between the first lookup and the signature, and a slot is paid by then. */
+  @Test
+  void signatureCoversOnlyIdsThatAreProvenAbsentForItsExpiry() {
+    Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
+    Payment other = new Payment(new Address(0, SENDER.getPublicKey()), 9, "");
+    wallet.sendBatch(ID, List.of(other), (_, _) -> {}).join();
+    UUID paidId = RequestIds.deriveRowId(ID, local.recipient(), BigInteger.ZERO);
+    wallet
+        .sendBatch(
+            ID,
+            List.of(other, local, ROW),
+            (index, _) -> {
+              if (index == 0) {
+                wallet.sendPayment(paidId, local.recipient(), 9, "").join();
+                source.chainHeight += 100;
+                client.getChain().getRoute(0).join();
+                assertThat(client.chooseExpiry(0).join()).isGreaterThan(200);
+                network.receivedCalls.clear();
+              }
+            })
+        .join();
+    assertThat(listSubmissions())
+        .isNotEmpty()
+        .allMatch(signed -> !signed.request().id().equals(paidId) && signed.batchPath() == null);
+  }
+
+  @Test
+  void concurrentRunsInDifferentOrdersPayEachRowOnce() {
+    List<Payment> rows =
+        IntStream.range(0, 60)
+            .mapToObj(index -> new Payment(RECIPIENT, 1, "" + index % 40))
+            .toList();
+    List<CompletableFuture<List<RequestResult>>> runs =
+        Stream.of(rows, rows.reversed(), rows)
+            .map(order -> wallet.sendBatch(ID, order, (_, _) -> {}))
+            .toList();
+    for (CompletableFuture<List<RequestResult>> run : runs) {
+      assertThat(run.join()).extracting(RequestResult::status).containsOnly(Status.COMPLETED);
+    }
+    assertThat(source.outcomes).hasSize(60);
+  }
+
+  private List<Status> sendRows(Payment... rows) {
+    return wallet.sendBatch("March", List.of(rows), (_, _) -> {}).join().stream()
+        .map(RequestResult::status)
+        .toList();
   }
 
   @Test

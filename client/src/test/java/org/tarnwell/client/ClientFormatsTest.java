@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -46,7 +47,7 @@ class ClientFormatsTest {
       List<UriCase> paymentRequests,
       List<SignedRequest> signedBatch) {}
 
-  /** number is a row's occurrence or a refund's attempt. */
+  /** number is a row's slot or a refund's attempt. */
   record DerivedId(UUID parent, String address, int number, UUID id) {}
 
   /** expires is 0 for none. */
@@ -88,7 +89,8 @@ class ClientFormatsTest {
                         parents.get(index),
                         WALLET.toString(),
                         index,
-                        RequestIds.deriveRowId(parents.get(index), WALLET, index)))
+                        RequestIds.deriveRowId(
+                            parents.get(index), WALLET, BigInteger.valueOf(index))))
             .toList(),
         IntStream.range(0, 2)
             .mapToObj(

@@ -30,10 +30,11 @@ public final class CsvTable {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROWS_BEFORE_HEADER = 20;
   private static final int MAX_REPORTED_ERRORS = 20;
-  private static final int MAX_ERROR_CHARACTERS = 240;
+  private static final int MAX_ERROR_CHARACTERS = 300;
+  private static final int MAX_QUOTED_CHARACTERS = 80;
   private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
   private static final Pattern PADDING = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
-  private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{64,}");
+  private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{40,}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
 
   /** A number with a thousands separator or a decimal comma. */
@@ -59,7 +60,11 @@ public final class CsvTable {
   private record Position(int index, String name) {}
 
   private record Header(
-      char delimiter, long recordNumber, Map<Column, Position> positions, List<String> names) {}
+      char delimiter,
+      long line,
+      long recordNumber,
+      Map<Column, Position> positions,
+      List<String> names) {}
 
   /** One row that is not empty. Its accessors throw {@link IllegalArgumentException}. */
   public final class Row {
@@ -84,6 +89,24 @@ public final class CsvTable {
             getColumnName(column) + " is not valid UTF-8. Save the file as CSV in UTF-8.");
       }
       return cell;
+    }
+
+    /** Returns the cell's value. An error quotes the cell, which may be a total or a unit. */
+    public <T> T parseCell(Column column, Function<String, T> parser) {
+      String cell = getText(column);
+      try {
+        return parser.apply(cell);
+      } catch (IllegalArgumentException invalid) {
+        throw new IllegalArgumentException(
+            "'%s' is not a valid %s%s"
+                .formatted(
+                    cell.substring(0, Math.min(cell.length(), MAX_QUOTED_CHARACTERS)),
+                    column.names().getFirst(),
+                    DESTINATION.matcher(cell).find()
+                        ? ": " + invalid.getMessage()
+                        : ". Remove any row of totals, units or notes."),
+            invalid);
+      }
     }
 
     public long getAmount(long minimum) {
@@ -126,7 +149,10 @@ public final class CsvTable {
               .formatted(fileName, content.substring(0, nulIndex + 1).lines().count()));
     }
     this.fileName = fileName;
-    this.text = content.startsWith("\uFEFF") ? content.substring(1) : content;
+    this.text =
+        (content.startsWith("\uFEFF") ? content.substring(1) : content)
+            .replace("\r\n", "\n")
+            .replace('\r', '\n');
     this.layout = layout;
     this.header = findHeader(fileName, text, layout);
     this.amountIndex = Objects.requireNonNull(header.positions().get(layout.amount())).index();
@@ -146,6 +172,10 @@ public final class CsvTable {
   public String getColumnName(Column column) {
     Position position = header.positions().get(column);
     return position == null ? "" : position.name();
+  }
+
+  public CommandException createHeaderError(String reason) {
+    return createRefusal("%s:%d: %s".formatted(fileName, header.line(), reason));
   }
 
   /** Returns the header's names that the layout lacks, which may be misspelled ones. */
@@ -194,31 +224,38 @@ public final class CsvTable {
     long line = 1;
     try (CSVParser parser = createParser(text, header.delimiter())) {
       for (CSVRecord record : parser) {
+        if (record.stream().anyMatch(CsvTable::containsRows)) {
+          throw createRefusal(
+              "%s:%d: a quotation mark opens a cell that contains other rows. Remove the mark."
+                  .formatted(fileName, line));
+        }
         if (record.getRecordNumber() > header.recordNumber() && countUsedColumns(record) > 0) {
           rows.add(new Row(record, line));
         }
         line = parser.getCurrentLineNumber() + 1;
       }
     } catch (UncheckedIOException malformed) {
-      throw createRefusal(describeError(line, Objects.requireNonNull(malformed.getCause())));
-    }
-    if (!rows.isEmpty() && endsInsideAmount(rows.getLast())) {
-      throw createRefusal(
-          "%s:%d: the file ends in %s without a line break, so that number may be cut off. If it is complete, add a line break."
-              .formatted(fileName, rows.getLast().line, getColumnName(layout.amount())));
+      throw new CommandException(
+          "nothing was sent:\n%s:%d: a quotation mark is misplaced or never closed."
+              .formatted(fileName, line),
+          malformed);
     }
     return rows;
   }
 
-  private boolean endsInsideAmount(Row lastRow) {
-    return lastRow.record.size() == amountIndex + 1
-        && Character.isDigit(text.charAt(text.length() - 1));
+  /** Two stray quotation marks are valid CSV, and make one cell of all the rows between them. */
+  private static boolean containsRows(String cell) {
+    return cell.contains("\n") && DESTINATION.matcher(cell).find();
   }
 
-  /** Every row has digits after its amount, and in some row they cannot be part of that amount. */
-  private static boolean hasNumericColumnAfterAmount(List<Row> rows) {
+  /**
+   * Every row has digits after its amount, and either they are a reference or in some row they
+   * cannot be part of that amount.
+   */
+  private boolean hasNumericColumnAfterAmount(List<Row> rows) {
     return rows.stream().allMatch(row -> DIGITS.matcher(row.getCellAfterAmount()).matches())
-        && rows.stream().anyMatch(row -> row.findSplitNumber() == null);
+        && (header.positions().containsValue(new Position(amountIndex + 1, "reference"))
+            || rows.stream().anyMatch(row -> row.findSplitNumber() == null));
   }
 
   private void requireIntactRow(Row row, boolean numbersFollowAmounts) {
@@ -261,6 +298,7 @@ public final class CsvTable {
                 });
             return new Header(
                 delimiter,
+                parser.getCurrentLineNumber(),
                 record.getRecordNumber(),
                 positions,
                 record.toList().subList(0, countUsedColumns(record)));

@@ -28,7 +28,7 @@ final class CustomerFile {
     Map<PublicKey, Long> firstLines = new HashMap<>();
     return table.parseRows(
         row -> {
-          Address address = hasRawKeys ? null : Address.parseAddress(row.getText(WALLET));
+          Address address = hasRawKeys ? null : row.parseCell(WALLET, Address::parseAddress);
           PublicKey key =
               address == null ? Arguments.parseRawKey(row.getText(WALLET)) : address.key();
           Long firstLine = firstLines.putIfAbsent(key, row.getLine());

@@ -1,7 +1,6 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +17,8 @@ import org.tarnwell.cli.common.CsvTable;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.ProgressBar;
 import org.tarnwell.cli.common.RequestReport;
+import org.tarnwell.client.BatchIds;
+import org.tarnwell.client.BatchReview;
 import org.tarnwell.client.InvalidRowException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
@@ -31,9 +32,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "pay-batch",
     description =
-        "Pay every row of a CSV file once. Checks the whole file first, and is safe to interrupt and repeat.")
+        "Pay every row of a CSV file once. A repeat with the same --id pays only the unpaid and failed rows.")
 final class BatchCommand extends WalletSubcommand {
   private static final int RECEIPT_THREAD_COUNT = 4;
+  private static final int MAX_REPORTED_FAILURES = 20;
 
   @Parameters(
       paramLabel = "FILE.csv",
@@ -44,9 +46,10 @@ final class BatchCommand extends WalletSubcommand {
   @Option(
       names = "--id",
       paramLabel = "ID",
+      required = true,
       description =
-          "The batch's UUID. Default: the one in the result file, or else derived from the rows.")
-  private @Nullable UUID chosenId;
+          "The batch's name or UUID, such as payroll-2027-01. Every new batch needs a new one.")
+  private String batchId;
 
   @Option(
       names = "--results",
@@ -64,10 +67,8 @@ final class BatchCommand extends WalletSubcommand {
 
   @Option(
       names = "--dry-run",
-      description = "Check the file, print its total and fees, and send nothing.")
+      description = "Check the file and the balance, show which rows are paid, and send nothing.")
   private boolean dryRun;
-
-  record Preview(UUID id, int rows, String amount, String fees) {}
 
   /**
    * The counts of a batch.
@@ -86,52 +87,84 @@ final class BatchCommand extends WalletSubcommand {
       String receipts) {}
 
   @Override
-  int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+  int runCommand(NetworkClient client, Wallet unlimitedWallet) throws IOException {
+    Wallet wallet = feeLimit.applyLimit(unlimitedWallet);
+    UUID uuid = parseBatchId();
     CsvTable table = CsvTable.readTable(file, BatchFile.LAYOUT);
     BatchFile batch = BatchFile.parseBatch(table);
     if (!table.listIgnoredColumns().isEmpty()) {
       printDiagnostic("Ignoring the columns " + table.listIgnoredColumns() + ".");
     }
-    BatchResults output = new BatchResults(getResultFile(), getReceiptDirectory());
-    UUID storedId = output.findBatchId();
-    if (storedId != null && chosenId != null && !storedId.equals(chosenId)) {
-      throw new CommandException(
-          "%s belongs to batch id=%s. Choose another file with --results."
-              .formatted(getResultFile(), storedId));
+    BatchResults output = new BatchResults(getResultFile(), getReceiptDirectory(), uuid, batch);
+    output.requireOwnFile();
+    try {
+      refuseEarlierBatch(wallet, uuid, batch);
+      return dryRun ? printPreview(wallet, uuid, batch) : payRows(wallet, uuid, batch, output);
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof InvalidRowException invalid) {
+        throw new CommandException(
+            "nothing was sent:\n%s:%d: %s"
+                    .formatted(
+                        file, batch.rows().get(invalid.getRowIndex()).line(), invalid.getReason())
+                + (invalid.getCode() == ProblemCode.CONFLICT
+                    ? "\nRestore the paid row. If the file is a new batch, give a new --id."
+                    : ""),
+            failure);
+      }
+      throw failure;
     }
-    UUID batchId =
-        storedId != null ? storedId : Objects.requireNonNullElseGet(chosenId, batch::deriveBatchId);
-    int rowCount = batch.rows().size();
-    Preview preview =
-        new Preview(
-            batchId,
-            rowCount,
-            batch.rows().stream()
-                .map(row -> BigInteger.valueOf(row.payment().amount()))
-                .reduce(BigInteger.ZERO, BigInteger::add)
-                .toString(),
-            BigInteger.valueOf(wallet.getFee().join())
-                .multiply(BigInteger.valueOf(rowCount))
-                .toString());
-    String terms =
-        "Batch %s has %d rows with a total of %s, plus %s in fees."
-            .formatted(batchId, rowCount, preview.amount(), preview.fees());
-    if (dryRun) {
-      return printResult(preview, terms);
-    }
-    printDiagnostic(terms);
-    long startHeight = wallet.getBalance().join().header().height();
-    Files.createDirectories(getReceiptDirectory());
-    if (storedId == null) {
-      output.writeResults(batchId, batch, null);
-    }
-    List<RequestResult> results = sendRows(feeLimit.applyLimit(wallet), batchId, batch, output);
-    output.writeResults(batchId, batch, results);
-    return printSummary(batchId, results, startHeight);
   }
 
-  private List<RequestResult> sendRows(
-      Wallet wallet, UUID batchId, BatchFile batch, BatchResults output) {
+  private UUID parseBatchId() {
+    try {
+      return BatchIds.deriveBatchUuid(batchId);
+    } catch (IllegalArgumentException invalid) {
+      throw createUsageError("--id: " + invalid.getMessage());
+    }
+  }
+
+  /** Release 0.2 derived a missing id from the rows, so its user cannot know that id. */
+  private void refuseEarlierBatch(Wallet wallet, UUID uuid, BatchFile batch) {
+    for (UUID earlierId : batch.listImplicitIds()) {
+      if (!earlierId.equals(uuid)
+          && hasDebits(wallet, earlierId, batch)
+          && !hasDebits(wallet, uuid, batch)) {
+        throw new CommandException(
+            "nothing was sent: an earlier release paid or began a batch of exactly these rows. To check or finish it, give --id %s. To pay the rows again on purpose, change a memo."
+                .formatted(earlierId));
+      }
+    }
+  }
+
+  private static boolean hasDebits(Wallet wallet, UUID uuid, BatchFile batch) {
+    return wallet.reviewBatch(uuid.toString(), batch.listPayments()).join().rows().stream()
+        .map(BatchReview.Row::status)
+        .anyMatch(
+            status -> status == BatchReview.Status.PAID || status == BatchReview.Status.UNKNOWN);
+  }
+
+  private int printPreview(Wallet wallet, UUID uuid, BatchFile batch) {
+    BatchReview review = wallet.reviewBatch(batchId, batch.listPayments()).join();
+    BatchPreview preview = BatchPreview.createPreview(uuid, batch, wallet.getFee().join(), review);
+    printResult(preview, preview.describePreview());
+    if (!review.hasSufficientBalance()) {
+      throw new CommandException(
+          "the unpaid rows need %d with their fees, which exceeds the balance of %d"
+              .formatted(review.requiredAmount(), review.balance()));
+    }
+    return EXIT_SUCCESS;
+  }
+
+  private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
+      throws IOException {
+    long startHeight = wallet.getBalance().join().header().height();
+    Files.createDirectories(getReceiptDirectory());
+    List<RequestResult> results = sendRows(wallet, batch, output);
+    output.writeResults(results, startHeight);
+    return printSummary(uuid, batch, results, startHeight);
+  }
+
+  private List<RequestResult> sendRows(Wallet wallet, BatchFile batch, BatchResults output) {
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     try (ExecutorService writers = Executors.newFixedThreadPool(RECEIPT_THREAD_COUNT);
         ProgressBar progress = new ProgressBar(getErrors(), batch.rows().size())) {
@@ -141,6 +174,9 @@ final class BatchCommand extends WalletSubcommand {
                   batchId,
                   batch.listPayments(),
                   (_, result) -> {
+                    if (writes.isEmpty()) {
+                      writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));
+                    }
                     writes.add(
                         CompletableFuture.runAsync(() -> output.writeReceipt(result), writers));
                     progress.countRow();
@@ -149,50 +185,43 @@ final class BatchCommand extends WalletSubcommand {
       writes.forEach(CompletableFuture::join);
       return results;
     } catch (CompletionException failure) {
-      if (failure.getCause() instanceof InvalidRowException invalid) {
-        throw new CommandException(
-            "nothing was sent:\n%s:%d: %s"
-                    .formatted(
-                        file, batch.rows().get(invalid.getRowIndex()).line(), invalid.getReason())
-                + (invalid.getCode() == ProblemCode.CONFLICT
-                    ? "\nRestore the row. If the file is a new batch, give it a new name."
-                    : ""),
-            failure);
-      }
       if (writes.isEmpty()) {
         throw failure;
       }
       throw new CommandException(
-          "the batch stopped early (%s). Repeat the command; no row is paid twice."
+          "the batch stopped early (%s). Repeat the command with the same --id."
               .formatted(Errors.describeError(failure)),
           failure);
     }
   }
 
-  private int printSummary(UUID batchId, List<RequestResult> results, long startHeight) {
-    List<RequestResult> completed =
-        results.stream()
-            .filter(result -> result.status() == RequestResult.Status.COMPLETED)
-            .toList();
-    int earlierCount =
-        (int)
-            completed.stream()
-                .filter(
-                    result ->
-                        Objects.requireNonNull(result.outcome()).header().getHeader().height()
-                            <= startHeight)
-                .count();
-    int unknownCount =
-        (int)
-            results.stream()
-                .filter(result -> result.status() == RequestResult.Status.UNKNOWN)
-                .count();
-    int failedCount = results.size() - completed.size() - unknownCount;
+  private int printSummary(
+      UUID uuid, BatchFile batch, List<RequestResult> results, long startHeight) {
+    int completedCount = 0;
+    int earlierCount = 0;
+    int unknownCount = 0;
+    int failedCount = 0;
+    for (int index = 0; index < results.size(); index++) {
+      RequestResult result = results.get(index);
+      if (result.status() == RequestResult.Status.COMPLETED) {
+        completedCount++;
+        earlierCount += BatchResults.isPaidEarlier(result, startHeight) ? 1 : 0;
+      } else if (result.status() == RequestResult.Status.UNKNOWN) {
+        unknownCount++;
+      } else if (++failedCount <= MAX_REPORTED_FAILURES) {
+        printDiagnostic(
+            "%s:%d: %s"
+                .formatted(
+                    file,
+                    batch.rows().get(index).line(),
+                    RequestReport.createReport(result).explainFailure()));
+      }
+    }
     printResult(
         new Summary(
-            batchId,
+            uuid,
             results.size(),
-            completed.size(),
+            completedCount,
             earlierCount,
             failedCount,
             unknownCount,
@@ -200,22 +229,22 @@ final class BatchCommand extends WalletSubcommand {
             getReceiptDirectory().toString()),
         "%d rows paid now, %d paid earlier, %d failed, %d unknown. Results: %s"
             .formatted(
-                completed.size() - earlierCount,
+                completedCount - earlierCount,
                 earlierCount,
                 failedCount,
                 unknownCount,
                 getResultFile()));
     if (earlierCount == results.size()) {
       printDiagnostic(
-          "Nothing was paid now. To pay the same rows again on purpose, give a new --id and --results.");
+          "Nothing was paid now: this --id has paid every row. A new batch needs a new --id.");
     }
     if (failedCount > 0) {
       printDiagnostic(
-          "tarnwell: the result file gives each failed row's reason. Pay those rows in a new file, with a new --id.");
+          "tarnwell: the failed rows are unpaid. Correct them or the cause, and repeat the command with the same --id.");
     }
     if (unknownCount > 0) {
       printDiagnostic(
-          "tarnwell: some rows may still apply. Repeat the command; no row is paid twice.");
+          "tarnwell: the unknown rows may still apply. Leave them unchanged, and repeat the command with the same --id.");
       return RequestReport.getExitCode(RequestResult.Status.UNKNOWN);
     }
     return RequestReport.getExitCode(

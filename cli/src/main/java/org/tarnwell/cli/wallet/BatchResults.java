@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.encoding.Json;
@@ -24,25 +23,39 @@ import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.server.storage.DurableFiles;
 
 /**
- * The result file of a batch. It exists before the first payment and holds the batch's id, so that
- * a repeat pays no row twice even if rows were added, removed or corrected.
+ * The result file and the receipts of a batch. They are reports; only the ledger says what is paid.
  */
 final class BatchResults {
   private static final String HEADER =
-      "batch_id,line,address,amount,memo,status,reason,id,fee,receipt";
+      "batch_id,line,address,amount,memo,status,reason,id,fee,receipt,paid_earlier";
+
+  private static final List<Object> UNKNOWN_CELLS = List.of("unknown", "", "", "", "", "");
 
   private final Path file;
   private final Path receiptDirectory;
+  private final UUID batchUuid;
+  private final BatchFile batch;
 
-  BatchResults(Path file, Path receiptDirectory) {
+  BatchResults(Path file, Path receiptDirectory, UUID batchUuid, BatchFile batch) {
     this.file = file;
     this.receiptDirectory = receiptDirectory;
+    this.batchUuid = batchUuid;
+    this.batch = batch;
   }
 
-  /** Returns null if there is no result file. Throws if the file is anything else. */
-  @Nullable UUID findBatchId() throws IOException {
+  /** Returns whether result is a debit at or below startHeight of the payer's ledger. */
+  static boolean isPaidEarlier(RequestResult result, long startHeight) {
+    return Objects.requireNonNull(result.outcome()).header().getHeader().height() <= startHeight;
+  }
+
+  /** Throws if writing would overwrite anything but this batch's results. */
+  void requireOwnFile() throws IOException {
     if (!Files.exists(file)) {
-      return null;
+      if (!Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
+        throw new CommandException(
+            file + " cannot be created. Choose another file with --results.");
+      }
+      return;
     }
     // Tolerates a spreadsheet's delimiters, quotes and encoding.
     Matcher matcher =
@@ -53,12 +66,24 @@ final class BatchResults {
           file
               + " is not the result file of a batch, and is never overwritten. Choose another with --results.");
     }
-    return Arguments.parseId(matcher.group(1));
+    if (!matcher.group(1).equals(batchUuid.toString())) {
+      throw new CommandException(
+          "%s holds the results of another batch. To continue that batch, give --id %s. For a new batch, choose another file with --results."
+              .formatted(file, matcher.group(1)));
+    }
+  }
+
+  /** Replaces an earlier run's results, which an interruption would leave outdated. */
+  void writeUnknownResults() {
+    try {
+      writeResults(null, 0);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Atomically replaces the file. Without results, every row's status is unknown. */
-  void writeResults(UUID batchId, BatchFile batch, @Nullable List<RequestResult> results)
-      throws IOException {
+  void writeResults(@Nullable List<RequestResult> results, long startHeight) throws IOException {
     Path partial =
         Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
     try {
@@ -72,15 +97,15 @@ final class BatchResults {
           List<Object> cells =
               new ArrayList<>(
                   List.of(
-                      batchId,
+                      batchUuid,
                       row.line(),
                       row.payment().recipient(),
                       row.payment().amount(),
                       CsvText.protectText(row.payment().memo())));
           cells.addAll(
-              results == null
-                  ? List.of("unknown", "", "", "", "")
-                  : listResultCells(results.get(index)));
+              results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
+                  ? UNKNOWN_CELLS
+                  : listResultCells(results.get(index), startHeight));
           printer.printRecord(cells);
         }
       }
@@ -104,14 +129,15 @@ final class BatchResults {
     }
   }
 
-  private List<Object> listResultCells(RequestResult result) {
+  private List<Object> listResultCells(RequestResult result, long startHeight) {
     boolean completed = result.status() == RequestResult.Status.COMPLETED;
     return List.of(
         result.status().name().toLowerCase(Locale.ROOT),
         Objects.toString(result.getReason(), "").toLowerCase(Locale.ROOT),
         result.id(),
         completed ? Objects.requireNonNull(result.getEntry()).fee() : "",
-        completed ? getReceiptFile(result) : "");
+        completed ? getReceiptFile(result) : "",
+        completed ? isPaidEarlier(result, startHeight) : "");
   }
 
   private Path getReceiptFile(RequestResult result) {

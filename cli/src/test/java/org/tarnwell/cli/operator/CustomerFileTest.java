@@ -48,6 +48,7 @@ class CustomerFileTest {
         "public_key,balance\nK1,100\nK2,0\n",
         "public_key,balance\r\nK1,100\r\nK2,0\r\n",
         "address,balance\nA1,100\nA2,0\n",
+        "address,balance\nA1,100\nA2,0",
         "balance,address\n100,A1\n0,A2",
         "address,balance,note\nA1,100,\"250\"\nA2,0\n",
         "address,balance,number\nA1,100,250\nA2,0,1000\n",
@@ -82,7 +83,8 @@ class CustomerFileTest {
         "K20,100",
         "0000000000000000000000000000000000000000000000000000000000000000,100",
         "0200000000000000000000000000000000000000000000000000000000000000,100",
-        "K2,\"100"
+        "K2,\"100",
+        "K2,\"\nK1,5\""
       })
   void namesTheLineOfAnInvalidRow(String row) {
     assertThatThrownBy(() -> parseTemplate("public_key,balance\n\nK1,100\n" + row + "\n"))
@@ -111,10 +113,9 @@ class CustomerFileTest {
         "public_key,balance,note\nK1,100,text\nK2,1,250\n",
         "public_key,balance,note\nK1,100\nK2,12,50\n",
         "public_key,balance,note\nK1,100,\nK2,1,250.00,\n",
-        "public_key,balance,note\n\nK2,1,250\n",
-        "public_key,balance\nK1,100\nK2,2050"
+        "public_key,balance,note\n\nK2,1,250\n"
       })
-  void refusesBalanceThatMayBeSplitOrCutOff(String template) {
+  void refusesBalanceThatMayBeSplit(String template) {
     assertThatThrownBy(() -> parseTemplate(template))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("f.csv:3: ");

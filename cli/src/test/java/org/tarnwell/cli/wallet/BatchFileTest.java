@@ -4,57 +4,73 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.CsvTable;
-import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.Payment;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Address;
 
 class BatchFileTest {
-  private static final String FIRST = KeyFile.generateKey(0).getAddress().toString();
-  private static final String SECOND = KeyFile.generateKey(1).getAddress().toString();
-  private static final String CLEAN = "address,amount,memo\nA1,100,Zoë\nA2,7,2027-0042\n";
+  /** In a case's text, the at sign stands for address. */
+  record Vectors(Address address, List<Case> cases) {}
 
-  private static BatchFile parseTemplate(String template) throws IOException {
+  record Case(
+      String name, String text, @Nullable List<ExpectedRow> rows, @Nullable ExpectedError error) {}
+
+  record ExpectedRow(int line, long amount, String memo) {}
+
+  record ExpectedError(int line, String cause) {}
+
+  private static Vectors readVectors() throws IOException {
+    Path file = Path.of(System.getProperty("tarnwell.root"), "test-vectors", "batch-files.json");
+    return Json.readValue(Vectors.class, Files.readAllBytes(file));
+  }
+
+  private static BatchFile parseTemplate(String template, Address address) throws IOException {
     return BatchFile.parseBatch(
-        new CsvTable(
-            "f.csv", template.replace("A1", FIRST).replace("A2", SECOND), BatchFile.LAYOUT));
+        new CsvTable("f.csv", template.replace("@", address.toString()), BatchFile.LAYOUT));
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "address,amount,memo\nA2,7,2027-0042\nA1,100,Zoë\n",
-        "address,amount,memo\nA1,100,Zoe\u0308\nA2,7,2027-0042",
-        "\uFEFFReference;Amount;Name;To\r\n\"Zoë\";100;x;A1\r\n2027-0042;7;y;A2\r\n"
-      })
-  void anotherFormOfTheSameRowsIsTheSameBatch(String template) throws IOException {
-    assertThat(parseTemplate(template).listPayments())
-        .containsExactlyInAnyOrderElementsOf(parseTemplate(CLEAN).listPayments());
-    assertThat(parseTemplate(template).deriveBatchId())
-        .isEqualTo(parseTemplate(CLEAN).deriveBatchId());
+  @TestFactory
+  Stream<DynamicTest> parsesTheSharedCases() throws IOException {
+    Vectors vectors = readVectors();
+    return DynamicTest.stream(
+        vectors.cases.stream(), Case::name, testCase -> checkCase(testCase, vectors.address));
   }
 
+  private static void checkCase(Case testCase, Address address) throws IOException {
+    if (testCase.error != null) {
+      assertThatThrownBy(() -> parseTemplate(testCase.text, address))
+          .isInstanceOf(CommandException.class)
+          .hasMessageContainingAll("f.csv:" + testCase.error.line + ": ", testCase.error.cause);
+      return;
+    }
+    assertThat(parseTemplate(testCase.text, address).rows())
+        .isEqualTo(
+            testCase.rows.stream()
+                .map(row -> new BatchFile.Row(row.line, new Payment(address, row.amount, row.memo)))
+                .toList());
+  }
+
+  /** The expected id is the output of release 0.2's dry run. */
   @Test
-  void anotherMemoOrAmountIsAnotherBatch() throws IOException {
-    assertThat(
-            List.of(
-                parseTemplate(CLEAN),
-                parseTemplate(CLEAN.replace("100", "101")),
-                parseTemplate(CLEAN.replace("0042", "0043"))))
-        .extracting(BatchFile::deriveBatchId)
-        .doesNotHaveDuplicates();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"A1,0,x", "A1,1,250", "A1,5,Zo\uFFFD", "A1,5,a,b", "A1,5,MEMO"})
-  void namesTheLineOfAnInvalidRow(String row) {
-    assertThatThrownBy(() -> parseTemplate(CLEAN + row.replace("MEMO", "m".repeat(129)) + "\n"))
-        .hasMessageContaining("f.csv:4: ");
+  void implicitIdIsThatOfTheEarlierReleaseInAnyRowOrder() throws IOException {
+    Address address = readVectors().address;
+    for (String rows : List.of("@,100,Zoë\n@,7,\n", "@,7,\n@,100,Zoe\u0308\n")) {
+      assertThat(parseTemplate("address,amount,memo\n" + rows, address).listImplicitIds())
+          .singleElement()
+          .hasToString("75c6e06d-3d9d-3880-8cbc-33730a50e01c");
+    }
   }
 
   @Test

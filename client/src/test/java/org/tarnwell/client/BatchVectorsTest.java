@@ -1,0 +1,90 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Address;
+
+/** Runs test-vectors/batches.json. */
+class BatchVectorsTest extends NetworkFixture {
+  record Vectors(List<BatchId> batchIds, String batchId, Address recipient, List<Run> runs) {}
+
+  record BatchId(String text, UUID uuid) {}
+
+  record Run(
+      String name,
+      List<UsedSlot> ledger,
+      List<Row> rows,
+      List<BatchReview.Status> review,
+      List<SentRow> sent,
+      @Nullable Integer refusedRow) {}
+
+  record UsedSlot(int slot, long amount, String memo, RequestResult.Status status) {}
+
+  record Row(long amount, String memo) {}
+
+  record SentRow(int row, UUID id) {}
+
+  private static Vectors readVectors() throws IOException {
+    Path file = Path.of(System.getProperty("tarnwell.root"), "test-vectors", "batches.json");
+    return Json.readValue(Vectors.class, Files.readAllBytes(file));
+  }
+
+  static Stream<Named<Run>> listRuns() throws IOException {
+    return readVectors().runs.stream().map(run -> Named.of(run.name, run));
+  }
+
+  @Test
+  void derivesTheBatchUuids() throws IOException {
+    for (BatchId batchId : readVectors().batchIds) {
+      assertThat(BatchIds.deriveBatchUuid(batchId.text)).as(batchId.text).isEqualTo(batchId.uuid);
+    }
+    for (String invalid : List.of("", " \u00a0", "M\uFFFDrz", "\uD800")) {
+      assertThatThrownBy(() -> BatchIds.deriveBatchUuid(invalid))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuns")
+  void sendsExactlyTheExpectedIds(Run run) throws IOException {
+    Vectors vectors = readVectors();
+    UUID uuid = BatchIds.deriveBatchUuid(vectors.batchId);
+    for (UsedSlot slot : run.ledger) {
+      network.ledgers.get(1).isRefusing = slot.status == RequestResult.Status.REFUNDED;
+      UUID id = RequestIds.deriveRowId(uuid, vectors.recipient, BigInteger.valueOf(slot.slot));
+      wallet.sendPayment(id, vectors.recipient, slot.amount, slot.memo).join();
+    }
+    network.ledgers.get(1).isRefusing = false;
+    List<Payment> rows =
+        run.rows.stream().map(row -> new Payment(vectors.recipient, row.amount, row.memo)).toList();
+    if (run.refusedRow == null) {
+      assertThat(wallet.reviewBatch(vectors.batchId, rows).join().rows())
+          .extracting(BatchReview.Row::status)
+          .isEqualTo(run.review);
+      List<RequestResult> results = wallet.sendBatch(vectors.batchId, rows, (_, _) -> {}).join();
+      assertThat(run.sent.stream().map(sent -> results.get(sent.row).id()))
+          .containsExactlyInAnyOrderElementsOf(run.sent.stream().map(SentRow::id).toList());
+    } else {
+      assertThatThrownBy(wallet.sendBatch(vectors.batchId, rows, (_, _) -> {})::join)
+          .cause()
+          .isInstanceOfSatisfying(
+              InvalidRowException.class,
+              exception -> assertThat(exception.getRowIndex()).isEqualTo(run.refusedRow));
+    }
+    assertThat(source.outcomes).hasSize(run.ledger.size() + run.sent.size());
+  }
+}

@@ -1,0 +1,125 @@
+// Runs test-vectors/batches.json, and concurrent runs, against a ledger in memory.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import fc from "fast-check";
+import { BatchPayer } from "../src/batch-payment.js";
+import { computeBatchUuid, computeRowId } from "../src/ids.js";
+import {
+  type Answer_Outcome,
+  ChangedRowError,
+  ConflictError,
+  FormatError,
+  type InvalidRowError,
+  type RequestResult,
+} from "../src/index.js";
+import type { Content } from "../src/slot-tree.js";
+
+const vectors = JSON.parse(
+  readFileSync(new URL("../../test-vectors/batches.json", import.meta.url), "utf8"),
+);
+const { batch_id: batchId, recipient } = vectors;
+
+type Status = "completed" | "refunded";
+
+class MemoryLedger {
+  readonly slots = new Map<string, Content & { status: Status }>();
+
+  /** `decideStatus` resolves when a submission applies. */
+  constructor(private readonly decideStatus: () => Promise<Status> = async () => "completed") {}
+
+  createPayer(contents: Content[]): BatchPayer {
+    const getResult = (id: string) => ({ id, status: this.slots.get(id)?.status }) as RequestResult;
+    return new BatchPayer(
+      {
+        fee: 1n,
+        client: { hasLedger: async () => true },
+        wallet: { getBalance: async () => 1000n },
+        outcomes: {
+          findOutcome: async (id) => {
+            const slot = this.slots.get(id);
+            const result = { kind: "redacted_entry", type: "debit", counterparty: recipient };
+            return (
+              slot && ({ proof: { result: { ...result, ...slot } } } as unknown as Answer_Outcome)
+            );
+          },
+          completeOutcome: async (id) => getResult(id),
+        },
+        sender: {
+          submitOnce: async ({ id, action }) => {
+            const { amount, memo } = action as Content;
+            const status = await this.decideStatus();
+            const earlier = this.slots.get(id);
+            if (earlier && (earlier.amount !== amount || earlier.memo !== memo))
+              throw new ConflictError();
+            if (!earlier) this.slots.set(id, { amount, memo, status });
+            return { ...getResult(id), ...(earlier && { isRepeat: true }) };
+          },
+        },
+      },
+      { id: batchId, rows: contents.map(({ amount, memo }) => ({ to: recipient, amount, memo })) },
+      {},
+    );
+  }
+}
+
+test("batches.json: batch ids", () => {
+  for (const { text, uuid } of vectors.batch_ids) assert.equal(computeBatchUuid(text), uuid, text);
+  for (const invalid of ["", " \u00a0", "M\ufffdrz", "\ud800"])
+    assert.throws(() => computeBatchUuid(invalid), FormatError);
+});
+
+for (const run of vectors.runs) {
+  test(`batches.json: ${run.name}`, async () => {
+    const ledger = new MemoryLedger();
+    for (const { slot, amount, memo, status } of run.ledger) {
+      const id = computeRowId(computeBatchUuid(batchId), recipient, BigInt(slot));
+      ledger.slots.set(id, { amount: BigInt(amount), memo, status });
+    }
+    const rows = run.rows.map((row: Content) => ({ ...row, amount: BigInt(row.amount) }));
+    const sent: { row: number; id: string }[] = run.sent;
+    if (run.refused_row === undefined) {
+      const review = await ledger.createPayer(rows).reviewRows();
+      assert.deepEqual(
+        review.rows.map(({ status }) => status),
+        run.review,
+      );
+      const results = await ledger.createPayer(rows).sendRows();
+      assert.deepEqual(
+        new Set(sent.map(({ row }) => results[row]?.id)),
+        new Set(sent.map(({ id }) => id)),
+      );
+    } else {
+      await assert.rejects(
+        ledger.createPayer(rows).sendRows(),
+        ({ rowIndex, cause }: InvalidRowError) =>
+          rowIndex === run.refused_row && cause instanceof ChangedRowError,
+      );
+    }
+    assert.equal(ledger.slots.size, run.ledger.length + sent.length);
+  });
+}
+
+test("concurrent runs with added and reordered rows pay each row once", async () => {
+  const amounts = fc.array(fc.bigInt(1n, 3n), { minLength: 2, maxLength: 12 });
+  const failures = fc.array(fc.boolean());
+  await fc.assert(
+    fc.asyncProperty(fc.scheduler(), amounts, failures, async (scheduler, values, willFail) => {
+      const rows = values.map((amount) => ({ amount, memo: "" }));
+      const pendingFailures = [...willFail];
+      const ledger = new MemoryLedger(() =>
+        scheduler.schedule(Promise.resolve(pendingFailures.pop() ? "refunded" : "completed")),
+      );
+      const runs = [rows.slice(1), rows.toReversed(), rows].map(async (runRows) => {
+        await scheduler.schedule(Promise.resolve());
+        await ledger.createPayer(runRows).sendRows();
+      });
+      await scheduler.waitFor(Promise.allSettled(runs));
+      pendingFailures.length = 0;
+      await scheduler.waitFor(ledger.createPayer(rows).sendRows());
+      const paid = [...ledger.slots.values()].filter(({ status }) => status === "completed");
+      assert.deepEqual(paid.map(({ amount }) => amount).sort(), values.toSorted());
+    }),
+    { seed: 1, numRuns: 300 },
+  );
+});

@@ -1,0 +1,176 @@
+// Reads a batch's CSV file as the command line does; test-vectors/batch-files.json tests both.
+import type { BatchPayment } from "@tarnwell/sdk";
+import Papa from "papaparse";
+import { InputError } from "../messages.js";
+import { parseAmount, parseMemo, parseRecipient } from "./inputs.js";
+
+const DELIMITERS = [",", ";", "\t", "|"];
+const MAX_ROWS_BEFORE_HEADER = 20;
+const MAX_QUOTED_CHARACTERS = 80;
+const DESTINATION = /[a-z0-9]{40}/i;
+/** A number with a thousands separator or a decimal comma. */
+const NUMBER_WITH_COMMA = /^(\d{1,3},\d{3}(\.\d+)?|\d+,\d{2})$/;
+const COLUMN_NAMES = {
+  address: ["address", "to", "recipient"],
+  amount: ["amount"],
+  memo: ["memo", "reference"],
+};
+
+export interface BatchRow {
+  line: number;
+  payment: BatchPayment;
+}
+
+interface CsvRecord {
+  line: number;
+  /** Without padding, and without the trailing empty cells that spreadsheets add. */
+  cells: string[];
+  text: string;
+  isMalformed: boolean;
+  /** Two stray quotation marks are valid CSV, and make one cell of all the rows between them. */
+  containsRows: boolean;
+}
+
+function createError(line: number, reason: string): InputError {
+  return new InputError(`Line ${line}: ${reason}`);
+}
+
+function splitRecords(fileText: string, delimiter: string, maxCount = 0): CsvRecord[] {
+  // The library takes a quotation mark after a space for text. This skips quoted cells.
+  const text = fileText.replace(
+    new RegExp(`(^|[\\n${delimiter}]) *("[^"]*(?:""[^"]*)*") *`, "g"),
+    "$1$2",
+  );
+  const records: CsvRecord[] = [];
+  let line = 1;
+  let offset = 0;
+  Papa.parse<string[]>(text, {
+    delimiter,
+    newline: "\n",
+    fastMode: false,
+    step({ data, errors, meta }, parser) {
+      const cells = data.map((cell) => cell.trim());
+      while (cells.at(-1) === "") cells.pop();
+      const containsRows = data.some((cell) => cell.includes("\n") && DESTINATION.test(cell));
+      const recordText = text.slice(offset, meta.cursor);
+      records.push({ line, cells, text: recordText, isMalformed: errors.length > 0, containsRows });
+      line += recordText.split("\n").length - 1;
+      offset = meta.cursor;
+      if (records.length === maxCount) parser.abort();
+    },
+  });
+  return records;
+}
+
+function normalizeName(name: string): string {
+  return name.replace(/[^\p{L}\p{N}]/gu, "").toLowerCase();
+}
+
+/** The delimiter is the one under which an early row names the address and the amount. */
+function findHeader(text: string) {
+  for (const delimiter of DELIMITERS) {
+    const records = splitRecords(text, delimiter, MAX_ROWS_BEFORE_HEADER + 1);
+    for (const [recordIndex, { line, cells, isMalformed }] of records.entries()) {
+      if (isMalformed) break;
+      const names = cells.map(normalizeName);
+      const hasColumn = (aliases: string[]) => names.some((name) => aliases.includes(name));
+      if (hasColumn(COLUMN_NAMES.address) && hasColumn(COLUMN_NAMES.amount))
+        return { delimiter, recordIndex, line, names };
+      // A row of data above the header would be dropped silently.
+      if (cells.some((cell) => DESTINATION.test(cell))) break;
+    }
+  }
+  throw createError(
+    1,
+    "No header precedes the payments. Name the columns address and amount, and optionally memo.",
+  );
+}
+
+function listRows(text: string, { delimiter, recordIndex }: ReturnType<typeof findHeader>) {
+  const records = splitRecords(text, delimiter);
+  for (const { line, isMalformed, containsRows } of records) {
+    if (isMalformed) throw createError(line, "A quotation mark is misplaced or never closed.");
+    if (containsRows)
+      throw createError(line, "A quotation mark opens a cell that contains other rows. Remove it.");
+  }
+  return records.slice(recordIndex + 1).filter(({ cells }) => cells.length > 0);
+}
+
+function parseCell<T>(name: string, cell: string, parse: (cell: string) => T): T {
+  if (cell.includes("\ufffd"))
+    throw new InputError(`The ${name} is not valid UTF-8. Save the file as CSV in UTF-8.`);
+  try {
+    return parse(cell);
+  } catch (error) {
+    const quotedCell = cell.slice(0, MAX_QUOTED_CHARACTERS);
+    throw new InputError(`The ${name} is "${quotedCell}". ${(error as Error).message}`);
+  }
+}
+
+/**
+ * No row is skipped or guessed at: each is valid, or an InputError that names its line. `fileText`
+ * has U+FFFD for invalid UTF-8, which is an error only in a column that is used.
+ */
+export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[] {
+  const text = fileText.replace(/^\ufeff+/, "").replace(/\r\n?/g, "\n");
+  if (text.includes("\0")) {
+    throw createError(
+      text.slice(0, text.indexOf("\0")).split("\n").length,
+      "It has a NUL byte, as in UTF-16 or a workbook. Save the file as CSV in UTF-8.",
+    );
+  }
+  const header = findHeader(text);
+  const { names } = header;
+  const [addressIndex = -1, amountIndex = -1, memoIndex = -1] = Object.values(COLUMN_NAMES).map(
+    (aliases) => {
+      const [first, second] = names.filter((name) => aliases.includes(name));
+      if (second)
+        throw createError(header.line, `The header has both ${first} and ${second}. Rename one.`);
+      return names.findIndex((name) => aliases.includes(name));
+    },
+  );
+  if (names.includes("paymentid")) {
+    throw createError(
+      header.line,
+      "The column payment_id is not supported: the name identifies the whole batch. Remove the rows whose payment_id is in the exported history, because they are paid, and then the column.",
+    );
+  }
+  const rows = listRows(text, header);
+  if (rows.length === 0) throw new InputError("The file has no payments.");
+
+  const findSplitNumber = ({ cells, text: rowText }: CsvRecord) => {
+    const number = `${cells[amountIndex]},${cells[amountIndex + 1]}`;
+    const isSplit =
+      header.delimiter === "," && NUMBER_WITH_COMMA.test(number) && rowText.includes(number);
+    return isSplit ? number : undefined;
+  };
+  const numbersFollowAmounts =
+    rows.every(({ cells }) => /^\d+$/.test(cells[amountIndex + 1] ?? "")) &&
+    (names[amountIndex + 1] === "reference" || rows.some((row) => !findSplitNumber(row)));
+  return rows.map((row) => {
+    const { line, cells } = row;
+    try {
+      const splitNumber = !numbersFollowAmounts && findSplitNumber(row);
+      if (splitNumber) {
+        throw new InputError(
+          `${splitNumber} may be one number or two cells. Remove the comma, or put the next cell in quotation marks.`,
+        );
+      }
+      if (cells.length > names.length)
+        throw new InputError(`It has ${cells.length} columns, and the header ${names.length}.`);
+      const payment = {
+        to: parseCell(
+          "address",
+          cells[addressIndex] ?? "",
+          (cell) => parseRecipient(cell, ledgerCount).address,
+        ),
+        amount: parseCell("amount", cells[amountIndex] ?? "", parseAmount),
+        // Saving a file may change how its accents are composed, which must not make it another row.
+        memo: parseCell("memo", (cells[memoIndex] ?? "").normalize("NFC"), parseMemo),
+      };
+      return { line, payment };
+    } catch (error) {
+      throw createError(line, (error as Error).message);
+    }
+  });
+}
