@@ -50,10 +50,10 @@ for (const section of readFileSync(inputFile, "utf8").split(/^### /m).slice(1)) 
     declarations.push(`export type ${formatType(name)} = "${constants.join('" | "')}";`);
     definition = { constants };
   } else {
-    // A field of format 2 is absent when it has its default.
+    // A field of a later format is absent when it has its default.
     const properties = rows.map(
       ([field, type, since]) =>
-        `  ${convertToCamelCase(field)}${type.endsWith("?") || since === "2" ? "?" : ""}: ${formatType(type.replace(/\?$/, ""))};\n`,
+        `  ${convertToCamelCase(field)}${type.endsWith("?") || Number(since) > 1 ? "?" : ""}: ${formatType(type.replace(/\?$/, ""))};\n`,
     );
     declarations.push(`export interface ${formatType(name)} {\n${properties.join("")}}`);
     const domain = /^Domain (\d+)\./m.exec(section)?.[1];
@@ -63,6 +63,7 @@ for (const section of readFileSync(inputFile, "utf8").split(/^### /m).slice(1)) 
       fields: rows.map(([field, type]) => [convertToCamelCase(field), field, type]),
       plainFieldCount:
         columns?.[2] === "since" ? rows.filter(([, , since]) => since === "1").length : undefined,
+      formats: columns?.[2] === "since" ? rows.map(([, , since]) => Number(since)) : undefined,
     };
   }
   names.push(name);
@@ -84,8 +85,10 @@ export type Definition =
   | {
       domain?: number;
       fields: [property: string, jsonProperty: string, type: string][];
-      /** The number of leading fields of format 1, if the record has fields of format 2. */
+      /** The number of leading fields of format 1, if the record has fields of later formats. */
       plainFieldCount?: number;
+      /** The format that added each field, if any is later than 1. */
+      formats?: number[];
     }
   | { variants: [tag: number, kind: string, type: string][] }
   | { constants: string[] };

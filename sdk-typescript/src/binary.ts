@@ -6,7 +6,7 @@ import { FormatError } from "./errors.js";
 import { DEFINITIONS, type Schema } from "./schema.generated.js";
 
 const HEX_BYTE_COUNTS: Record<string, number> = { hash: 32, public_key: 32, signature: 64 };
-const FORMAT_2_PREFIX = 0x82;
+const PREFIX_BASE = 0x80;
 const textEncoder = new TextEncoder();
 
 /** Refuses a value outside its type: truncating it would give two values the same hash. */
@@ -80,7 +80,7 @@ class BinaryWriter {
       this.#writeRecord(variant[2], record);
       return;
     }
-    const { fields, plainFieldCount = fields.length } = definition;
+    const { fields, formats, plainFieldCount = fields.length } = definition;
     const writeFields = (startIndex: number, endIndex: number) => {
       for (let index = startIndex; index < endIndex; index++) {
         const [property, , fieldType] = fields[index] as (typeof fields)[number];
@@ -88,7 +88,7 @@ class BinaryWriter {
         this.writeValue(fieldType, isDefault ? getDefaultValue(fieldType) : record[property]);
       }
     };
-    if (plainFieldCount === fields.length) {
+    if (!formats) {
       writeFields(0, fields.length);
       return;
     }
@@ -97,17 +97,24 @@ class BinaryWriter {
       ([, , fieldType]) => fieldType !== "uuid" && !(fieldType in HEX_BYTE_COUNTS),
     );
     writeFields(0, prefixIndex);
-    const prefixOffset = this.#length;
-    const hasPlainForm = fields
-      .slice(plainFieldCount)
-      .every(([property, , fieldType]) => isDefaultValue(fieldType, record[property]));
-    if (hasPlainForm) {
-      writeFields(prefixIndex, plainFieldCount);
-      if (this.#length === prefixOffset || this.#bytes[prefixOffset] !== FORMAT_2_PREFIX) return;
-      this.#length = prefixOffset;
-    }
-    this.#writeByte(FORMAT_2_PREFIX);
-    writeFields(prefixIndex, fields.length);
+    const writeForm = (endIndex: number) => {
+      const format = formats[endIndex - 1] as number;
+      if (format === 1) return writeFields(prefixIndex, endIndex);
+      const startIndex = formats.indexOf(format);
+      const offset = this.#length;
+      const hasEarlierForm = fields
+        .slice(startIndex, endIndex)
+        .every(([property, , fieldType]) => isDefaultValue(fieldType, record[property]));
+      if (hasEarlierForm) {
+        writeForm(startIndex);
+        if (this.#bytes[offset] !== PREFIX_BASE + format) return;
+        this.#length = offset;
+      }
+      this.#writeByte(PREFIX_BASE + format);
+      writeForm(startIndex);
+      writeFields(startIndex, endIndex);
+    };
+    writeForm(fields.length);
   }
 
   #writeByte(value: number): void {

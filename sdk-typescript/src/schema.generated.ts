@@ -617,6 +617,7 @@ export interface ChannelMessage_Credit {
   amount: bigint;
   memo: string;
   chainHeight?: bigint;
+  terms?: RequestTerms;
 }
 export type ChannelMessage_Payload =
   | ({ kind: "credit" } & ChannelMessage_Credit)
@@ -701,7 +702,8 @@ export type Result =
   | ({ kind: "rejection" } & Result_Rejection)
   | ({ kind: "refusal" } & Result_Refusal)
   | ({ kind: "channel_head" } & Result_ChannelHead)
-  | ({ kind: "redacted_entry" } & Result_RedactedEntry);
+  | ({ kind: "redacted_entry" } & Result_RedactedEntry)
+  | ({ kind: "request_payment" } & Result_RequestPayment);
 export interface Result_ChannelHead {
   destination: number;
   sequence: bigint;
@@ -731,6 +733,12 @@ export interface Result_Refusal {
 export interface Result_Rejection {
   request: Request;
   reason: Reason;
+}
+export interface Result_RequestPayment {
+  wallet: string;
+  requestId: string;
+  payer: string;
+  paymentId: string;
 }
 export interface Result_WalletEntry {
   wallet: string;
@@ -782,6 +790,7 @@ export interface UpdateBody {
   entries: Entry[];
   nonces: ReadNonce[];
   salt?: string;
+  upgradeFormat?: number;
 }
 export interface UpdateId {
   ledger: number;
@@ -836,13 +845,14 @@ export interface Action_Transfer {
   amount: bigint;
   maxFee: bigint;
   memo: string;
+  terms?: RequestTerms;
 }
 export interface Action_Withdraw {
   account: string;
   amount: bigint;
 }
 export type EntryType = "open" | "debit" | "credit" | "refund" | "deposit" | "withdrawal" | "fee" | "liquidity_release" | "signing_key_set" | "recovery_key_set" | "view_key_added" | "view_key_removed";
-export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired";
+export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired" | "request_expired" | "already_paid" | "expiry_too_far";
 export interface Request {
   wallet: string;
   id: string;
@@ -855,6 +865,16 @@ export interface RequestBatch {
 export interface RequestKey {
   wallet: string;
   id: string;
+}
+export interface RequestTerms {
+  expires: bigint;
+  nonce: string;
+}
+export interface RequestTerms_IdInput {
+  recipient: string;
+  amount: bigint;
+  reference: string;
+  terms: RequestTerms;
 }
 export interface SignedRequest {
   request: Request;
@@ -1021,6 +1041,7 @@ export interface Schema {
   "Result.RedactedEntry": Result_RedactedEntry;
   "Result.Refusal": Result_Refusal;
   "Result.Rejection": Result_Rejection;
+  "Result.RequestPayment": Result_RequestPayment;
   "Result.WalletEntry": Result_WalletEntry;
   "ResultProof": ResultProof;
   "SignedAttestation": SignedAttestation;
@@ -1047,20 +1068,24 @@ export interface Schema {
   "Request": Request;
   "RequestBatch": RequestBatch;
   "RequestKey": RequestKey;
+  "RequestTerms": RequestTerms;
+  "RequestTerms.IdInput": RequestTerms_IdInput;
   "SignedRequest": SignedRequest;
   "WalletKeys": WalletKeys;
   "WalletState": WalletState;
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.WalletEntry" | "UpdateBody" | "Request" | "RequestBatch" | "RequestKey" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.WalletEntry" | "UpdateBody" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
       domain?: number;
       fields: [property: string, jsonProperty: string, type: string][];
-      /** The number of leading fields of format 1, if the record has fields of format 2. */
+      /** The number of leading fields of format 1, if the record has fields of later formats. */
       plainFieldCount?: number;
+      /** The format that added each field, if any is later than 1. */
+      formats?: number[];
     }
   | { variants: [tag: number, kind: string, type: string][] }
   | { constants: string[] };
@@ -1088,17 +1113,17 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
   "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"],[6,"order_status","ChainFact.OrderStatus"]]},
-  "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"],["stakes","stakes","StakeRecord[]"]],"plainFieldCount":5},
+  "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"],["stakes","stakes","StakeRecord[]"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "ChainFact.Epoch": {"domain":21,"fields":[["chainHeight","chain_height","long"],["epoch","epoch","EpochRecord"]]},
   "ChainFact.OrderStatus": {"domain":88,"fields":[["chainHeight","chain_height","long"],["account","account","public_key"],["id","id","uuid"],["appliedAt","applied_at","long"],["instruction","instruction","AccountOrder.Instruction?"]]},
   "ChainFact.Payout": {"domain":23,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","int"],["entryHash","entry_hash","hash"],["paid","paid","boolean"]]},
   "ChainFact.Route": {"domain":20,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","LedgerRecord"],["epochs","epochs","EpochRecord[]"],["operators","operators","OperatorRecord[]"]]},
-  "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"],["burned","burned","long"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":10},
+  "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"],["burned","burned","long"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":10,"formats":[1,1,1,1,1,1,1,1,1,1,2,2]},
   "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},
   "Credential.Payment": {"fields":[["token","token","hash"]]},
   "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
   "Health": {"constants":["serving","degraded","stalled"]},
-  "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3},
+  "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3,"formats":[1,1,1,2]},
   "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"]]},
   "NodeHealth.LedgerHealth": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["health","health","Health"],["leader","leader","int"],["view","view","int"],["votingMemberCount","voting_member_count","int"],["headroom","headroom","long"]]},
   "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
@@ -1118,21 +1143,21 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
-  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":12},
+  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
-  "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"],["operatorAccount","operator_account","public_key?"],["endedAt","ended_at","long"]],"plainFieldCount":11},
+  "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"],["operatorAccount","operator_account","public_key?"],["endedAt","ended_at","long"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2]},
   "EpochRecord.State": {"constants":["forming","registered","active","frozen","ended","cancelled"]},
   "EpochRequest": {"domain":81,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["signer","signer","int"],["kind","kind","EpochRequest.Kind"]]},
   "EpochRequest.Kind": {"constants":["resign","renew"]},
-  "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1},
-  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11},
+  "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
+  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2]},
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
-  "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5},
+  "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "NetworkParameters": {"fields":[["silenceBlocks","silence_blocks","int"],["disputeBlocks","dispute_blocks","int"],["registrationFee","registration_fee","long"],["openingFee","opening_fee","long"],["auditors","auditors","public_key[]"]]},
   "NodeConsent": {"domain":87,"fields":[["account","account","public_key"]]},
-  "OperatorRecord": {"fields":[["id","id","int"],["key","key","public_key"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"],["convicted","convicted","boolean"],["stakedLedgerCount","staked_ledger_count","int"],["seatCount","seat_count","int"],["account","account","public_key?"],["absent","absent","boolean"]],"plainFieldCount":7},
+  "OperatorRecord": {"fields":[["id","id","int"],["key","key","public_key"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"],["convicted","convicted","boolean"],["stakedLedgerCount","staked_ledger_count","int"],["seatCount","seat_count","int"],["account","account","public_key?"],["absent","absent","boolean"]],"plainFieldCount":7,"formats":[1,1,1,1,1,1,1,2,2]},
   "OrderRequest": {"domain":86,"fields":[["account","account","public_key"],["id","id","uuid"],["expiry","expiry","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "PayoutApproval": {"domain":84,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entryHash","entry_hash","hash"]]},
   "Presence": {"domain":16,"fields":[["ledger","ledger","int"],["epoch","epoch","int"]]},
@@ -1176,7 +1201,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Vacancy": {"fields":[["cause","cause","Vacancy.Cause"],["epoch","epoch","int"],["vacatedAt","vacated_at","long"],["revealers","revealers","int[]"],["rankedAt","ranked_at","long"],["ranking","ranking","int[]"],["passed","passed","int[]"],["successor","successor","int"]]},
   "Vacancy.Cause": {"constants":["resignation","silence","censorship","fraud"]},
   "Vault": {"fields":[["balance","balance","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"],["anchoredHeight","anchored_height","long"]]},
-  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"]],"plainFieldCount":5},
+  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw"]},
   "Verdict": {"constants":["blameless","unresponsive","fraud"]},
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
@@ -1184,18 +1209,18 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
-  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"]],"plainFieldCount":5},
+  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
   "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"]]},
-  "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2},
+  "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2,"formats":[1,1,2]},
   "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},
   "Entry.Submission": {"fields":[["request","request","SignedRequest"]]},
   "EntryCommitment": {"domain":61,"fields":[["linkHash","link_hash","hash"]]},
   "ExecutedUpdate": {"fields":[["update","update","Update"],["results","results","Result[]"]]},
-  "Header": {"domain":8,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["parent","parent","hash"],["chainHeight","chain_height","long"],["bodyHash","body_hash","hash"],["resultsRoot","results_root","hash"],["stateRoot","state_root","hash"],["readsRoot","reads_root","hash"],["totals","totals","Totals"],["handoverEpoch","handover_epoch","int"],["timeMillis","time_millis","long"]],"plainFieldCount":11},
+  "Header": {"domain":8,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["parent","parent","hash"],["chainHeight","chain_height","long"],["bodyHash","body_hash","hash"],["resultsRoot","results_root","hash"],["stateRoot","state_root","hash"],["readsRoot","reads_root","hash"],["totals","totals","Totals"],["handoverEpoch","handover_epoch","int"],["timeMillis","time_millis","long"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2]},
   "HeaderProof": {"fields":[["ancestors","ancestors","Header[]"],["certificate","certificate","QuorumProof.Certificate"]]},
   "NodeSignature": {"fields":[["signer","signer","int"],["signature","signature","signature"]]},
   "QuorumProof": {"variants":[[1,"lock","QuorumProof.Lock"],[2,"certificate","QuorumProof.Certificate"]]},
@@ -1203,19 +1228,20 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "QuorumProof.Lock": {"fields":[["header","header","Header"],["signatures","signatures","NodeSignature[]"]]},
   "ReadNonce": {"domain":9,"fields":[["value","value","uuid"]]},
   "Receipt": {"fields":[["version","version","int"],["debit","debit","ResultProof"],["credit","credit","ResultProof"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
   "Result.Rejection": {"domain":4,"fields":[["request","request","Request"],["reason","reason","Reason"]]},
-  "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["timeMillis","time_millis","long"],["salt","salt","uuid?"]],"plainFieldCount":12},
+  "Result.RequestPayment": {"domain":71,"fields":[["wallet","wallet","public_key"],["requestId","request_id","uuid"],["payer","payer","Address"],["paymentId","payment_id","uuid"]]},
+  "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["timeMillis","time_millis","long"],["salt","salt","uuid?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,2]},
   "ResultProof": {"fields":[["result","result","Result"],["path","path","MerklePath"],["header","header","HeaderProof"]]},
   "SignedAttestation": {"fields":[["attestation","attestation","Attestation"],["signer","signer","int"],["signature","signature","signature"]]},
   "Thresholds": {"fields":[["memberCount","member_count","int"],["majority","majority","int"],["voteThreshold","vote_threshold","int"],["agreementThreshold","agreement_threshold","int"]]},
   "Totals": {"fields":[["balances","balances","long"],["pendingOutbound","pending_outbound","long"],["reserves","reserves","long"],["netPosition","net_position","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"]]},
   "Update": {"fields":[["header","header","Header"],["signature","signature","signature"],["body","body","UpdateBody"]]},
-  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"],["salt","salt","hash?"]],"plainFieldCount":2},
+  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"],["salt","salt","hash?"],["upgradeFormat","upgrade_format","int"]],"plainFieldCount":2,"formats":[1,1,2,3]},
   "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
   "AccountAddress": {"fields":[["key","key","public_key"]]},
   "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"]]},
@@ -1228,14 +1254,16 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Action.RemoveViewKey": {"fields":[["key","key","public_key"]]},
   "Action.SetRecoveryKey": {"fields":[["key","key","public_key"]]},
   "Action.SetSigningKey": {"fields":[["key","key","public_key"]]},
-  "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"]]},
+  "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"],["terms","terms","RequestTerms?"]],"plainFieldCount":4,"formats":[1,1,1,1,3]},
   "Action.Withdraw": {"fields":[["account","account","public_key"],["amount","amount","long"]]},
   "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release","signing_key_set","recovery_key_set","view_key_added","view_key_removed"]},
-  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired"]},
+  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired","request_expired","already_paid","expiry_too_far"]},
   "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"]]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
   "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
-  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"]],"plainFieldCount":2},
+  "RequestTerms": {"fields":[["expires","expires","long"],["nonce","nonce","uuid"]]},
+  "RequestTerms.IdInput": {"domain":70,"fields":[["recipient","recipient","Address"],["amount","amount","long"],["reference","reference","string"],["terms","terms","RequestTerms"]]},
+  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"]],"plainFieldCount":2,"formats":[1,1,2,2]},
   "WalletKeys": {"fields":[["signingKey","signing_key","public_key"],["recoveryKey","recovery_key","public_key?"],["viewKeys","view_keys","public_key[]"]]},
-  "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"],["keys","keys","WalletKeys?"],["awaitsFunds","awaits_funds","boolean"]],"plainFieldCount":4},
+  "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"],["keys","keys","WalletKeys?"],["awaitsFunds","awaits_funds","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,2,2]},
 };

@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -9,6 +10,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.RequestTerms;
 
 /**
  * Executes proven channel messages. A source with a dishonest majority can prove any content, so
@@ -47,7 +49,7 @@ final class DeliveryExecutor {
 
   private void applyCredit(Channel channel, long sequence, ChannelMessage.Credit credit) {
     int recipientIndex = state.wallets.findIndex(credit.recipient());
-    Reason reason = checkCredit(recipientIndex, credit);
+    Reason reason = checkCredit(channel.peer, recipientIndex, credit);
     if (reason != null) {
       context.log.appendResult(new Result.Refusal(channel.peer, sequence, reason));
       if (AcknowledgementPolicy.canAnswer(channel)) {
@@ -66,16 +68,38 @@ final class DeliveryExecutor {
         new Address(channel.peer, credit.sender()),
         sequence,
         credit.memo());
+    RequestTerms terms = credit.terms();
+    if (terms != null) {
+      context.recordRequestPayment(
+          terms,
+          new Result.RequestPayment(
+              credit.recipient(),
+              computeRequestId(terms, credit),
+              new Address(channel.peer, credit.sender()),
+              credit.id()));
+    }
   }
 
-  private @Nullable Reason checkCredit(int recipientIndex, ChannelMessage.Credit credit) {
+  private UUID computeRequestId(RequestTerms terms, ChannelMessage.Credit credit) {
+    return terms.computeRequestId(
+        new Address(state.ledgerId, credit.recipient()), credit.amount(), credit.memo());
+  }
+
+  private @Nullable Reason checkCredit(
+      int source, int recipientIndex, ChannelMessage.Credit credit) {
     if (recipientIndex == WalletTable.ABSENT) {
       return Reason.UNKNOWN_RECIPIENT;
     }
     if (credit.memo().getBytes(StandardCharsets.UTF_8).length > Limits.MAX_MEMO_BYTES) {
       return Reason.NOT_PERMITTED;
     }
-    return state.books.checkCredit(credit.amount());
+    RequestTerms terms = credit.terms();
+    Reason requestReason =
+        terms == null
+            ? null
+            : state.paidRequests.checkPayment(
+                terms, computeRequestId(terms, credit), source, state.timeMillis);
+    return requestReason != null ? requestReason : state.books.checkCredit(credit.amount());
   }
 
   /** A refund of anything but an unacknowledged credit moves no value. */

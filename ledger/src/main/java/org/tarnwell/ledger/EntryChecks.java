@@ -23,6 +23,7 @@ public final class EntryChecks {
   private static final int HEADER_BYTES = 320;
   private static final int MESSAGE_BYTES = 32;
   private static final int CREDIT_BYTES = 96;
+  private static final int TERMS_BYTES = 32;
   private static final int BATCHED_REQUEST_BYTES =
       REQUEST_BYTES + SignedRequest.MAX_PATH_LENGTH * Hash.LENGTH;
 
@@ -74,6 +75,7 @@ public final class EntryChecks {
           bytes += MESSAGE_BYTES;
           if (message.payload() instanceof ChannelMessage.Credit credit) {
             bytes += CREDIT_BYTES + credit.memo().getBytes(StandardCharsets.UTF_8).length;
+            bytes += credit.terms() == null ? 0 : TERMS_BYTES;
           }
         }
         yield bytes;

@@ -114,7 +114,14 @@ public final class Ledger {
     }
     isUpdating = true;
     return new UpdateBuilder(
-        this, epoch, chainHeight, timeMillis, salt, epoch == 0 ? null : chain, true);
+        this,
+        epoch,
+        chainHeight,
+        timeMillis,
+        salt,
+        getDueUpgrade(timeMillis),
+        epoch == 0 ? null : chain,
+        true);
   }
 
   /**
@@ -150,6 +157,10 @@ public final class Ledger {
       int nonceCount = update.body().nonces().size();
       violation = UpdateBuilder.checkTrailer(header.epoch(), nonceCount, header.handoverEpoch());
     }
+    int upgradeFormat = update.body().upgradeFormat();
+    if (upgradeFormat != 0 && upgradeFormat != getDueUpgrade(header.timeMillis())) {
+      violation = "upgradeFormat=" + upgradeFormat + " cannot follow the head";
+    }
     if (violation != null) {
       throw new InvalidUpdateException(violation);
     }
@@ -161,6 +172,7 @@ public final class Ledger {
             header.chainHeight(),
             header.timeMillis(),
             update.body().salt(),
+            upgradeFormat,
             header.epoch() == 0 ? null : chain,
             false);
     for (Entry entry : update.body().entries()) {
@@ -309,7 +321,7 @@ public final class Ledger {
   }
 
   UpdateBuilder beginGenesisUpdate() {
-    return new UpdateBuilder(this, 0, 0, 0, null, null, true);
+    return new UpdateBuilder(this, 0, 0, 0, null, 0, null, true);
   }
 
   LedgerState getState() {
@@ -320,6 +332,13 @@ public final class Ledger {
     head = header;
     headId = header.computeId();
     isUpdating = false;
+  }
+
+  /** Returns the upgradeFormat of an honest leader's next update, which has timeMillis. */
+  private int getDueUpgrade(long timeMillis) {
+    return timeMillis > 0 && state.upgradeFormat < LedgerState.NEWEST_FORMAT
+        ? LedgerState.NEWEST_FORMAT
+        : 0;
   }
 
   /** Returns why no update with these values can follow the head, or null. */

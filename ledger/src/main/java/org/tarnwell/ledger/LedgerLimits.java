@@ -13,6 +13,9 @@ public final class LedgerLimits {
   /** The most saved requests that have not expired. */
   public static final int MAX_REPLAY_FINGERPRINTS = 1 << 24;
 
+  /** The most paid payment requests that the state remembers. */
+  public static final int MAX_PAID_REQUESTS = 1 << 22;
+
   /** Bounds a body's entries, and leaves room for the read nonces within 12 MiB. */
   public static final int MAX_ENTRY_BYTES = 12 * 1024 * 1024 - 128 * 1024;
 

@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -10,6 +11,8 @@ import org.tarnwell.protocol.update.Totals;
 
 /** Everything that the state root commits to. */
 final class LedgerState {
+  static final int NEWEST_FORMAT = 3;
+
   /** The right child of the state root. The left child is the root of the wallet tree. */
   @Domain(30)
   record Summary(
@@ -24,7 +27,9 @@ final class LedgerState {
       Hash debtsDigest,
       @Since(2) int unpaidResultCount,
       @Since(2) int workCount,
-      @Since(2) long peakNetPosition) {}
+      @Since(2) long peakNetPosition,
+      @Since(3) int upgradeFormat,
+      @Since(3) @Nullable Hash paidRequestsDigest) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
@@ -32,7 +37,11 @@ final class LedgerState {
   final ReplayWindow replayWindow = new ReplayWindow();
   final Books books = new Books();
   final Rations rations = new Rations(this);
+  final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS);
   long chainHeight;
+
+  /** The newest upgradeFormat of any update's body; 0 in formats 1 and 2. */
+  int upgradeFormat;
 
   /** The time of the head, or of the update in progress. The header commits to it. */
   long timeMillis;
@@ -46,6 +55,13 @@ final class LedgerState {
   /** Returns whether the rules of format 1 apply, under which stored updates must replay. */
   boolean isFormatOne() {
     return timeMillis == 0;
+  }
+
+  /**
+   * Returns whether the rules of format 3 apply. Stored updates of format 2 replay without them.
+   */
+  boolean hasFormatThreeRules() {
+    return upgradeFormat >= 3;
   }
 
   Hash computeRoot() {
@@ -63,7 +79,9 @@ final class LedgerState {
                 books.computeDebtsDigest(),
                 rations.unpaidResultCount,
                 rations.workCount,
-                books.getPeakNetPosition()));
+                books.getPeakNetPosition(),
+                upgradeFormat,
+                paidRequests.computeDigest()));
     return Hashing.combineHashes(wallets.computeRoot(), summaryHash);
   }
 

@@ -12,6 +12,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.protocol.wallet.WalletState;
@@ -80,6 +81,16 @@ final class RequestExecutor {
           request.wallet(),
           0,
           memo);
+      RequestTerms terms = transfer.terms();
+      if (terms != null) {
+        context.recordRequestPayment(
+            terms,
+            new Result.RequestPayment(
+                recipient.key(),
+                terms.computeRequestId(recipient, amount, memo),
+                request.wallet(),
+                id));
+      }
       context.earnFee(fee);
       return;
     }
@@ -92,7 +103,8 @@ final class RequestExecutor {
                 id,
                 amount,
                 memo,
-                state.isFormatOne() ? 0 : state.chainHeight));
+                state.isFormatOne() ? 0 : state.chainHeight,
+                transfer.terms()));
     state.books.bookDebit(amount + fee);
     log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
   }

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
@@ -149,6 +150,10 @@ final class RequestRules {
   }
 
   private @Nullable Reason checkTransfer(long balance, Action.Transfer transfer) {
+    Reason requestReason = checkPaymentRequest(transfer);
+    if (requestReason != null) {
+      return requestReason;
+    }
     long fee = ledger.fee();
     if (fee > transfer.maxFee()) {
       return Reason.FEE_TOO_HIGH;
@@ -170,6 +175,22 @@ final class RequestRules {
       return Reason.UNKNOWN_LEDGER;
     }
     return state.books.canSend(transfer.amount()) ? null : Reason.AMOUNT_OVERFLOW;
+  }
+
+  /**
+   * A credit is never earlier than its debit, so the payer's ledger can refuse an expired request.
+   */
+  private @Nullable Reason checkPaymentRequest(Action.Transfer transfer) {
+    RequestTerms terms = transfer.terms();
+    if (terms == null) {
+      return null;
+    }
+    if (transfer.recipient().ledger() != state.ledgerId) {
+      return terms.isExpiredAt(state.timeMillis) ? Reason.REQUEST_EXPIRED : null;
+    }
+    UUID requestId =
+        terms.computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
+    return state.paidRequests.checkPayment(terms, requestId, state.ledgerId, state.timeMillis);
   }
 
   private @Nullable Reason checkWithdrawal(long balance, long amount) {

@@ -12,6 +12,7 @@ record SnapshotChunk(int version, List<Item> items) {
   static final int VERSION = 1;
   static final int MAX_BYTES = 1024 * 1024;
   static final int FINGERPRINT_BYTES = 16;
+  static final int PAID_ROW_BYTES = 20;
 
   sealed interface Item {}
 
@@ -37,4 +38,11 @@ record SnapshotChunk(int version, List<Item> items) {
   /** Absent while all are 0, as in format 1. */
   @Tag(7)
   record Counters(int unpaidResultCount, int workCount, long peakNetPosition) implements Item {}
+
+  /** Absent in formats 1 and 2. */
+  @Tag(8)
+  record UpgradeFormat(int value) implements Item {}
+
+  @Tag(9)
+  record PaidRows(long hour, List<PaidRequests.Row> rows) implements Item {}
 }

@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -80,6 +81,8 @@ public final class SnapshotReader {
         state.rations.workCount = counters.workCount();
         state.books.raisePeak(counters.peakNetPosition());
       }
+      case SnapshotChunk.UpgradeFormat format -> state.upgradeFormat = format.value();
+      case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.books.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
       case SnapshotChunk.ChannelStart channel -> {
@@ -105,6 +108,23 @@ public final class SnapshotReader {
       state.wallets.markEnrolled(index);
     }
     balanceSum += wallet.state().balance();
+  }
+
+  private void readPaidRows(SnapshotChunk.PaidRows paid) {
+    long timeSeconds = state.timeMillis / 1000;
+    if (paid.hour() < PaidRequests.computeHour(timeSeconds)
+        || paid.hour()
+            > PaidRequests.computeHour(timeSeconds + Limits.MAX_REQUEST_LIFETIME_SECONDS)) {
+      throw new MalformedException(
+          "snapshot has hour=" + paid.hour() + " at timeMillis=" + state.timeMillis);
+    }
+    for (PaidRequests.Row row : paid.rows()) {
+      if (state.paidRequests.isFull() || state.paidRequests.containsId(paid.hour(), row.id())) {
+        throw new MalformedException(
+            "snapshot has a repeated or excess payment request id=" + row.id());
+      }
+      state.paidRequests.addRow(paid.hour(), row);
+    }
   }
 
   private void readFingerprints(SnapshotChunk.Fingerprints fingerprints) {

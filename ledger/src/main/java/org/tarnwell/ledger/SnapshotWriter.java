@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ public final class SnapshotWriter {
       ROW_BYTES + (3 + Limits.MAX_VIEW_KEYS) * PublicKey.LENGTH;
   private static final int CHANNEL_ITEM_BYTES = 320;
 
-  private static final int FINGERPRINTS_PER_ITEM = 1024;
+  private static final int ROWS_PER_ITEM = 1024;
 
   private final Deque<Iterator<? extends SnapshotChunk.Item>> sources = new ArrayDeque<>();
   private SnapshotChunk.@Nullable Item nextItem;
@@ -39,6 +41,9 @@ public final class SnapshotWriter {
     if (!counters.equals(new SnapshotChunk.Counters(0, 0, 0))) {
       addSource(Stream.of(counters));
     }
+    if (state.upgradeFormat != 0) {
+      addSource(Stream.of(new SnapshotChunk.UpgradeFormat(state.upgradeFormat)));
+    }
     addSource(
         state.books.listDebts().stream()
             .map(debt -> new SnapshotChunk.Debt(debt.provider(), debt.amount())));
@@ -47,7 +52,18 @@ public final class SnapshotWriter {
       addSource(Stream.of(new SnapshotChunk.ChannelStart(channel.getState())));
       addSource(channel.listOutbound(0, Long.MAX_VALUE).stream().map(SnapshotChunk.Message::new));
     }
-    state.replayWindow.getBuckets().forEach(this::addBucket);
+    for (PaidRequests.Bucket bucket : state.paidRequests.getBuckets()) {
+      addRows(
+          bucket.getRowCount(),
+          bucket::getRow,
+          rows -> new SnapshotChunk.PaidRows(bucket.hour, rows));
+    }
+    for (ReplayWindow.Bucket bucket : state.replayWindow.getBuckets()) {
+      addRows(
+          bucket.getRowCount(),
+          bucket::getFingerprint,
+          rows -> new SnapshotChunk.Fingerprints(bucket.expiry, rows));
+    }
   }
 
   public boolean hasNextChunk() {
@@ -75,17 +91,16 @@ public final class SnapshotWriter {
   }
 
   /** A bucket only grows, so its row count identifies its content at this moment. */
-  private void addBucket(ReplayWindow.Bucket bucket) {
-    int rowCount = bucket.getRowCount();
+  private <T> void addRows(
+      int rowCount, IntFunction<T> getRow, Function<List<T>, SnapshotChunk.Item> createItem) {
     addSource(
-        IntStream.iterate(0, start -> start < rowCount, start -> start + FINGERPRINTS_PER_ITEM)
+        IntStream.iterate(0, start -> start < rowCount, start -> start + ROWS_PER_ITEM)
             .mapToObj(
                 start ->
-                    new SnapshotChunk.Fingerprints(
-                        bucket.expiry,
-                        IntStream.range(start, Math.min(rowCount, start + FINGERPRINTS_PER_ITEM))
-                            .mapToObj(bucket::getFingerprint)
-                            .toList())));
+                    IntStream.range(start, Math.min(rowCount, start + ROWS_PER_ITEM))
+                        .mapToObj(getRow)
+                        .toList())
+            .map(createItem));
   }
 
   /** {@link SnapshotReader} enforces these estimates, so raising one refuses stored snapshots. */
@@ -93,7 +108,13 @@ public final class SnapshotWriter {
     return switch (item) {
       case SnapshotChunk.Wallet wallet ->
           wallet.state().keys() == null ? ROW_BYTES : ROW_WITH_KEYS_BYTES;
-      case SnapshotChunk.Counters _, SnapshotChunk.DrawLimit _, SnapshotChunk.Debt _ -> ROW_BYTES;
+      case SnapshotChunk.Counters _,
+          SnapshotChunk.DrawLimit _,
+          SnapshotChunk.Debt _,
+          SnapshotChunk.UpgradeFormat _ ->
+          ROW_BYTES;
+      case SnapshotChunk.PaidRows paid ->
+          ROW_BYTES + paid.rows().size() * SnapshotChunk.PAID_ROW_BYTES;
       case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;
       case SnapshotChunk.Fingerprints fingerprints ->
           ROW_BYTES + fingerprints.values().size() * SnapshotChunk.FINGERPRINT_BYTES;

@@ -34,6 +34,7 @@ public final class UpdateBuilder {
   private final boolean isProposal;
   private final boolean scansChannels;
   private final @Nullable Hash salt;
+  private final int upgradeFormat;
   private final ResultLog log;
 
   /** Null in epoch 0, which has no operator and reads no chain. */
@@ -54,6 +55,7 @@ public final class UpdateBuilder {
       long chainHeight,
       long timeMillis,
       @Nullable Hash salt,
+      int upgradeFormat,
       @Nullable ChainReader chain,
       boolean isProposal) {
     this.salt = salt;
@@ -61,7 +63,10 @@ public final class UpdateBuilder {
     this.epoch = epoch;
     this.isProposal = isProposal;
     state = ledger.getState();
+    this.upgradeFormat = upgradeFormat;
+    state.upgradeFormat = Math.max(state.upgradeFormat, upgradeFormat);
     state.timeMillis = timeMillis;
+    state.paidRequests.removeExpired(timeMillis);
     log = new ResultLog(state, salt);
     scansChannels = chainHeight > state.chainHeight || epoch != ledger.getHeadId().epoch();
     if (chain == null) {
@@ -104,7 +109,8 @@ public final class UpdateBuilder {
     if (violation != null) {
       throw new IllegalArgumentException(violation);
     }
-    UpdateBody body = new UpdateBody(List.copyOf(entries), List.copyOf(nonces), salt);
+    UpdateBody body =
+        new UpdateBody(List.copyOf(entries), List.copyOf(nonces), salt, upgradeFormat);
     return finishBody(body, Hashing.hashRecord(body), handoverEpoch, null);
   }
 

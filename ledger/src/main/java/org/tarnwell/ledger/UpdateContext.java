@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.RequestTerms;
 
 /**
  * What the executors of one update outside epoch 0 share, and its implicit first and last steps.
@@ -54,6 +55,14 @@ final class UpdateContext {
 
   void earnFee(long fee) {
     earnedFees += fee;
+  }
+
+  /** Marks a payment request as paid by the preceding CREDIT. */
+  void recordRequestPayment(RequestTerms terms, Result.RequestPayment payment) {
+    state.paidRequests.addRow(
+        PaidRequests.computeHour(terms.expires()),
+        new PaidRequests.Row(payment.requestId(), payment.payer().ledger()));
+    log.appendResult(payment);
   }
 
   /** Queues a message and returns its sequence number. */

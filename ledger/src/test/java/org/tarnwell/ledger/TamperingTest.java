@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -18,6 +19,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.RequestTerms;
 
 final class TamperingTest {
   private final TestChain chain = new TestChain();
@@ -34,6 +36,14 @@ final class TamperingTest {
     ledger.applyEntries(
         ledger.createTransfer(0, peer.getAddress(0), 5),
         peer.createDelivery(ledger),
+        ledger.createRequest(
+            ledger.getAddress(0),
+            new Action.Transfer(
+                ledger.getAddress(0),
+                1,
+                TestChain.FEE,
+                "",
+                new RequestTerms(2000, new UUID(1, 2)))),
         ledger.createRequest(ledger.getOperatorAddress(), enrollment),
         ledger.createRequest(ledger.getAddress(8), new Action.Open()),
         ledger.createRequest(
@@ -82,7 +92,7 @@ final class TamperingTest {
       corruptions.add(Arrays.copyOf(bytes, index));
     }
     List<SnapshotChunk.Item> items = Encoding.decodeValue(SnapshotChunk.class, bytes).items();
-    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(7);
+    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(9);
     for (int index = 0; index < items.size(); index++) {
       List<SnapshotChunk.Item> remaining = new ArrayList<>(items);
       remaining.remove(index);

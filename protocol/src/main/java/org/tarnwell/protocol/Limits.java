@@ -7,6 +7,9 @@ public final class Limits {
 
   public static final int MAX_MEMO_BYTES = 128;
 
+  /** How long before its expiry a payment request can be paid: 90 days. */
+  public static final long MAX_REQUEST_LIFETIME_SECONDS = 90 * 24 * 3600;
+
   /** How far a member votes past its highest durable lock or certificate. */
   public static final int MAX_UNCERTIFIED_UPDATES = 32;
 

@@ -66,7 +66,7 @@ class SchemaDocumentTest {
         if (type == Address.class) {
           text.append("In JSON, one bech32m string.\n\n");
         }
-        boolean isExtensible = record.getFields().stream().anyMatch(Shape.Field::extension);
+        boolean isExtensible = record.getFields().stream().anyMatch(Shape.Field::isExtension);
         String columns =
             isExtensible
                 ? "| field | type | since |\n| --- | --- | --- |\n"
@@ -79,7 +79,7 @@ class SchemaDocumentTest {
                       field.name(),
                       describeShape(field.shape()),
                       field.nullable() ? "?" : "",
-                      isExtensible ? (field.extension() ? " 2 |" : " 1 |") : ""));
+                      isExtensible ? " " + field.format() + " |" : ""));
         }
       }
       case Shape.UnionShape union -> {

@@ -81,7 +81,13 @@ public record RequestReport(
           case ALREADY_OPEN -> "the wallet is open already";
           case NOT_PERMITTED -> "this key may not do that";
           case EXPIRED -> "the request expired and its id was cancelled; use a new id";
-          case LEDGER_FULL -> "the ledger holds its maximum of wallets; choose another ledger";
+          case LEDGER_FULL ->
+              "the ledger holds its maximum of wallets or of paid requests; retry later or choose another ledger";
+          case REQUEST_EXPIRED ->
+              "the payment request has expired; ask its recipient for a new one";
+          case ALREADY_PAID -> "another payment has paid this payment request";
+          case EXPIRY_TOO_FAR ->
+              "the payment request expires more than 90 days after the ledger's time";
         };
     return reason.name().toLowerCase(Locale.ROOT) + ": " + explanation;
   }

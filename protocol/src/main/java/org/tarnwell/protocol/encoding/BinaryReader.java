@@ -80,8 +80,8 @@ public final class BinaryReader {
   }
 
   /** Starts a record that has {@link Since} components. Returns the offset of its prefix, or -1. */
-  public int beginExtensible() {
-    return position < limit && array[position] == Encoding.EXTENSION_PREFIX
+  public int beginExtensible(int format) {
+    return position < limit && array[position] == (byte) (Encoding.PREFIX_BASE + format)
         ? position++
         : NO_PREFIX;
   }
@@ -97,7 +97,8 @@ public final class BinaryReader {
     if (prefixOffset != NO_PREFIX
         && Encoding.isPrefixRedundant(array, prefixOffset, extensionOffset, position)) {
       throw new MalformedException(
-          "record has prefix 0x82, but all its format 2 fields are defaults");
+          "record has prefix 0x%x, but all its format %d fields are defaults"
+              .formatted(array[prefixOffset], array[prefixOffset] & 0x7f));
     }
   }
 

@@ -88,12 +88,12 @@ public final class BinaryWriter {
   }
 
   /** Starts a record that has {@link Since} components. Returns the offset of its prefix. */
-  public int beginExtensible() {
-    writeByte(Encoding.EXTENSION_PREFIX);
+  public int beginExtensible(int format) {
+    writeByte(Encoding.PREFIX_BASE + format);
     return length - 1;
   }
 
-  /** Removes the prefix and the extension fields if the record has a format 1 encoding. */
+  /** Removes the prefix and the extension fields if the record has an encoding without them. */
   public void endExtensible(int prefixOffset, int extensionOffset) {
     if (Encoding.isPrefixRedundant(array, prefixOffset, extensionOffset, length)) {
       length = extensionOffset - 1;

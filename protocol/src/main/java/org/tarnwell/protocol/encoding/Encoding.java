@@ -11,8 +11,8 @@ public final class Encoding {
   /** The maximum number of records nested in one another. */
   public static final int MAX_DEPTH = 32;
 
-  /** The first byte of a record that includes its {@link Since} components. */
-  static final byte EXTENSION_PREFIX = (byte) 0x82;
+  /** This plus n precedes a record that includes its {@link Since} components of format n. */
+  static final int PREFIX_BASE = 0x80;
 
   private static final ThreadLocal<BinaryWriter> WRITER =
       ThreadLocal.withInitial(BinaryWriter::new);
@@ -67,7 +67,7 @@ public final class Encoding {
   }
 
   /**
-   * Returns whether a prefixed record must use the format 1 form instead: its extension fields are
+   * Returns whether a prefixed record must use the earlier form instead: its extension fields are
    * defaults, which encode to zeros, and that form would not itself start with the prefix.
    */
   static boolean isPrefixRedundant(
@@ -77,6 +77,6 @@ public final class Encoding {
         return false;
       }
     }
-    return array[prefixOffset + 1] != EXTENSION_PREFIX;
+    return array[prefixOffset + 1] != array[prefixOffset];
   }
 }

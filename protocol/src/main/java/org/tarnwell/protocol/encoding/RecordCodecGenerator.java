@@ -39,22 +39,20 @@ final class RecordCodecGenerator {
   private static final int STREAM_SLOT = 1;
   private static final int RECORD_SLOT = 2;
   private static final int FIELD_SLOT = 3;
-  private static final int PREFIX_OFFSET_SLOT = 4;
+  private static final int OUTER_READER_SLOT = 4;
   private static final int EXTENSION_OFFSET_SLOT = 5;
-  private static final int OUTER_READER_SLOT = 6;
+
+  /** The offset of format n's prefix is in this slot plus n. */
+  private static final int PREFIX_OFFSET_BASE_SLOT = 4;
 
   private final RecordShape shape;
   private final ClassDesc recordClass;
   private final ClassDesc codecClass;
 
-  /** The index of the first {@link Since} component, or -1. */
-  private final int extensionIndex;
-
   private RecordCodecGenerator(RecordShape shape) {
     this.shape = shape;
     this.recordClass = describeType(shape.getType());
     this.codecClass = ClassDesc.of(shape.getType().getName().concat("$Codec"));
-    this.extensionIndex = shape.getFields().stream().map(Field::extension).toList().indexOf(true);
   }
 
   /** {@code children} holds one codec per field; those of primitive fields are unused. */
@@ -104,7 +102,8 @@ final class RecordCodecGenerator {
     List<Field> fields = shape.getFields();
     for (int index = 0; index < fields.size(); index++) {
       emitBeginExtensible(code, WRITER, index);
-      if (index == extensionIndex) {
+      if (beginsFormat(index)) {
+        emitEndExtensible(code, WRITER, index - 1);
         emitStoreOffset(code, WRITER, "getLength", EXTENSION_OFFSET_SLOT);
       }
       Field field = fields.get(index);
@@ -137,7 +136,7 @@ final class RecordCodecGenerator {
           .invokevirtual(CODEC, "writeValue", WRITE_VALUE)
           .labelBinding(end);
     }
-    emitEndExtensible(code, WRITER);
+    emitEndExtensible(code, WRITER, fields.size() - 1);
     code.aload(STREAM_SLOT).invokevirtual(WRITER, "leaveRecord", MTD_void).return_();
   }
 
@@ -149,10 +148,12 @@ final class RecordCodecGenerator {
     ClassDesc[] types = new ClassDesc[fields.size()];
     for (int index = 0; index < types.length; index++) {
       emitBeginExtensible(code, READER, index);
-      if (index == extensionIndex) {
+      if (beginsFormat(index)) {
+        code.aload(OUTER_READER_SLOT).astore(STREAM_SLOT);
+        emitEndExtensible(code, READER, index - 1);
         emitStoreOffset(code, READER, "getPosition", EXTENSION_OFFSET_SLOT);
         code.aload(STREAM_SLOT)
-            .iload(PREFIX_OFFSET_SLOT)
+            .iload(PREFIX_OFFSET_BASE_SLOT + fields.get(index).format())
             .invokevirtual(READER, "getExtensionReader", MethodTypeDesc.of(READER, CD_int))
             .astore(STREAM_SLOT);
       }
@@ -178,19 +179,36 @@ final class RecordCodecGenerator {
     }
     code.invokespecial(recordClass, INIT_NAME, MethodTypeDesc.of(CD_void, types));
     code.aload(OUTER_READER_SLOT).astore(STREAM_SLOT);
-    emitEndExtensible(code, READER);
+    emitEndExtensible(code, READER, fields.size() - 1);
     code.aload(STREAM_SLOT).invokevirtual(READER, "leaveRecord", MTD_void).areturn();
   }
 
+  private boolean beginsFormat(int index) {
+    return index > 0
+        && shape.getFields().get(index).format() > shape.getFields().get(index - 1).format();
+  }
+
+  /** The prefix of the newest format comes first. */
   private void emitBeginExtensible(CodeBuilder code, ClassDesc stream, int index) {
-    if (extensionIndex >= 0 && index == Shapes.findPrefixIndex(shape.getFields())) {
-      emitStoreOffset(code, stream, "beginExtensible", PREFIX_OFFSET_SLOT);
+    List<Field> fields = shape.getFields();
+    if (index != Shapes.findPrefixIndex(fields)) {
+      return;
+    }
+    for (int first = fields.size() - 1; first > 0; first--) {
+      if (beginsFormat(first)) {
+        int format = fields.get(first).format();
+        code.aload(STREAM_SLOT).loadConstant(format);
+        code.invokevirtual(stream, "beginExtensible", MethodTypeDesc.of(CD_int, CD_int));
+        code.istore(PREFIX_OFFSET_BASE_SLOT + format);
+      }
     }
   }
 
-  private void emitEndExtensible(CodeBuilder code, ClassDesc stream) {
-    if (extensionIndex >= 0) {
-      code.aload(STREAM_SLOT).iload(PREFIX_OFFSET_SLOT).iload(EXTENSION_OFFSET_SLOT);
+  /** Ends the format whose last component is at lastIndex. */
+  private void emitEndExtensible(CodeBuilder code, ClassDesc stream, int lastIndex) {
+    if (lastIndex >= 0 && shape.getFields().get(lastIndex).isExtension()) {
+      int format = shape.getFields().get(lastIndex).format();
+      code.aload(STREAM_SLOT).iload(PREFIX_OFFSET_BASE_SLOT + format).iload(EXTENSION_OFFSET_SLOT);
       code.invokevirtual(stream, "endExtensible", MethodTypeDesc.of(CD_void, CD_int, CD_int));
     }
   }

@@ -48,18 +48,22 @@ public sealed interface Shape {
   record UnionShape(Class<?> type, List<RecordShape> variants) implements Shape {}
 
   /**
-   * A record component; {@code name} is its JSON property name. An {@code extension} is annotated
-   * with {@link Since}.
+   * A record component; {@code name} is its JSON property name. {@code format} is 1, or the value
+   * of its {@link Since}.
    */
-  record Field(String name, Shape shape, boolean nullable, boolean extension, Method accessor) {
+  record Field(String name, Shape shape, boolean nullable, int format, Method accessor) {
+    public boolean isExtension() {
+      return format > 1;
+    }
+
     /** Returns whether a JSON document may omit the property. */
     public boolean isOptional() {
-      return nullable || extension;
+      return nullable || isExtension();
     }
 
     /** Returns the value of an omitted property, or null if it is nullable or required. */
     public @Nullable Object getDefault() {
-      return extension && !nullable ? Shapes.getDefault(shape) : null;
+      return isExtension() && !nullable ? Shapes.getDefault(shape) : null;
     }
   }
 

@@ -144,7 +144,9 @@ final class Shapes {
               toSnakeCase(component.getName()),
               resolveType(component.getGenericType()),
               nullable,
-              component.isAnnotationPresent(Since.class),
+              component.isAnnotationPresent(Since.class)
+                  ? component.getAnnotation(Since.class).value()
+                  : 1,
               accessor));
     }
     checkExtensions(type, fields);
@@ -152,16 +154,18 @@ final class Shapes {
   }
 
   private static void checkExtensions(Class<?> type, List<Field> fields) {
-    int firstIndex = (int) fields.stream().takeWhile(field -> !field.extension()).count();
+    int firstIndex = (int) fields.stream().takeWhile(field -> !field.isExtension()).count();
+    int previousFormat = 2;
     for (Field field : fields.subList(firstIndex, fields.size())) {
-      if (!field.extension() || (!field.nullable() && field.getDefault() == null)) {
+      if (field.format() < previousFormat || (!field.nullable() && field.getDefault() == null)) {
         throw new IllegalStateException(
             "component="
                 + field.name()
                 + " of type="
                 + type.getName()
-                + " must be @Since, and be nullable or have a default");
+                + " must be @Since, in ascending order of format, and be nullable or have a default");
       }
+      previousFormat = field.format();
     }
     int prefixIndex = findPrefixIndex(fields);
     if (firstIndex < fields.size()

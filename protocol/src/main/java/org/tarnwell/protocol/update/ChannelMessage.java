@@ -1,10 +1,12 @@
 package org.tarnwell.protocol.update;
 
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.wallet.RequestTerms;
 
 /**
  * One message on the ordered channel between two ledgers. The channel's head after it is {@code
@@ -18,7 +20,12 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
   /** What the message carries beside its acknowledgement. */
   public sealed interface Payload {}
 
-  /** chainHeight is that of the debit, and limits the wait for headroom; 0 in format 1. */
+  /**
+   * One transfer.
+   *
+   * @param chainHeight that of the debit, which limits the wait for headroom; 0 in format 1
+   * @param terms null unless the transfer pays a payment request
+   */
   @Tag(1)
   public record Credit(
       PublicKey sender,
@@ -26,10 +33,21 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
       UUID id,
       long amount,
       String memo,
-      @Since(2) long chainHeight)
+      @Since(2) long chainHeight,
+      @Since(3) @Nullable RequestTerms terms)
       implements Payload {
     public Credit(PublicKey sender, PublicKey recipient, UUID id, long amount, String memo) {
       this(sender, recipient, id, amount, memo, 0);
+    }
+
+    public Credit(
+        PublicKey sender,
+        PublicKey recipient,
+        UUID id,
+        long amount,
+        String memo,
+        long chainHeight) {
+      this(sender, recipient, id, amount, memo, chainHeight, null);
     }
   }
 

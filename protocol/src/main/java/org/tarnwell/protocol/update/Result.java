@@ -174,4 +174,10 @@ public sealed interface Result {
   @Tag(4)
   @Domain(6)
   record ChannelHead(int destination, long sequence, Hash head) implements Result {}
+
+  /** The one payment of wallet's payment request. It follows that payment's CREDIT. */
+  @Tag(6)
+  @Domain(71)
+  record RequestPayment(PublicKey wallet, UUID requestId, Address payer, UUID paymentId)
+      implements Result {}
 }

@@ -116,6 +116,18 @@ public final class OutcomeChecks {
     return entry;
   }
 
+  /** Verifies that proof is the saved payment of wallet's payment request, and returns it. */
+  public static Result.RequestPayment verifyRequestPayment(
+      ProofVerifier proofs, Address wallet, UUID requestId, ResultProof proof) {
+    if (!(proof.result() instanceof Result.RequestPayment payment)) {
+      throw new VerificationException("result is not the payment of a payment request");
+    }
+    requireEqual("payment.wallet", wallet.key(), payment.wallet());
+    requireEqual("payment.requestId", requestId, payment.requestId());
+    proofs.verifyResult(wallet.ledger(), proof);
+    return payment;
+  }
+
   /** Verifies that receipt proves the debit and the credit of one transfer. */
   public static void verifyReceipt(ProofVerifier proofs, Receipt receipt) {
     requireEqual("receipt.version", Receipt.VERSION, receipt.version());
@@ -172,7 +184,8 @@ public final class OutcomeChecks {
 
   private static Action removeMaxFee(Action action) {
     return action instanceof Action.Transfer transfer
-        ? new Action.Transfer(transfer.recipient(), transfer.amount(), 0, transfer.memo())
+        ? new Action.Transfer(
+            transfer.recipient(), transfer.amount(), 0, transfer.memo(), transfer.terms())
         : action;
   }
 }

@@ -1,8 +1,10 @@
 package org.tarnwell.protocol.wallet;
 
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 
 /**
@@ -13,9 +15,23 @@ public sealed interface Action {
   @Tag(1)
   record Open() implements Action {}
 
-  /** Pays a wallet on this or another ledger. The sender pays amount plus the ledger's fee. */
+  /**
+   * Pays a wallet on this or another ledger. The sender pays amount plus the ledger's fee.
+   *
+   * @param terms null unless the transfer pays a payment request
+   */
   @Tag(2)
-  record Transfer(Address recipient, long amount, long maxFee, String memo) implements Action {
+  record Transfer(
+      Address recipient,
+      long amount,
+      long maxFee,
+      String memo,
+      @Since(3) @Nullable RequestTerms terms)
+      implements Action {
+    public Transfer(Address recipient, long amount, long maxFee, String memo) {
+      this(recipient, amount, maxFee, memo, null);
+    }
+
     public Transfer {
       requirePositiveAmount(amount);
       if (maxFee < 0) {

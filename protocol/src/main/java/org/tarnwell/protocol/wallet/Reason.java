@@ -13,5 +13,11 @@ public enum Reason {
   NOT_PERMITTED,
   LEDGER_FULL,
   /** The wallet cancelled the id with {@link Action.Cancel}. */
-  EXPIRED
+  EXPIRED,
+  /** The payment request has expired, and can never be paid. */
+  REQUEST_EXPIRED,
+  /** Another payment has paid the payment request. */
+  ALREADY_PAID,
+  /** The payment request expires more than 90 days after the ledger's time. */
+  EXPIRY_TOO_FAR
 }

@@ -46,6 +46,20 @@ class SinceTest {
     assertEncoding(StartsWithId.class, new StartsWithId(id, 7, true), idHex + "820000000701");
   }
 
+  record Layered(int count, @Since(2) boolean second, @Since(3) boolean third) {}
+
+  @Test
+  void eachFormatWrapsTheEncodingOfTheOneBefore() {
+    assertEncoding(Layered.class, new Layered(7, false, false), "00000007");
+    assertEncoding(Layered.class, new Layered(7, true, false), "820000000701");
+    assertEncoding(Layered.class, new Layered(7, false, true), "830000000701");
+    assertEncoding(Layered.class, new Layered(7, true, true), "8382000000070101");
+    assertEncoding(Layered.class, new Layered(0x83000000, false, false), "838300000000");
+    byte[] redundant = HexFormat.of().parseHex("8382000000070100");
+    assertThatThrownBy(() -> Encoding.decodeValue(Layered.class, redundant))
+        .isInstanceOf(MalformedException.class);
+  }
+
   @Test
   void redundantPrefixIsRefused() {
     byte[] bytes = HexFormat.of().parseHex("8200000007" + DEFAULTS);

@@ -15,6 +15,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.replication.host.Store;
 
 /** Finds a ledger's results by wallet, request id or channel message. */
@@ -44,6 +45,8 @@ public final class HistoryIndex {
         case Result.Rejection rejection -> createKey(rejection.request());
         case Result.WalletEntry entry when entry.type().isRequestOutcome() ->
             new RequestKey(entry.wallet(), entry.id());
+        case Result.RequestPayment payment ->
+            new RequestKey(payment.wallet(), RequestTerms.computeLookupId(payment.requestId()));
         default -> null;
       };
     }
