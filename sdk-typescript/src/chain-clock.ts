@@ -2,8 +2,8 @@
 
 /** An estimate from an older observation is not used. */
 const MAX_ESTIMATED_BLOCKS = 5;
-/** A fact may be signed just before a block, and arrive just after another. */
-const FACT_LAG_BLOCKS = 2;
+/** How far a fact may be behind the chain when it arrives. */
+const FACT_LAG_BLOCKS = 3;
 
 class HeightObservation {
   height = 0n;

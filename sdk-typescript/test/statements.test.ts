@@ -210,7 +210,7 @@ test("a header advances the clock only for its own ledger, in the current epoch,
   await client.chain.fetchRoute(ledger);
   client.chain.clock.recordHeader(ledger + 1, 1002n);
   assert.equal(await getExpiryAfter({ chainHeight: 1002n, epoch }), 1030n);
-  assert.equal(await getExpiryAfter({ chainHeight: 1003n }), 1030n);
+  assert.equal(await getExpiryAfter({ chainHeight: 1004n }), 1030n);
   assert.equal(await getExpiryAfter({ chainHeight: 1002n }), 1032n);
 });
 
