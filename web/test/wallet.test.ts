@@ -18,6 +18,7 @@ import {
   writeFile,
 } from "./wallet-fixture.js";
 import "./wallet-attempts.js";
+import "./wallet-batches.js";
 import "./wallet-history.js";
 import "./wallet-keys.js";
 import {
@@ -233,26 +234,6 @@ test("a request is paid once and refunded once, and the explorer checks its rece
   await clickButton(lookup, "Look up");
   await explorer.waitForURL(/#explorer\?ledger=2$/);
   await explorer.close();
-});
-
-test("a batch file names its bad line, and a repeated batch pays nothing", async () => {
-  const batch = payer.locator("#batch");
-  const reviewFile = async (rows: string) => {
-    await batch
-      .getByLabel("CSV file")
-      .setInputFiles(writeFile("batch.csv", `address,amount,memo\n${rows}`));
-    await batch.getByLabel("Batch name").fill("Payroll January");
-    await clickButton(batch, "Review batch");
-  };
-  const rows = `${shopWallet.address},10,first\n${shopWallet.address},20,second\n`;
-  await reviewFile(`${rows}${shopWallet.address},1,250\n`);
-  await batch.getByText("Line 4: The amount may contain a comma").waitFor();
-  for (const expectedText of ["2 paid now", "2 paid earlier"]) {
-    await reviewFile(rows);
-    await confirmPayment(batch);
-    await batch.getByText(expectedText).waitFor();
-  }
-  await waitForBalance(payer, "3,465");
 });
 
 test("a payment needs no mouse", async () => {

@@ -1,143 +1,223 @@
-import {
-  ConflictError,
-  deriveId,
-  InsufficientFundsError,
-  InvalidRowError,
-  type RequestResult,
-} from "@tarnwell/sdk";
+import { type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
-import { Form, readTextFile } from "../form.js";
-import { formatExact } from "../formatting.js";
+import { ActionButton } from "../action-button.js";
+import { Form, readFileBytes } from "../form.js";
+import { formatDate, formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
-import { type BatchRow, formatBatchResults, parseBatchFile } from "./csv.js";
+import { type BatchRow, parseBatchFile } from "./batch-file.js";
+import { describeBatchError, describeReviewedRow, describeRowResult } from "./batch-messages.js";
+import {
+  type BatchRun,
+  findEqualBatch,
+  isInterrupted,
+  type PendingBatch,
+  useBatchRuns,
+} from "./batch-runs.js";
+import { BatchTable } from "./batch-table.js";
+import { formatBatchResults } from "./csv.js";
 import { downloadText } from "./download.js";
 import { Review } from "./review.js";
 import type { Session } from "./session.js";
 
-/** A batch's id is derived from this and its name, so that every browser computes the same one. */
+/** Release 0.2.0 derived an id under this from every name, also from one that is a UUID. */
 const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
+const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
-interface Draft {
-  name: string;
-  rows: BatchRow[];
-}
+type Draft = PendingBatch & { review: BatchReview };
 
-type Run = Draft & { finishedCount: number; results?: RequestResult[]; failure?: string };
-
-function describeFailure(error: unknown, rows: BatchRow[]): string {
-  if (error instanceof InsufficientFundsError)
-    return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
-  if (!(error instanceof InvalidRowError)) return describeError(error);
-  const reason =
-    error.cause instanceof ConflictError
-      ? "It was already paid with other details. For a new batch, use a new name."
-      : "Its id is not a UUID, or an earlier line has the same id.";
-  return `Line ${rows[error.rowIndex]?.line}: ${reason}`;
-}
-
-function describeResults(results: RequestResult[]): string {
-  const counts = Map.groupBy(results, ({ status, isRepeat }) => {
-    if (status === "completed") return isRepeat ? "paid earlier" : "paid now";
-    return status === "unknown"
-      ? "not confirmed (repeat the batch with the same name)"
-      : "not paid";
-  });
-  return [...counts].map(([label, group]) => `${formatExact(group.length)} ${label}`).join(", ");
-}
-
-export function BatchPanel({
-  session,
-  ledgerCount,
-  fee,
-}: {
+interface Props {
   session: Session;
   ledgerCount: number;
   fee: bigint;
-}) {
-  const { wallet, storage, keyFile, signal } = session;
-  const [draft, setDraft] = useState<Draft>();
-  const [run, setRun] = useState<Run>();
+}
 
-  async function sendBatch({ name, rows }: Draft) {
-    const newRun: Run = { name, rows, finishedCount: 0 };
-    const updateRun = (change: Partial<Run>) => setRun({ ...Object.assign(newRun, change) });
-    setDraft(undefined);
-    updateRun({});
-    try {
-      storage.requireKeyFile(keyFile);
-      const results = await wallet.sendBatch(
-        {
-          id: deriveId(BATCH_NAMESPACE, `batch:${name}`),
-          rows: rows.map(({ payment }) => ({ ...payment, maxFee: fee })),
-        },
-        { signal, onResult: () => updateRun({ finishedCount: newRun.finishedCount + 1 }) },
-      );
-      updateRun({ results });
-    } catch (error) {
-      updateRun({ failure: describeFailure(error, rows) });
+async function reviewDraft(
+  wallet: Wallet,
+  batch: Omit<PendingBatch, "id">,
+  signal: AbortSignal,
+): Promise<Draft> {
+  const { name, rows, maxFee } = batch;
+  const payments = rows.map(({ payment }) => ({ ...payment, maxFee }));
+  const reviewId = async (id: string) => ({
+    ...{ id, name, rows, maxFee },
+    review: await wallet.reviewBatch({ id, rows: payments }, { signal }),
+  });
+  try {
+    if (UUID_PATTERN.test(name)) {
+      const draft = await reviewId(deriveId(BATCH_NAMESPACE, `batch:${name.toLowerCase()}`));
+      if (draft.review.rows.some(({ status }) => status !== "unpaid")) return draft;
     }
+    return await reviewId(name);
+  } catch (error) {
+    throw new InputError(describeBatchError(error, rows));
+  }
+}
+
+function RunStatus(props: { run: BatchRun; onRetry(): Promise<void>; onAbandon(): void }) {
+  const { run, onRetry, onAbandon } = props;
+  const { name, rows, isResumed, finishedCount, results, error } = run;
+  const isRunning = !results && error === undefined;
+  return (
+    <div class="batch-run">
+      <h3>
+        <bdi>{name}</bdi>{" "}
+        {isResumed && <small>continued from an earlier page or another tab</small>}
+      </h3>
+      {isRunning && (
+        <p class="controls">
+          <progress class="pending" max={rows.length} value={finishedCount} />
+          {formatExact(finishedCount)} of {formatExact(rows.length)}. It continues after a reload.
+        </p>
+      )}
+      {error !== undefined && (
+        <p class="error" role="alert">
+          The batch has stopped. {describeBatchError(error, rows)}
+        </p>
+      )}
+      {results && (
+        <BatchTable
+          rows={rows}
+          statuses={results.map((result) => describeRowResult(result, isResumed))}
+        />
+      )}
+      {isInterrupted(run) && (
+        <p class="notice">
+          This batch is unfinished, and continues when you next unlock the wallet.{" "}
+          <button type="button" onClick={onAbandon}>
+            Do not continue
+          </button>
+        </p>
+      )}
+      <p class="controls">
+        {!isRunning && !results?.every(({ status }) => status === "completed") && (
+          <ActionButton onClick={onRetry}>Review and retry</ActionButton>
+        )}
+        {results && (
+          <button
+            type="button"
+            onClick={() => downloadText("batch-results.csv", formatBatchResults(rows, results))}
+          >
+            Download results
+          </button>
+        )}
+      </p>
+    </div>
+  );
+}
+
+function DraftReview(props: { session: Session; draft: Draft; onPay(): void; onCancel(): void }) {
+  const { session, draft, onPay, onCancel } = props;
+  const { name, rows, maxFee, review } = draft;
+  const [error, setError] = useState<unknown>();
+  const openRows = rows.filter((_, index) => review.rows[index]?.status !== "paid");
+  const equalBatch =
+    openRows.length === rows.length &&
+    findEqualBatch(session.storage, session.wallet.address, rows);
+  const table = <BatchTable rows={rows} statuses={review.rows.map(describeReviewedRow)} />;
+  if (openRows.length === 0 || error !== undefined) {
+    return (
+      <>
+        {table}
+        <p class="notice" role="alert">
+          {error === undefined
+            ? "Nothing is left to pay under this name. To pay these people again, choose a new name."
+            : describeError(error)}
+        </p>
+        <button type="button" onClick={onCancel}>
+          Back
+        </button>
+      </>
+    );
+  }
+  const hasUnknownRows = review.rows.some(({ status }) => status === "unknown");
+  return (
+    <>
+      {table}
+      <Review
+        details={{ Name: <bdi>{name}</bdi>, Payments: formatExact(openRows.length) }}
+        amounts={openRows.map(({ payment }) => payment.amount)}
+        fee={maxFee}
+        balance={hasUnknownRows ? undefined : review.balance}
+        warnings={[
+          hasUnknownRows &&
+            "The total includes the rows that are not confirmed yet. Those that have been paid are not paid again.",
+          equalBatch &&
+            equalBatch.name !== name &&
+            `This browser sent the same rows as "${equalBatch.name}" on ${formatDate(equalBatch.timeMs)}. Under a new name, all of them are paid again.`,
+        ]}
+        onConfirm={() => {
+          try {
+            onPay();
+          } catch (cause) {
+            setError(cause);
+          }
+        }}
+        onCancel={onCancel}
+      />
+    </>
+  );
+}
+
+export function BatchPanel({ session, ledgerCount, fee }: Props) {
+  const { wallet, signal } = session;
+  const { runs, startRun, abandonRun, dismissFinishedRuns } = useBatchRuns(session);
+  const [draft, setDraft] = useState<Draft>();
+
+  async function showReview({ name, rows }: { name: string; rows: BatchRow[] }) {
+    setDraft(await reviewDraft(wallet, { name, rows, maxFee: fee }, signal));
   }
 
-  const { results, failure } = run ?? {};
-  const isRunning = run !== undefined && !results && !failure;
   return (
     <section id="batch">
       <h2>Pay many people</h2>
-      <div hidden={draft !== undefined || isRunning}>
-        <Form
-          keepsValues
-          fields={{
-            rows: {
-              label: "CSV file",
-              hint: "With the columns address, amount and, if you like, memo",
-              type: "file",
-              async parse(text, input) {
-                const fileText = await readTextFile(text, input);
-                if (fileText === undefined) throw new InputError("Choose a file.");
-                return parseBatchFile(fileText, ledgerCount);
+      <div hidden={draft !== undefined}>
+        <div hidden={runs.some(({ results, error }) => !results && error === undefined)}>
+          <Form
+            keepsValues
+            fields={{
+              rows: {
+                label: "CSV file",
+                hint: "With the columns address, amount and, if you like, memo",
+                type: "file",
+                async parse(_, input) {
+                  const bytes = await readFileBytes(input);
+                  if (!bytes) throw new InputError("Choose a file.");
+                  return parseBatchFile(new TextDecoder().decode(bytes), ledgerCount);
+                },
               },
-            },
-            name: {
-              label: "Batch name",
-              hint: "Such as Payroll January 2027. Repeating a name never pays a row twice.",
-              parse(text) {
-                if (text.trim() === "") throw new InputError("Enter a name.");
-                return text.trim().normalize("NFKC").replace(/\s+/g, " ").toLowerCase();
+              name: {
+                label: "Batch name",
+                hint: "Such as Payroll January 2027. Repeating a name, here or as the command line's --id, pays no row twice.",
+                parse(text) {
+                  if (text.trim() === "") throw new InputError("Enter a name.");
+                  return text.trim();
+                },
               },
-            },
-          }}
-          submitLabel="Review batch"
-          onSubmit={(values) => {
-            setRun(undefined);
-            setDraft(values);
-          }}
-        />
+            }}
+            submitLabel="Review batch"
+            onSubmit={showReview}
+          />
+        </div>
+        {runs.map((run) => (
+          <RunStatus
+            key={run.id}
+            run={run}
+            onRetry={() => showReview(run)}
+            onAbandon={() => abandonRun(run)}
+          />
+        ))}
       </div>
       {draft && (
-        <Review
-          details={{ Name: draft.name, Payments: formatExact(draft.rows.length) }}
-          amounts={draft.rows.map(({ payment }) => payment.amount)}
-          fee={fee}
-          onConfirm={() => sendBatch(draft)}
+        <DraftReview
+          session={session}
+          draft={draft}
+          onPay={() => {
+            dismissFinishedRuns();
+            startRun(draft);
+            setDraft(undefined);
+          }}
           onCancel={() => setDraft(undefined)}
         />
-      )}
-      {isRunning && (
-        <p class="controls">
-          <progress class="pending" max={run.rows.length} value={run.finishedCount} />
-          {formatExact(run.finishedCount)} of {formatExact(run.rows.length)}
-        </p>
-      )}
-      <p role="status" class={failure ? "error" : ""}>
-        {failure ? `Nothing was sent. ${failure}` : results && describeResults(results)}
-      </p>
-      {run && results && (
-        <button
-          type="button"
-          onClick={() => downloadText("batch-results.csv", formatBatchResults(run.rows, results))}
-        >
-          Download results
-        </button>
       )}
     </section>
   );

@@ -1,7 +1,7 @@
 // A batch is stored while it is being paid, so that any unlocked tab continues it after a reload.
-import type { RequestResult } from "@tarnwell/sdk";
+import { deriveId, type RequestResult, TimeoutError } from "@tarnwell/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
-import type { BatchRow } from "./csv.js";
+import type { BatchRow } from "./batch-file.js";
 import type { Session } from "./session.js";
 import { useStorageVersion, type WalletStorage } from "./wallet-storage.js";
 
@@ -19,6 +19,11 @@ export interface BatchRun extends PendingBatch {
   finishedCount: number;
   results?: RequestResult[];
   error?: unknown;
+}
+
+/** Whether an outage has ended the run. Its batch stays stored, and continues at the next unlock. */
+export function isInterrupted({ results = [], error }: BatchRun): boolean {
+  return error instanceof TimeoutError || results.some(({ status }) => status === "unknown");
 }
 
 type StoredRow = [line: number, to: string, amount: string, memo: string];
@@ -51,34 +56,46 @@ export function loadPendingBatches(storage: WalletStorage, address: string) {
     .map(([key, text]) => [key.slice(address.length + 1), text] as const);
 }
 
+/** The same for any order of the rows. */
+function computeRowsKey(address: string, rows: BatchRow[]): string {
+  const payments = rows.map(({ payment: { to, amount } }) => `${to}:${amount}`).sort();
+  return deriveId("00000000-0000-0000-0000-000000000000", `${address}/${payments}`);
+}
+
+/** Returns the last batch in which this browser sent these amounts to these recipients. */
+export function findEqualBatch(storage: WalletStorage, address: string, rows: BatchRow[]) {
+  const text = storage.loadRecord("sent-batch", computeRowsKey(address, rows));
+  return text === undefined ? undefined : (JSON.parse(text) as { name: string; timeMs: number });
+}
+
 export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   const storageVersion = useStorageVersion(storage);
   const [runs, setRuns] = useState<BatchRun[]>([]);
-  const runningIds = useMemo(() => new Set<string>(), []);
+  const startedIds = useMemo(() => new Set<string>(), []);
   const getRecordKey = (id: string) => `${wallet.address}/${id}`;
-  const dismissRun = (id: string) => setRuns((current) => current.filter((run) => run.id !== id));
+  const dismissFinishedRuns = () =>
+    setRuns((current) => current.filter(({ id }) => startedIds.has(id)));
+
+  function abandonRun({ id }: BatchRun) {
+    storage.removeRecord("batch", getRecordKey(id));
+    startedIds.delete(id);
+    setRuns((current) => current.filter((run) => run.id !== id));
+  }
 
   async function runBatch(batch: PendingBatch, text: string, isResumed: boolean) {
     const { id, rows, maxFee } = batch;
-    const run: BatchRun = {
-      ...batch,
-      isResumed,
-      finishedCount: 0,
-      results: undefined,
-      error: undefined,
-    };
+    const run: BatchRun = { ...batch, isResumed, finishedCount: 0 };
     const updateRun = (change: Partial<BatchRun>) => {
       const updatedRun = { ...Object.assign(run, change) };
       setRuns((current) => [updatedRun, ...current.filter((other) => other.id !== id)]);
     };
-    runningIds.add(id);
+    startedIds.add(id);
     updateRun({});
     try {
       const results = await wallet.sendBatch(
         { id, rows: rows.map(({ payment }) => ({ ...payment, maxFee })) },
         {
           signal,
-          timeoutMs: Number.POSITIVE_INFINITY,
           onResult: () => updateRun({ finishedCount: run.finishedCount + 1 }),
         },
       );
@@ -86,25 +103,27 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     } catch (error) {
       updateRun({ error });
     }
-    // A batch that has stopped for another reason than a lock continues only when the user says so.
-    if (signal.aborted) return;
+    if (signal.aborted || isInterrupted(run)) return;
     if (storage.loadRecord("batch", getRecordKey(id)) === text)
       storage.removeRecord("batch", getRecordKey(id));
-    runningIds.delete(id);
+    startedIds.delete(id);
   }
 
   useEffect(() => {
     for (const [id, text] of loadPendingBatches(storage, wallet.address))
-      if (!runningIds.has(id)) runBatch(parseBatch(id, text), text, true);
+      if (!startedIds.has(id)) runBatch(parseBatch(id, text), text, true);
   }, [storageVersion]);
 
   /** Throws, and sends nothing, if the batch cannot be stored. */
-  function startRun(batch: PendingBatch) {
+  function startRun({ id, name, rows, maxFee }: PendingBatch) {
+    const batch = { id, name, rows, maxFee };
     const text = formatBatch(batch);
     storage.requireKeyFile(keyFile);
+    const note = JSON.stringify({ name: batch.name, timeMs: Date.now() });
+    storage.saveRecord("sent-batch", computeRowsKey(wallet.address, batch.rows), note);
     storage.saveRecord("batch", getRecordKey(batch.id), text);
     runBatch(batch, text, false);
   }
 
-  return { runs, startRun, dismissRun };
+  return { runs, startRun, abandonRun, dismissFinishedRuns };
 }

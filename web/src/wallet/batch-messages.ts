@@ -1,0 +1,52 @@
+import {
+  type BatchReview,
+  ChangedRowError,
+  InsufficientFundsError,
+  InvalidRowError,
+  type RequestResult,
+} from "@tarnwell/sdk";
+import { formatExact } from "../formatting.js";
+import { describeError } from "../messages.js";
+import type { BatchRow } from "./batch-file.js";
+import type { RowStatus } from "./batch-table.js";
+import { describeReason } from "./results.js";
+
+function describeRowReason(result: RequestResult | undefined): string | undefined {
+  return result && "reason" in result ? describeReason(result.reason) : undefined;
+}
+
+export function describeReviewedRow({ status, result }: BatchReview["rows"][number]): RowStatus {
+  switch (status) {
+    case "paid":
+      return { color: "serving", label: "Paid earlier" };
+    case "unpaid":
+      return { color: "idle", label: "To pay" };
+    case "failed":
+      return { color: "stalled", label: "To try again", detail: describeRowReason(result) };
+    case "unknown":
+      return { color: "degraded", label: "Not confirmed yet" };
+  }
+}
+
+/** A resumed run cannot tell its own payments from those of the tab that started it. */
+export function describeRowResult(result: RequestResult, isResumed: boolean): RowStatus {
+  if (result.status === "completed") {
+    const label = isResumed ? "Paid" : result.isRepeat ? "Paid earlier" : "Paid now";
+    return { color: "serving", label };
+  }
+  return result.status === "unknown"
+    ? { color: "degraded", label: "Not confirmed yet", detail: describeError(result.cause) }
+    : { color: "stalled", label: "Not paid", detail: describeRowReason(result) };
+}
+
+export function describeBatchError(error: unknown, rows: BatchRow[]): string {
+  if (error instanceof InsufficientFundsError)
+    return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
+  if (!(error instanceof InvalidRowError)) return describeError(error);
+  const { cause, rowIndex } = error;
+  const reason =
+    cause instanceof ChangedRowError
+      ? `This batch has already paid this recipient ${formatExact(cause.paidAmount)}${cause.paidMemo && ` with the memo "${cause.paidMemo}"`}, and no line has that payment any more. Restore that line. A new name would pay every line again.`
+      : describeError(cause);
+  return `Line ${rows[rowIndex]?.line}: ${reason}`;
+}

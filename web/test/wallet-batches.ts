@@ -1,0 +1,123 @@
+// Batch files on the page.
+import assert from "node:assert/strict";
+import { readFileSync, utimesSync, writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { createKey, createRequestId, deriveId, getKeyAddress } from "@tarnwell/sdk";
+import type { Locator } from "playwright-core";
+import { checkNarrowLayout, saveScreenshot } from "./browser.js";
+import { clickButton, confirmPayment, saveDownload, unlockWallet } from "./wallet-driver.js";
+import {
+  blockCalls,
+  createSdkWallet,
+  directory,
+  openFundedWallet,
+  reloadUnblocked,
+  writeFile,
+} from "./wallet-fixture.js";
+
+const HEADER = "address,amount,memo\n";
+
+async function reviewFile(panel: Locator, content: string | Uint8Array, name = "Payroll January") {
+  await panel.getByLabel("CSV file").setInputFiles(writeFile("batch.csv", content));
+  await panel.getByLabel("Batch name").fill(name);
+  await clickButton(panel, "Review batch");
+}
+
+function waitForText(panel: Locator, text: string | RegExp): Promise<void> {
+  return panel.getByText(text).filter({ visible: true }).waitFor();
+}
+
+test("a batch continues after a reload, and the review of a repeat shows the paid rows", async () => {
+  const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const panel = page.locator("#batch");
+  const text = `${HEADER}${payee.address},10,first\n${payee.address},20,second\n`;
+  await reviewFile(panel, text);
+  await waitForText(panel, "2 to pay");
+  await page.clock.install();
+  await blockCalls(page, '"kind":"submit"');
+  await confirmPayment(panel);
+  await waitForText(panel, "0 of 2");
+  // The rows time out, as in a long outage.
+  while (!(await panel.getByText("This batch is unfinished").isVisible()))
+    await page.clock.fastForward(60_000);
+  await reloadUnblocked(page);
+  await page.getByText("1 unfinished batch").waitFor();
+  await unlockWallet(page);
+  await waitForText(panel, /^2 paid$/);
+
+  await reviewFile(panel, text, "payroll  JANUARY");
+  await waitForText(panel, "Nothing is left to pay under this name.");
+  await clickButton(panel, "Back");
+  await reviewFile(panel, text, "Payroll 2");
+  await waitForText(panel, 'sent the same rows as "Payroll January"');
+  await clickButton(panel, "Back");
+  await reviewFile(panel, text.replace(",20,", ",25,"));
+  await waitForText(panel, /Line 3: This batch has already paid this recipient 20/);
+  await reviewFile(panel, `${text}${payee.address},30,third\n`);
+  await waitForText(panel, "1 to pay, 2 paid earlier");
+  await saveScreenshot(page, "batch-review");
+  await checkNarrowLayout(page, "batch-review-narrow");
+  await clickButton(panel, "Pay 31");
+  await waitForText(panel, "2 paid earlier, 1 paid now");
+  assert.deepEqual([await payee.getBalance(), await wallet.getBalance()], [60n, 837n]);
+  await page.context().close();
+});
+
+test("a failed row is named with its reason, and can be retried and corrected", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const lateKey = createKey(2);
+  const panel = page.locator("#batch");
+  const text = `${HEADER}${payee.address},10,\n${getKeyAddress(lateKey)},20,\n`;
+  await reviewFile(panel, text);
+  await confirmPayment(panel);
+  await waitForText(panel, "1 not paid, 1 paid now");
+  assert.match(await panel.locator("li").first().innerText(), /^Line 3: 20 .*No wallet has this/s);
+  const results = readFileSync(await saveDownload(panel, "Download results", directory), "utf8");
+  assert.match(results, /\n3,tw1.*,refunded,unknown_recipient/);
+  await saveScreenshot(page, "batch-failure");
+  await clickButton(panel, "Review and retry");
+  await clickButton(panel, "Pay 21");
+  await waitForText(panel, "1 not paid, 1 paid earlier");
+  const latePayee = await createSdkWallet(lateKey);
+  await reviewFile(panel, text.replace(",20,", ",25,"));
+  await clickButton(panel, "Pay 26");
+  await waitForText(panel, "1 paid earlier, 1 paid now");
+  assert.deepEqual([await payee.getBalance(), await latePayee.getBalance()], [10n, 25n]);
+  await page.context().close();
+});
+
+test("the review accepts files as people save them, and knows the SDK's and an earlier page's batches", async () => {
+  const { page, wallet } = await openFundedWallet(900n);
+  const to = wallet.address;
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${to},1,250\n${to},x,\n`);
+  await waitForText(panel, /Line [23]: /);
+  await reviewFile(panel, `address,amount,Payment ID\n${to},5,${createRequestId()}\n`);
+  await waitForText(panel, /payment.id/i);
+
+  const file = writeFile("batch.csv", `${HEADER}${to},5,\n`);
+  await panel.getByLabel("CSV file").setInputFiles(file);
+  await clickButton(panel, "Review batch");
+  await clickButton(panel, "Back");
+  writeFileSync(file, `${HEADER}${to},66,\n`);
+  utimesSync(file, 1, 1);
+  await clickButton(panel, "Review batch");
+  await waitForText(panel, "Choose it again.");
+
+  const uuidName = createRequestId();
+  const earlierId = deriveId("00000000-0000-8000-8000-000000000000", `batch:${uuidName}`);
+  const savedFile = Buffer.from(
+    `Payroll\nname,address,amount,reference\nZo\xeb,${to},90,100`,
+    "latin1",
+  );
+  for (const [id, name] of [
+    ["March", "March"],
+    [earlierId, uuidName],
+  ] as const) {
+    await wallet.sendBatch({ id, rows: [{ to, amount: 90n, memo: "100" }] });
+    await reviewFile(panel, savedFile, name);
+    await waitForText(panel, "1 paid earlier");
+    await clickButton(panel, "Back");
+  }
+  await page.context().close();
+});
