@@ -106,7 +106,7 @@ final class RandomFaults {
             : world.drawElement(epoch.members()).operator();
     List<Integer> everyone = faults.listEndpointsExcept(List.of());
     double blocks = random.nextBoolean() ? random.nextDouble(1) : random.nextDouble(1, 7);
-    switch (random.nextInt(19)) {
+    switch (random.nextInt(21)) {
       case 0 -> faults.crashNode(node, blocks);
       case 1, 17 -> faults.killNode(node, blocks);
       case 18 -> faults.stopNode(node, blocks);
@@ -117,6 +117,7 @@ final class RandomFaults {
         faults.partitionNetwork(side, faults.listEndpointsExcept(side), blocks);
       }
       case 5 -> faults.blockLinks(drawSubset(everyone), drawSubset(everyone), blocks);
+      case 19, 20 -> faults.partitionOneWay(node, random.nextBoolean(), blocks);
       case 6 -> faults.delayLinks(drawSubset(everyone), everyone, drawDelayMicros(), blocks);
       case 7 ->
           faults.losePackets(

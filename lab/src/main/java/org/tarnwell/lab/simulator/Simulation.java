@@ -45,6 +45,9 @@ public final class Simulation {
   /** So many redraws, each with a chance of 20% to end a stall, fail once in ten million runs. */
   private static final int MAX_BLOCKED_REDRAWS = 72;
 
+  /** The slowest machine of a seed takes at most this many times as long as the fastest. */
+  private static final double MAX_SLOWDOWN = 3;
+
   private static final double POLL_INTERVAL_BLOCKS = 0.125;
 
   private final World world;
@@ -150,11 +153,18 @@ public final class Simulation {
 
   /** Starts the network, applies random traffic and faults, and finishes. */
   public void runRandomFaults() {
+    for (SimulatedNode node : world.getNodes()) {
+      node.setCpuCosts(
+          CpuCosts.TYPICAL.multiplyCosts(world.getRandom().nextDouble(1, MAX_SLOWDOWN)));
+    }
     startSimulation();
     RandomFaults randomFaults = new RandomFaults(this);
     boolean hasSpareNode = world.getNodes().size() > world.getLedgerCount();
     if (hasSpareNode) {
       startJoin();
+    }
+    if (!hasSpareNode && new BenignPhases(this).runDrawnPhase()) {
+      return;
     }
     randomFaults.runRound(true);
     if (hasSpareNode) {

@@ -139,6 +139,13 @@ public final class FaultInjector implements SimulationObserver {
     blockLinks(secondSide, firstSide, blocks);
   }
 
+  /** Loses what node sends to the other nodes, or else what they send to it. */
+  public void partitionOneWay(int node, boolean isOutbound, double blocks) {
+    List<Integer> peers =
+        IntStream.range(0, world.getNodes().size()).filter(peer -> peer != node).boxed().toList();
+    blockLinks(isOutbound ? List.of(node) : peers, isOutbound ? peers : List.of(node), blocks);
+  }
+
   /** Cuts nodes off from all other nodes, the chain and the wallets. */
   public void isolateNodes(Collection<Integer> nodes, double blocks) {
     partitionNetwork(nodes, listEndpointsExcept(nodes), blocks);
