@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.CallWindow.Feedback;
 import org.tarnwell.client.LedgerRoute.Node;
-import org.tarnwell.client.SubmissionWindow.Feedback;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -47,9 +47,12 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private boolean isDelayed;
   private boolean isRetrying;
   private String lastFailure = "no answer";
-  private boolean isLeaderOverloaded;
   private boolean isQueuedForPermit;
-  private SubmissionWindow.@Nullable Permit permit;
+  private CallWindow.@Nullable Permit permit;
+
+  /** The permit of a transfer to an unavailable ledger is held through the pause that follows. */
+  private boolean isPermitSpent;
+
   private CoarseTimers.@Nullable Timer timer;
 
   private record Target(Node node, boolean isEscalation) {}
@@ -209,10 +212,10 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     if (nowNs - nextEscalationNs >= 0 && !isEscalated && outstanding.contains(leader)) {
       nextEscalationNs = Math.max(nextEscalationNs, startNs + directory.getEscalationDelayNs());
     }
-    if (nowNs - nextEscalationNs >= 0
-        && isLeaderOverloaded
-        && !directory.tryAcquireEscalation(nowNs)) {
-      nextEscalationNs = nowNs + Timing.addJitter(timing.blockNs());
+    if (nowNs - nextEscalationNs >= 0 && !directory.tryAcquireEscalation(nowNs)) {
+      // Waits grow with the call's age, so that a long backlog costs few timers.
+      nextEscalationNs =
+          nowNs + Timing.addJitter(Math.max(timing.getEscalationDelayNs(), nowNs - startNs));
     }
     if (nowNs - nextEscalationNs >= 0) {
       isEscalated = true;
@@ -240,21 +243,25 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   /** Returns whether an attempt may go to the leader now. Otherwise the window will call back. */
   private synchronized boolean acquirePermit() {
-    if (!(call instanceof Call.Submit) || permit != null) {
+    if (isPermitSpent) {
+      releasePermit(Feedback.NONE);
+    }
+    CallWindow window = directory.getWindows().findWindow(call);
+    if (window == null || permit != null) {
       return true;
     }
     // A finished call would never release a permit.
     if (!isQueuedForPermit && !result.isDone()) {
-      permit = directory.getSubmissionWindow().acquirePermit(startNs, this::onPermit);
+      permit = window.acquirePermit(startNs, this::onPermit);
       isQueuedForPermit = permit == null;
       if (isQueuedForPermit) {
-        setLeaderOverloaded(true);
+        deferEscalation();
       }
     }
     return permit != null;
   }
 
-  private void onPermit(SubmissionWindow.Permit granted) {
+  private void onPermit(CallWindow.Permit granted) {
     synchronized (this) {
       isQueuedForPermit = false;
       permit = granted;
@@ -267,9 +274,10 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   private synchronized void releasePermit(Feedback feedback) {
     if (permit != null) {
-      directory.getSubmissionWindow().releasePermit(permit, feedback);
+      permit.window().releasePermit(permit, feedback);
       permit = null;
     }
+    isPermitSpent = false;
   }
 
   private void onAnswer(Target target, long sendNs, Answer answer, boolean mayResolveEpoch) {
@@ -368,9 +376,10 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
       if (target.node.equals(leaders.getLeader())) {
         if (code == ProblemCode.OVERLOADED) {
           releasePermit(Feedback.OVERLOADED);
+          deferEscalation();
+        } else if (code == ProblemCode.DESTINATION_UNAVAILABLE) {
+          onDestinationUnavailable();
         }
-        setLeaderOverloaded(
-            code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE);
       }
       if (code == ProblemCode.NOT_OPERATOR) {
         leaders.recordRedirect(target.node, problem.operatorUrl());
@@ -383,11 +392,20 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     recordFailure(target, description, retry);
   }
 
-  /** Escalating multiplies an overload, but a censor may claim overload forever: wait one block. */
-  private synchronized void setLeaderOverloaded(boolean isOverloaded) {
-    isLeaderOverloaded = isOverloaded;
-    if (isOverloaded && !isEscalated) {
-      nextEscalationNs = Math.max(nextEscalationNs, startNs + timing.blockNs());
+  private synchronized void onDestinationUnavailable() {
+    deferEscalation();
+    directory.getWindows().separateDestination(call);
+    if (permit != null && permit.window().equals(directory.getWindows().findWindow(call))) {
+      permit.window().recordRefusal(permit);
+      isPermitSpent = true;
+    }
+  }
+
+  /** Escalating multiplies an overload, but a censor may claim overload forever. */
+  private synchronized void deferEscalation() {
+    directory.recordOverload();
+    if (!isEscalated) {
+      nextEscalationNs = Math.max(nextEscalationNs, startNs + timing.getOverloadPeriodNs());
     }
   }
 
@@ -419,7 +437,9 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     lastFailure = target.node.url() + ": " + description;
     markRetrying();
     if (retry != Retry.REROUTE) {
-      releasePermit(Feedback.NONE);
+      if (!isPermitSpent) {
+        releasePermit(Feedback.NONE);
+      }
       nextDirectAttemptNs =
           nowNs + timing.computeBackoffNs(failureCount++, directory.getRetryingCount());
     } else if (leaders.hasFailed(leader) || ++immediateRetryCount > MAX_IMMEDIATE_RETRIES) {

@@ -23,8 +23,10 @@ final class LedgerDirectory {
   /** Covers a stall that begins with the newest certificate, and the freeze that follows it. */
   private static final int FREEZE_WATCH_BLOCKS = 6;
 
-  /** Members admit about ten times as many from all clients together. */
-  private static final int OVERLOAD_ESCALATIONS_PER_BLOCK = 64;
+  /** A member admits as many per tick from all clients together. */
+  private static final int MAX_ESCALATIONS = 64;
+
+  private static final int TICKS_PER_BLOCK = 10;
 
   private final int ledger;
   private final ChainClient chain;
@@ -36,7 +38,7 @@ final class LedgerDirectory {
       new ConcurrentHashMap<>();
 
   private final LeaderTracker leaderTracker;
-  private final SubmissionWindow submissionWindow;
+  private final LedgerWindows windows;
   private final QueueingDelay queueingDelay = new QueueingDelay();
 
   /** Calls that failed or were escalated. While there are any, the route is polled. */
@@ -50,6 +52,7 @@ final class LedgerDirectory {
   // Guarded by this.
   private long escalationWindowEndNs = System.nanoTime();
   private int escalationCount;
+  private long overloadEndNs = System.nanoTime();
   private int remainingWatchBlocks;
   private QuorumProof.@Nullable Certificate submittedCertificate;
 
@@ -63,7 +66,7 @@ final class LedgerDirectory {
     this.leaderTracker =
         new LeaderTracker(
             (task, delayNs) -> scheduler.scheduleTask(delayNs, task), System::nanoTime);
-    this.submissionWindow = new SubmissionWindow(task -> scheduler.scheduleTask(0, task));
+    this.windows = new LedgerWindows(scheduler);
     this.lastQueryEndNs = System.nanoTime() - timing.getPollIntervalNs();
   }
 
@@ -92,8 +95,8 @@ final class LedgerDirectory {
     return queueingDelay;
   }
 
-  SubmissionWindow getSubmissionWindow() {
-    return submissionWindow;
+  LedgerWindows getWindows() {
+    return windows;
   }
 
   /**
@@ -105,13 +108,23 @@ final class LedgerDirectory {
         4 * leaderTracker.getLatencyNs(), timing.getEscalationDelayNs(), timing.blockNs());
   }
 
-  /** Returns whether a call that the leader refused for overload may be escalated now. */
+  synchronized void recordOverload() {
+    overloadEndNs = System.nanoTime() + timing.getOverloadPeriodNs();
+  }
+
+  /**
+   * Returns whether a call may be escalated now. Each escalation costs every member a call, so they
+   * are limited per tick, and for longer once the leader has claimed overload.
+   */
   synchronized boolean tryAcquireEscalation(long nowNs) {
     if (nowNs - escalationWindowEndNs >= 0) {
-      escalationWindowEndNs = nowNs + timing.blockNs();
+      boolean isOverloaded = nowNs - overloadEndNs < 0;
+      escalationWindowEndNs =
+          nowNs
+              + (isOverloaded ? timing.getOverloadPeriodNs() : timing.blockNs() / TICKS_PER_BLOCK);
       escalationCount = 0;
     }
-    return ++escalationCount <= OVERLOAD_ESCALATIONS_PER_BLOCK;
+    return ++escalationCount <= MAX_ESCALATIONS;
   }
 
   /** Keeps the newest verified certificate, which a takeover must not drop. */

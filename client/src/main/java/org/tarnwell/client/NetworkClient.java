@@ -426,6 +426,10 @@ public final class NetworkClient implements AutoCloseable {
     return options;
   }
 
+  LedgerWindows getWindows(int ledger) {
+    return caller.getDirectory(ledger).getWindows();
+  }
+
   QueueingDelay getQueueingDelay(int ledger) {
     return caller.getDirectory(ledger).getQueueingDelay();
   }

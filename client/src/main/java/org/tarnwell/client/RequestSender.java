@@ -311,9 +311,16 @@ final class RequestSender {
 
   /** Signs action under an id that was never signed before, perhaps with a shared signature. */
   CompletableFuture<SignedRequest> signNewId(UUID id, Action action, long deadlineNs) {
+    int ledger = wallet.address().ledger();
     return client
-        .chooseExpiry(wallet.address().ledger(), deadlineNs)
-        .thenCompose(expiry -> signer.signRequest(createRequest(id, expiry, action)));
+        .getWindows(ledger)
+        .signWhenAdmitted(
+            action,
+            deadlineNs,
+            () ->
+                client
+                    .chooseExpiry(ledger, deadlineNs)
+                    .thenCompose(expiry -> signer.signRequest(createRequest(id, expiry, action))));
   }
 
   /**

@@ -102,9 +102,10 @@ final class Scheduler {
     }
   }
 
-  /** Completes target as source completes. */
-  static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
-    source.whenComplete(
+  /** Completes target as source completes. The returned future completes after that. */
+  static <T> CompletableFuture<T> forwardResult(
+      CompletableFuture<T> source, CompletableFuture<T> target) {
+    return source.whenComplete(
         (value, failure) -> {
           if (failure == null) {
             target.complete(value);

@@ -10,6 +10,11 @@ record Timing(long blockNs) {
     return blockNs / 5;
   }
 
+  /** Returns how long a claim of overload defers escalations. Queues do not shrink with blocks. */
+  long getOverloadPeriodNs() {
+    return Math.max(blockNs, 4000 * MILLISECOND_NS);
+  }
+
   /** Returns the least time between two reads of one route. */
   long getPollIntervalNs() {
     return Math.max(blockNs / 20, 20 * MILLISECOND_NS);
@@ -22,7 +27,7 @@ record Timing(long blockNs) {
 
   /** Returns an HTTP timeout that is longer than a node holds a call. */
   Duration getExchangeTimeout() {
-    return Duration.ofNanos(Math.max(blockNs * 3 / 2, 3000 * MILLISECOND_NS));
+    return Duration.ofNanos(Math.max(blockNs * 3 / 2, 5000 * MILLISECOND_NS));
   }
 
   /**

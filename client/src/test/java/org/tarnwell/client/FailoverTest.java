@@ -137,7 +137,7 @@ class FailoverTest extends NetworkFixture {
     Answer overloaded = createProblem(ProblemCode.OVERLOADED);
     network.behaviors.put(0, _ -> overloaded);
     network.leaders.put(0, 4);
-    assertCompleted(sendPayments(3 * SubmissionWindow.MIN_LIMIT));
+    assertCompleted(sendPayments(3 * CallWindow.MIN_LIMIT));
   }
 
   private void assertPaced(long startNs) {

@@ -137,7 +137,7 @@ class NetworkClientTest extends NetworkFixture {
     network.behaviors.put(
         0, _ -> attemptCount.incrementAndGet() == 1 ? createProblem(ProblemCode.OVERLOADED) : null);
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
-    assertThat(sendPayments(3 * SubmissionWindow.MIN_LIMIT, Duration.ofMinutes(1)))
+    assertThat(sendPayments(3 * CallWindow.MIN_LIMIT, Duration.ofMinutes(1)))
         .containsOnly(Status.COMPLETED);
   }
 
@@ -153,7 +153,7 @@ class NetworkClientTest extends NetworkFixture {
                 : network.answerHonestly(call));
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
     network.behaviors.put(0, _ -> null);
-    assertThat(sendPayments(3 * SubmissionWindow.MIN_LIMIT, Duration.ofMillis(300)))
+    assertThat(sendPayments(3 * CallWindow.MIN_LIMIT, Duration.ofMillis(300)))
         .containsOnly(Status.UNKNOWN);
     network.behaviors.remove(0);
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);

@@ -309,6 +309,7 @@ public final class Node implements NodeEvents {
     switch (message) {
       case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) ->
           replicas.values().forEach(each -> each.onLeaderAnnounced(announce.ledger()));
+      case PeerMessage.ChannelPause pause -> leaders.onPause(peer, pause, host.getTimeMicros());
       case PeerMessage.StallNotice notice ->
           leaders.getStallWatcher().onNotice(peer, notice.ledger());
       case PeerMessage.Certified(int _, Certificate certificate) ->

@@ -36,9 +36,7 @@ import org.tarnwell.replication.storage.Location;
 
 /** Admits the wallet API's calls, and answers those that need no new update. */
 public final class CallHandler {
-  /** The most requests and reads that wait for a signature check, an update or a certificate. */
-  private static final int MAX_QUEUED_CALLS = 2 * Limits.MAX_UPDATE_ENTRIES;
-
+  private static final int MAX_HELD_CALLS = 2 * Limits.MAX_UPDATE_ENTRIES;
   private static final int MAX_PENDING_CALLS = 65_536;
 
   /** A call is held for at most this many failover timeouts. */
@@ -93,7 +91,7 @@ public final class CallHandler {
         && !escalate
         && leadership.getLeader() == Leadership.NO_LEADER
         && !leadership.isFrozen()
-        && heldCalls.size() < MAX_QUEUED_CALLS) {
+        && heldCalls.size() < MAX_HELD_CALLS) {
       long holdMicros =
           Math.min(
               context.getBlockMicros(), HOLD_TIMEOUTS * context.settings().failoverTimeoutMicros());
@@ -193,8 +191,9 @@ public final class CallHandler {
     boolean isFull =
         !isLeading
             ? escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
-            : Math.max(queue.getLength(), pendingCalls.getRequestCount()) + verifyingCount
-                >= MAX_QUEUED_CALLS;
+            : !(call instanceof Call.Submit
+                ? queue.hasRoomForRequest(verifyingCount)
+                : queue.hasRoomForNonce());
     if ((isNewWork && isFull) || pendingCalls.getCount() >= MAX_PENDING_CALLS) {
       return createOverloaded();
     }

@@ -35,11 +35,14 @@ import org.tarnwell.replication.storage.Location;
 public final class PendingCalls {
   private static final int WATCH_PAGE_ENTRIES = 100;
 
+  /** Outlasts an admitted call's wait under overload, and is below the SDKs' exchange timeout. */
+  private static final long MIN_HOLD_MICROS = 2_500_000;
+
   /**
-   * A repeated read starts again at the newest head, so with the usual timeout of one block no read
-   * would finish on a ledger whose commits take longer.
+   * A repeated read starts again at the newest head, so with the usual timeout no read would finish
+   * on a ledger whose commits take longer.
    */
-  private static final int CAPTURED_READ_BLOCKS = 4;
+  private static final int CAPTURED_READ_HOLDS = 4;
 
   /** Costs are in history entries. A slice takes a few milliseconds at most. */
   private static final int PAGE_BASE_COST = 8;
@@ -89,7 +92,11 @@ public final class PendingCalls {
   }
 
   private <V> Waiter<V> createWaiter(V value, Consumer<Answer> reply) {
-    return new Waiter<>(value, reply, context.getTimeMicros() + context.getBlockMicros());
+    return new Waiter<>(value, reply, context.getTimeMicros() + getHoldMicros());
+  }
+
+  private long getHoldMicros() {
+    return Math.max(MIN_HOLD_MICROS, context.getBlockMicros());
   }
 
   public int getCount() {
@@ -98,10 +105,6 @@ public final class PendingCalls {
       count += table.getCount();
     }
     return count;
-  }
-
-  public int getRequestCount() {
-    return requests.getCount();
   }
 
   public void awaitRequest(RequestKey key, Consumer<Answer> reply) {
@@ -149,9 +152,7 @@ public final class PendingCalls {
       captured.addWaiter(
           height,
           new Waiter<>(
-              capture,
-              reply,
-              context.getTimeMicros() + CAPTURED_READ_BLOCKS * context.getBlockMicros()));
+              capture, reply, context.getTimeMicros() + CAPTURED_READ_HOLDS * getHoldMicros()));
     }
   }
 

@@ -24,6 +24,11 @@ import org.tarnwell.replication.storage.HistoryIndex;
 
 /** The verified requests and the read nonces that wait for the leader's next update. */
 public final class RequestQueue {
+  private static final int MAX_QUEUED_CALLS = 2 * Limits.MAX_UPDATE_ENTRIES;
+
+  /** An admitted request waits for at most this many commit windows. */
+  private static final int MAX_QUEUED_WINDOWS = 2;
+
   private final NodeContext context;
   private final LedgerHead log;
   private final Leadership leadership;
@@ -36,6 +41,7 @@ public final class RequestQueue {
   private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
   private final Deque<SignedRequest> requests = new ArrayDeque<>();
   private final Deque<ReadNonce> nonces = new ArrayDeque<>();
+  private int maxRequestCount = MAX_QUEUED_CALLS;
 
   public RequestQueue(
       NodeContext context, LedgerHead log, Leadership leadership, PendingCalls pendingCalls) {
@@ -45,12 +51,26 @@ public final class RequestQueue {
     this.pendingCalls = pendingCalls;
   }
 
-  public int getLength() {
-    return requests.size() + nonces.size();
+  public int getRequestCount() {
+    return requests.size() + escalated.size();
   }
 
   public boolean isEmpty() {
-    return getLength() == 0 && escalated.isEmpty() && escalatedNonces.isEmpty();
+    return getRequestCount() == 0 && nonces.isEmpty() && escalatedNonces.isEmpty();
+  }
+
+  /** Sets the number of items that the quorum commits in a fraction of a second. */
+  public void setWindowSize(int size) {
+    maxRequestCount = Math.min(MAX_QUEUED_CALLS, MAX_QUEUED_WINDOWS * size);
+  }
+
+  /** verifyingCount is the number of admitted requests that have yet to arrive here. */
+  boolean hasRoomForRequest(int verifyingCount) {
+    return requests.size() + verifyingCount < maxRequestCount;
+  }
+
+  boolean hasRoomForNonce() {
+    return nonces.size() < MAX_QUEUED_CALLS;
   }
 
   void addRequest(SignedRequest request) {
@@ -93,16 +113,19 @@ public final class RequestQueue {
     escalated.removeIf(request -> addEntry(builder, request));
   }
 
-  public void addOtherRequests(UpdateBuilder builder) {
-    while (!requests.isEmpty()) {
+  /** Adds the oldest requests, at most limit. Returns their number. */
+  public int addOtherRequests(UpdateBuilder builder, int limit) {
+    int initialEntryCount = builder.getEntryCount();
+    while (!requests.isEmpty() && builder.getEntryCount() - initialEntryCount < limit) {
       SignedRequest request = requests.getFirst();
       if (hasStalledDestination(request)) {
         pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
       } else if (!addEntry(builder, request)) {
-        return;
+        break;
       }
       requests.removeFirst();
     }
+    return builder.getEntryCount() - initialEntryCount;
   }
 
   /**
@@ -112,7 +135,7 @@ public final class RequestQueue {
   boolean hasStalledDestination(SignedRequest signed) {
     return signed.request().action() instanceof Action.Transfer transfer
         && transfer.recipient().ledger() != log.getLedgerId()
-        && context.leaders().isStalled(transfer.recipient().ledger());
+        && context.leaders().isUnavailable(transfer.recipient().ledger(), context.getTimeMicros());
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */

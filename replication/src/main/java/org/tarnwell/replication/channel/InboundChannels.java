@@ -30,9 +30,16 @@ public final class InboundChannels {
   /** An expectation that no source satisfies is dropped after this many ticks. */
   private static final int EXPECTATION_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
+  /** Load alone delays a pushed delivery by less, so it causes no second copy of a backlog. */
+  private static final long MIN_REPEAT_MICROS = 700_000;
+
   /** The unverified belief that a source has committed messages up to sequence. */
   private static final class Expectation {
     long sequence;
+
+    /** The sequence when tickCount started. On a busy channel a newer one is always open. */
+    long timedSequence;
+
     int preferredPeer;
     int tickCount;
     int remainingTickCount;
@@ -71,11 +78,15 @@ public final class InboundChannels {
         || context.chain().findLedger(source) == null) {
       return false;
     }
-    HeldDelivery earlier = held.get(source);
-    return getLastSequence(received)
-        > (earlier != null && isLive(earlier.delivery)
-            ? getLastSequence(earlier.delivery)
-            : ledger.getInboundSequence(source));
+    return getLastSequence(received) > getReceivedSequence(ledger, source);
+  }
+
+  /** Returns the last sequence of source that is processed, or held with a proof that counts. */
+  private long getReceivedSequence(Ledger ledger, int source) {
+    HeldDelivery waiting = held.get(source);
+    return Math.max(
+        ledger.getInboundSequence(source),
+        waiting != null && isLive(waiting.delivery) ? waiting.getLastSequence() : 0);
   }
 
   /** Handles a delivery whose certificate's signatures are valid. */
@@ -204,8 +215,12 @@ public final class InboundChannels {
     return chainHeight > waiting.deferredAtChainHeight && isLiveAt(waiting.delivery, chainHeight);
   }
 
-  /** Adds the held deliveries in turn. One that does not fit stays ahead of those that did. */
-  public void addDeliveries(UpdateBuilder builder, long chainHeight) {
+  /**
+   * Adds the held deliveries, and returns the number of their messages. One that does not fit stays
+   * ahead of those that did.
+   */
+  public int addDeliveries(UpdateBuilder builder, long chainHeight) {
+    int addedCount = 0;
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     messageCount = 0;
     Iterator<HeldDelivery> iterator = held.values().iterator();
@@ -216,11 +231,23 @@ public final class InboundChannels {
       }
       Entry.Delivery part = waiting.createReadyPart(ledger, chainHeight);
       Admission admission = part.messages().isEmpty() ? Admission.APPLIED : builder.addEntry(part);
+      addedCount += admission == Admission.APPLIED ? part.messages().size() : 0;
       if (admission == Admission.DEFERRED
           || (admission == Admission.APPLIED && !part.laterMessages().isEmpty())) {
         waiting.deferredAtChainHeight = chainHeight;
       } else if (admission != Admission.UPDATE_FULL) {
         iterator.remove();
+      }
+    }
+    return addedCount;
+  }
+
+  /** Asks the sources of the deliveries among entries to send no new credits for micros. */
+  public void pauseSources(List<Entry> entries, long micros) {
+    PeerMessage pause = new PeerMessage.ChannelPause(log.getLedgerId(), micros);
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Delivery delivery) {
+        context.sendMessage(context.leaders().getLeader(delivery.getSource()), pause);
       }
     }
   }
@@ -238,6 +265,7 @@ public final class InboundChannels {
     if (expectation == null) {
       expectation = new Expectation();
       expectation.preferredPeer = preferredPeer;
+      expectation.timedSequence = sequence;
       expectations.put(source, expectation);
     }
     expectation.sequence = Math.max(expectation.sequence, sequence);
@@ -245,7 +273,7 @@ public final class InboundChannels {
   }
 
   private void pullMessages(int peer, int source) {
-    long sequence = Objects.requireNonNull(log.findLedger()).getInboundSequence(source);
+    long sequence = getReceivedSequence(Objects.requireNonNull(log.findLedger()), source);
     context.sendMessage(peer, new PeerMessage.ChannelPull(source, log.getLedgerId(), sequence));
   }
 
@@ -278,7 +306,9 @@ public final class InboundChannels {
         expectMessages(source, getLastSequence(waiting.delivery), -1);
       } else if (sequence >= waiting.timedSequence) {
         waiting.restartTimer();
-      } else if (!leadership.isLeading() && isServing && ++waiting.tickCount % 3 == 2) {
+      } else if (!leadership.isLeading()
+          && isServing
+          && ++waiting.tickCount % (3 * getRepeatTicks()) == 2 * getRepeatTicks()) {
         // The other members must time the operator too, since only a majority can depose it.
         context.broadcastMessage(
             epoch.listParticipants(), new PeerMessage.Deliver(log.getLedgerId(), waiting.delivery));
@@ -286,7 +316,11 @@ public final class InboundChannels {
     }
   }
 
-  /** Pulls for an expectation that has waited a whole tick. Returns whether it is still open. */
+  private int getRepeatTicks() {
+    return (int) Math.ceilDiv(MIN_REPEAT_MICROS, context.getTickMicros());
+  }
+
+  /** Pulls for an expectation that is overdue. Returns whether it is still open. */
   private boolean pullIfOverdue(int source, Expectation expectation, Ledger ledger) {
     HeldDelivery waiting = held.get(source);
     long sequence =
@@ -295,7 +329,12 @@ public final class InboundChannels {
     if (epoch == null || sequence >= expectation.sequence || --expectation.remainingTickCount < 0) {
       return false;
     }
-    int attempt = expectation.tickCount++;
+    if (sequence >= expectation.timedSequence) {
+      expectation.timedSequence = expectation.sequence;
+      expectation.tickCount = 0;
+    }
+    int tickCount = expectation.tickCount++;
+    int attempt = tickCount % getRepeatTicks() == 0 ? tickCount / getRepeatTicks() : 0;
     if (attempt == 1 && expectation.preferredPeer >= 0) {
       pullMessages(expectation.preferredPeer, source);
     } else if (attempt >= 1 && epoch.state() == EpochRecord.State.ACTIVE) {

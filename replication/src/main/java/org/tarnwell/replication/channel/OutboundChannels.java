@@ -32,7 +32,7 @@ public final class OutboundChannels {
   /** Notices for a channel that stays unacknowledged are repeated after this many blocks. */
   private static final int NOTICE_REPEAT_BLOCKS = 16;
 
-  /** A new leader is pushed this many of a channel's newest messages, and pulls any older ones. */
+  /** After a possible loss, this many newest messages are pushed again. Older ones are pulled. */
   private static final int REPEATED_MESSAGES = 64;
 
   /** The location of a {@link Result.ChannelHead}. */
@@ -206,7 +206,7 @@ public final class OutboundChannels {
           if (epoch != null && LedgerEpochs.isParticipant(epoch, peer)) {
             channel.noticedSequence = 0;
             if (context.leaders().getLeader(destination) == peer) {
-              channel.pushedSequence = 0;
+              rewindChannel(channel);
             }
           }
         });
@@ -226,9 +226,15 @@ public final class OutboundChannels {
   /** Repeats the pushes that a failed leader, of this ledger or of destination, may have lost. */
   public void repeatPush(int destination) {
     Channel channel = channels.get(destination);
-    if (channel != null && channel.committed != null && leadership.isLeading()) {
-      channel.pushedSequence = Math.max(0, channel.committed.sequence() - REPEATED_MESSAGES);
+    if (channel != null && leadership.isLeading()) {
+      rewindChannel(channel);
       pushMessages(channel);
+    }
+  }
+
+  private static void rewindChannel(Channel channel) {
+    if (channel.committed != null) {
+      channel.pushedSequence = Math.max(0, channel.committed.sequence() - REPEATED_MESSAGES);
     }
   }
 

@@ -19,9 +19,12 @@ public final class LeaderDirectory {
   /** An announcement, and the participants to which this node has yet to relay it. */
   private record Announced(PeerMessage.Announce message, int leader, Deque<Integer> unrelayed) {}
 
+  private static final long MAX_PAUSE_MICROS = 5_000_000;
+
   private final ChainView chain;
   private final StallWatcher stalls;
   private final Map<Integer, Announced> byLedger = new TreeMap<>();
+  private final Map<Integer, Long> pausedUntilMicros = new TreeMap<>();
   private int tickCount;
 
   public LeaderDirectory(ChainView chain) {
@@ -41,9 +44,19 @@ public final class LeaderDirectory {
         : epoch.operator();
   }
 
-  /** Returns whether the ledger's participants fail to show that it commits updates. */
-  public boolean isStalled(int ledger) {
-    return stalls.isStalled(ledger);
+  /** Returns whether the ledger commits no updates, or has more credits than it can commit. */
+  public boolean isUnavailable(int ledger, long timeMicros) {
+    return stalls.isStalled(ledger)
+        || (!pausedUntilMicros.isEmpty()
+            && pausedUntilMicros.getOrDefault(ledger, Long.MIN_VALUE) > timeMicros);
+  }
+
+  /** A false pause delays only debits to the sender's own ledger, until their wallets escalate. */
+  public void onPause(int peer, PeerMessage.ChannelPause pause, long timeMicros) {
+    if (peer == getLeader(pause.ledger())) {
+      pausedUntilMicros.put(
+          pause.ledger(), timeMicros + Math.clamp(pause.micros(), 0, MAX_PAUSE_MICROS));
+    }
   }
 
   public StallWatcher getStallWatcher() {
@@ -109,6 +122,7 @@ public final class LeaderDirectory {
   public void onTick(NodeContext context) {
     tickCount++;
     stalls.onTick(context);
+    pausedUntilMicros.values().removeIf(endMicros -> endMicros <= context.getTimeMicros());
     for (Announced announced : byLedger.values()) {
       // A view that only outsiders know would attract deliveries to a leader that nobody times.
       if (!announced.unrelayed().isEmpty()) {

@@ -136,6 +136,10 @@ public sealed interface PeerMessage {
   @Tag(13)
   record ChannelPull(int ledger, int destination, long afterSequence) implements PeerMessage {}
 
+  /** Asks a source's leader to defer debits to ledger, which the sender leads, for micros. */
+  @Tag(70)
+  record ChannelPause(int ledger, long micros) implements PeerMessage {}
+
   /** An escalated request or read nonce, from a member to the leader. */
   @Tag(14)
   record Forward(int ledger, List<SignedRequest> requests, List<ReadNonce> nonces)

@@ -1,14 +1,11 @@
 package org.tarnwell.replication.replica;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
@@ -27,8 +24,8 @@ import org.tarnwell.replication.message.PeerMessage;
 final class LeaderSession {
   private static final int MAX_UPDATES_IN_FLIGHT = 12;
 
-  /** More would only queue at a disk or member, ahead of the next escalated request. */
-  private static final int MAX_FULL_UPDATES_IN_FLIGHT = 2;
+  /** Sources pause when the credits of one update alone take the quorum longer than this. */
+  private static final long MAX_CREDIT_WORK_MICROS = 1_000_000;
 
   /** Members verify only every so many certificates; that keeps their voting window open. */
   private static final int CERTIFICATE_STRIDE = 12;
@@ -57,7 +54,7 @@ final class LeaderSession {
   private final int epoch;
   private final int view;
   private final Pacer pacer;
-  private final Deque<Long> fullUpdateHeights = new ArrayDeque<>();
+  private final CommitWindow window = new CommitWindow();
 
   /** A proposal that waits for its sync, and the members' tags for it. */
   private record Unsent(long signedAtMicros, Map<Integer, Bytes> tags) {}
@@ -92,6 +89,7 @@ final class LeaderSession {
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
     pacer = new Pacer(context);
+    parts.queue().setWindowSize(window.getSize());
     chainHeight = context.chain().getHeight();
   }
 
@@ -164,7 +162,7 @@ final class LeaderSession {
     long now = context.getTimeMicros();
     long delayMicros =
         pacer.getDelayMicros(
-            parts.queue().getLength() + parts.inbound().getMessageCount(), isLocking);
+            parts.queue().getRequestCount() + parts.inbound().getMessageCount(), isLocking);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     boolean isEarlier =
         scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
@@ -189,8 +187,7 @@ final class LeaderSession {
         && !isYielding.getAsBoolean()
         && log.getHeight() >= rules.getCertifiedHeight()
         && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
-        && (fullUpdateHeights.size() < MAX_FULL_UPDATES_IN_FLIGHT
-            || fullUpdateHeights.getFirst() <= rules.getCertifiedHeight())
+        && !window.isFull()
         && log.isNextIn(rules.getRecord());
   }
 
@@ -235,17 +232,17 @@ final class LeaderSession {
             context.macKeys().createSalt(ledger.getHeadId()),
             context.chain());
     parts.queue().addEscalatedRequests(builder);
-    parts.inbound().addDeliveries(builder, chainHeight);
+    int messageCount = parts.inbound().addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
-    parts.queue().addOtherRequests(builder);
+    int requestCount =
+        parts.queue().addOtherRequests(builder, window.getRequestLimit(messageCount));
     Execution execution = builder.finishUpdate(parts.queue().takeNonces(), handoverEpoch);
     context.host().recordExecution(execution.results().size());
     long height = execution.id().height();
-    if (EntryChecks.isMostlyFull(execution.body().entries())) {
-      fullUpdateHeights.addLast(height);
-      if (fullUpdateHeights.size() > MAX_FULL_UPDATES_IN_FLIGHT) {
-        fullUpdateHeights.removeFirst();
-      }
+    window.onProposed(height, messageCount + requestCount);
+    long creditWorkMicros = window.estimateMicros(messageCount);
+    if (creditWorkMicros > MAX_CREDIT_WORK_MICROS) {
+      parts.inbound().pauseSources(execution.body().entries(), creditWorkMicros);
     }
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
@@ -341,7 +338,9 @@ final class LeaderSession {
   }
 
   void onCertified(Certificate certificate) {
-    pacer.onCertified(certificate.header().height());
+    long height = certificate.header().height();
+    window.onCertified(height, pacer.onCertified(height));
+    parts.queue().setWindowSize(window.getSize());
     if (certificate.header().handoverEpoch() != 0) {
       broadcastCertificate(certificate);
     }

@@ -18,10 +18,17 @@ final class Pacer {
   private static final int MAX_COUNTED_QUEUE_LENGTH = 2 * HALVING_QUEUE_LENGTH;
 
   private static final int MIN_PERIODS_PER_TICK = 4;
-  private static final int MAX_INTERVALS_PER_BLOCK = 32;
+  private static final long MAX_INTERVAL_MICROS = 300_000;
+
+  /**
+   * Reads alone wait this many intervals, so that they seldom cost an update or delay a payment.
+   */
+  private static final int READ_INTERVALS = 2;
 
   /** The locked path takes three times the packets, so a short pause of a member is waited out. */
   private static final long MIN_TIMEOUT_MICROS = 150_000;
+
+  private static final long MAX_TIMEOUT_MICROS = 1_000_000;
 
   private final NodeContext context;
   private final CommitTuning tuning;
@@ -47,7 +54,7 @@ final class Pacer {
     lockedUntilMicros = lastProposedAtMicros;
   }
 
-  /** Returns how much longer the next update should wait for more entries. */
+  /** Returns how much longer the next update, of queueLength entries so far, should wait. */
   long getDelayMicros(int queueLength, boolean isLocking) {
     if (periodMicros > 0) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
@@ -59,7 +66,8 @@ final class Pacer {
             + (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100;
     // Falling back must not triple the packets of a member that is only overloaded.
     intervalMicros *= isLocking ? 2 : 1;
-    intervalMicros = Math.min(intervalMicros, context.getBlockMicros() / MAX_INTERVALS_PER_BLOCK);
+    intervalMicros *= queueLength == 0 ? READ_INTERVALS : 1;
+    intervalMicros = Math.min(intervalMicros, MAX_INTERVAL_MICROS);
     intervalMicros =
         intervalMicros
             * HALVING_QUEUE_LENGTH
@@ -72,14 +80,16 @@ final class Pacer {
     proposedAtMicros.put(height, lastProposedAtMicros);
   }
 
-  void onCertified(long height) {
+  /** Returns the commit latency that load added, or 0 for another leader's update. */
+  long onCertified(long height) {
     Long startMicros = proposedAtMicros.get(height);
     proposedAtMicros.headMap(height, true).clear();
     if (startMicros == null) {
-      return;
+      return 0;
     }
     long sampleMicros = context.getTimeMicros() - startMicros;
     minLatencyMicros = Math.min(minLatencyMicros, sampleMicros);
+    long delayMicros = sampleMicros - Math.min(minLatencyMicros, previousMinLatencyMicros);
     if (latencyMicros == 0) {
       latencyMicros = sampleMicros;
     }
@@ -87,6 +97,7 @@ final class Pacer {
     sampleMicros = Math.min(sampleMicros, 2 * latencyMicros + 1000);
     deviationMicros += (Math.abs(sampleMicros - latencyMicros) - deviationMicros) / 4;
     latencyMicros += (sampleMicros - latencyMicros) / 8;
+    return delayMicros;
   }
 
   /** Forgets old minima, so that a longer network path is not taken for load for ever. */
@@ -102,7 +113,7 @@ final class Pacer {
     // A burst queues for most of a period, and for longer when it coincides with a tick.
     long minTimeoutMicros = Math.max(MIN_TIMEOUT_MICROS, MIN_PERIODS_PER_TICK * periodMicros);
     return Math.min(
-        context.getTickMicros(),
+        MAX_TIMEOUT_MICROS,
         latencyMicros + Math.max(minTimeoutMicros, Math.max(latencyMicros, 4 * deviationMicros)));
   }
 

@@ -1,7 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.client.SubmissionWindow.MIN_LIMIT;
+import static org.tarnwell.client.CallWindow.MIN_LIMIT;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.tarnwell.client.SubmissionWindow.Feedback;
-import org.tarnwell.client.SubmissionWindow.Permit;
+import org.tarnwell.client.CallWindow.Feedback;
+import org.tarnwell.client.CallWindow.Permit;
 
-class SubmissionWindowTest {
+class CallWindowTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final SubmissionWindow window = new SubmissionWindow(tasks::add);
+  private final CallWindow window = new CallWindow(tasks::add);
   private final Queue<Permit> permits = new ArrayDeque<>();
   private final List<Long> grantedStartsNs = new ArrayList<>();
 
@@ -52,6 +52,20 @@ class SubmissionWindowTest {
     assertThat(permits).hasSize(MIN_LIMIT);
     releasePermits(8000, Feedback.ANSWERED);
     assertThat(permits).hasSize(MIN_LIMIT + 1000);
+  }
+
+  @Test
+  void unsignedRequestsWaitBehindAllSignedOnes() {
+    acquirePermits(0, 1000);
+    assertThat(window.isFull()).isFalse();
+    releasePermits(1, Feedback.OVERLOADED);
+    assertThat(window.isFull()).isTrue();
+    window.queueUnsigned(_ -> grantedStartsNs.add(-1L));
+    acquirePermits(1000, 2);
+    releasePermits(251, Feedback.NONE);
+    assertThat(grantedStartsNs).containsExactly(1000L, 1001L);
+    releasePermits(1, Feedback.NONE);
+    assertThat(grantedStartsNs).containsExactly(1000L, 1001L, -1L);
   }
 
   @Test

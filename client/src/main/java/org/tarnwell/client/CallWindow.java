@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -7,11 +8,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits a client's outstanding submissions at one ledger's operator, once that has refused one for
- * overload. The rest wait here, oldest first, so that a refused request does not compete with newer
- * ones for admission (journal/overload.md). Thread-safe.
+ * Limits a client's outstanding calls of one kind at one ledger's leader, once that has refused one
+ * for overload. The rest wait here, oldest first, so that a refused call does not compete with
+ * newer ones for admission (journal/admission.md). Thread-safe.
  */
-final class SubmissionWindow {
+final class CallWindow {
   /** Enough to keep an operator busy, and for the client to notice at once that it has room. */
   static final int MIN_LIMIT = 64;
 
@@ -24,13 +25,14 @@ final class SubmissionWindow {
   // Guarded by this.
   private final Queue<Waiter> waiters =
       new PriorityQueue<>((first, second) -> Long.signum(first.startNs - second.startNs));
+  private final Queue<Consumer<Permit>> unsignedWaiters = new ArrayDeque<>();
   private double limit = MAX_LIMIT;
   private int outstandingCount;
   private int decreaseCount;
   private boolean isGrantScheduled;
 
   /** The right to one outstanding attempt. Release it exactly once. */
-  record Permit(int decreaseCount) {}
+  record Permit(CallWindow window, int decreaseCount) {}
 
   /** How the attempt of a permit ended. */
   enum Feedback {
@@ -42,7 +44,7 @@ final class SubmissionWindow {
   private record Waiter(long startNs, Consumer<Permit> receiver) {}
 
   /** executor must not run a task on the calling thread. */
-  SubmissionWindow(Executor executor) {
+  CallWindow(Executor executor) {
     this.executor = executor;
   }
 
@@ -55,16 +57,45 @@ final class SubmissionWindow {
     return null;
   }
 
-  synchronized void releasePermit(Permit permit, Feedback feedback) {
-    if (feedback == Feedback.ANSWERED) {
-      limit = Math.min(MAX_LIMIT, limit + INCREASE_PER_ANSWER);
-    } else if (feedback == Feedback.OVERLOADED && permit.decreaseCount == decreaseCount) {
-      // Attempts that were sent before the last decrease say nothing about the new limit.
+  /** Returns whether a new call would have to wait. */
+  synchronized boolean isFull() {
+    return outstandingCount >= limit || hasWaiters();
+  }
+
+  /**
+   * Queues receiver for a permit behind all signed calls. A request that waits here unsigned cannot
+   * expire, and so costs no proof of its absence.
+   */
+  synchronized void queueUnsigned(Consumer<Permit> receiver) {
+    unsignedWaiters.add(receiver);
+    scheduleGrants();
+  }
+
+  /** Lowers the limit for the refusal of permit's attempt, and leaves the permit held. */
+  synchronized void recordRefusal(Permit permit) {
+    // Attempts that were sent before the last decrease say nothing about the new limit.
+    if (permit.decreaseCount == decreaseCount) {
       decreaseCount++;
       limit = Math.max(MIN_LIMIT, Math.min(limit, outstandingCount) * DECREASE_FACTOR);
     }
+  }
+
+  synchronized void releasePermit(Permit permit, Feedback feedback) {
+    if (feedback == Feedback.ANSWERED) {
+      limit = Math.min(MAX_LIMIT, limit + INCREASE_PER_ANSWER);
+    } else if (feedback == Feedback.OVERLOADED) {
+      recordRefusal(permit);
+    }
     outstandingCount--;
-    if (!isGrantScheduled && !waiters.isEmpty() && outstandingCount < limit) {
+    scheduleGrants();
+  }
+
+  private boolean hasWaiters() {
+    return !waiters.isEmpty() || !unsignedWaiters.isEmpty();
+  }
+
+  private void scheduleGrants() {
+    if (!isGrantScheduled && hasWaiters() && outstandingCount < limit) {
       isGrantScheduled = true;
       executor.execute(this::grantPermits);
     }
@@ -72,22 +103,22 @@ final class SubmissionWindow {
 
   private void grantPermits() {
     while (true) {
-      Waiter waiter;
+      Consumer<Permit> receiver;
       Permit permit;
       synchronized (this) {
-        if (waiters.isEmpty() || outstandingCount >= limit) {
+        if (!hasWaiters() || outstandingCount >= limit) {
           isGrantScheduled = false;
           return;
         }
-        waiter = waiters.remove();
+        receiver = waiters.isEmpty() ? unsignedWaiters.remove() : waiters.remove().receiver;
         permit = createPermit();
       }
-      waiter.receiver.accept(permit);
+      receiver.accept(permit);
     }
   }
 
   private Permit createPermit() {
     outstandingCount++;
-    return new Permit(decreaseCount);
+    return new Permit(this, decreaseCount);
   }
 }

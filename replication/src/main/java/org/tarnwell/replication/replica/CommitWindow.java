@@ -1,0 +1,89 @@
+package org.tarnwell.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.tarnwell.protocol.Limits;
+
+/**
+ * Limits a leader's uncommitted work to what its quorum commits in a fraction of a second. More
+ * would only queue at a member, ahead of priority work and of that member's other ledgers. Work is
+ * counted in items: requests and channel messages. See journal/admission.md.
+ */
+final class CommitWindow {
+  /** The window holds at least this many updates, so that leader and members work in parallel. */
+  private static final int MIN_UPDATE_COUNT = 3;
+
+  static final int MAX_SIZE = MIN_UPDATE_COUNT * Limits.MAX_UPDATE_ENTRIES;
+  static final int MIN_SIZE = 16;
+  static final long TARGET_DELAY_MICROS = 150_000;
+
+  /**
+   * A smaller window tolerates proportionally more delay. Few items are an unlikely cause of a
+   * short delay, and shrinking would then lower the throughput and not the delay.
+   */
+  private static final int SMALL_SIZE = 1024;
+
+  private static final int GROWTH_DIVISOR = 16;
+  private static final long NOT_LATE = Long.MAX_VALUE;
+
+  /** An uncommitted update. totalItemCount includes the updates that were ahead of it. */
+  private record Proposal(long height, int itemCount, int totalItemCount) {}
+
+  private final Deque<Proposal> uncommitted = new ArrayDeque<>();
+  private int size = MAX_SIZE;
+  private int itemCount;
+
+  /** Updates above this height were proposed after a late commit, so their delay is lasting. */
+  private long lateHeight = NOT_LATE;
+
+  int getSize() {
+    return size;
+  }
+
+  boolean isFull() {
+    return itemCount >= size;
+  }
+
+  /** Returns how many requests an update may add to its messageCount channel messages. */
+  int getRequestLimit(int messageCount) {
+    int updateSize = size / MIN_UPDATE_COUNT;
+    // The reserved quarter bounds the wait of an admitted request under any number of credits.
+    return Math.max(updateSize - messageCount, updateSize / 4);
+  }
+
+  /** Returns the estimated time that the quorum needs for count items. */
+  long estimateMicros(int count) {
+    return getToleratedDelayMicros() * count / size;
+  }
+
+  private long getToleratedDelayMicros() {
+    return TARGET_DELAY_MICROS * SMALL_SIZE / Math.min(size, SMALL_SIZE);
+  }
+
+  void onProposed(long height, int count) {
+    itemCount += count;
+    uncommitted.add(new Proposal(height, count, itemCount));
+  }
+
+  /** delayMicros is the update's commit latency above that of an unloaded quorum. */
+  void onCertified(long height, long delayMicros) {
+    long newestHeight = uncommitted.isEmpty() ? height : uncommitted.getLast().height();
+    int totalItemCount = 0;
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= height) {
+      Proposal committed = uncommitted.removeFirst();
+      itemCount -= committed.itemCount();
+      totalItemCount = committed.totalItemCount();
+    }
+    if (delayMicros <= getToleratedDelayMicros()) {
+      size = Math.min(MAX_SIZE, size + size / GROWTH_DIVISOR);
+      lateHeight = NOT_LATE;
+    } else if (lateHeight == NOT_LATE) {
+      lateHeight = newestHeight;
+    } else if (height > lateHeight) {
+      long toleratedSize = TARGET_DELAY_MICROS * SMALL_SIZE / delayMicros;
+      size =
+          Math.clamp(Math.max(toleratedSize, Math.min(size, totalItemCount) / 2), MIN_SIZE, size);
+      lateHeight = newestHeight;
+    }
+  }
+}
