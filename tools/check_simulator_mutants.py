@@ -75,7 +75,7 @@ MUTANTS = {
         Edit("InboundChannels", "{ sourceCertificates.addCertificate(delivery); } } }", "{} } }"),
     ],
     "each commit resets the stall timer": [
-        Edit("QuorumMonitor", "uncommitted.isEmpty() ? committedAtMicros :", "true ? committedAtMicros :"),
+        Edit("ProgressTimer", "if (!uncommitted.isEmpty()) {", "if (false) {"),
     ],
     "each anchor resets the members' timer": [
         Edit("CertificateSubmitter", "private int dueBlockCount;", "private int dueBlockCount; private long lastHeight;"),
@@ -89,7 +89,7 @@ MUTANTS = {
         Edit("SigningRules", "CERTIFICATE = 2 * Limits.MAX_UNCERTIFIED_UPDATES;", "CERTIFICATE = 1 << 30;"),
     ],
     "escalations are timed only while the operator is heard": [
-        Edit("OperatorMonitor", "isConnected && quorum.isCommitting()", "isConnected && heartbeats.isAlive(leader) && quorum.isCommitting()"),
+        Edit("ReplicaTimers", "isConnected && live.hasBegun()", "isConnected && live.peers.findRecentStatus(operator) != null && live.hasBegun()"),
     ],
     "a history page does not count results": [
         Edit("Archive", "byteCount += Encoding.encodeValue(ExecutedUpdate.class, executed).length;", ""),
@@ -101,10 +101,10 @@ MUTANTS = {
     ],
     "the handshake omits a proposal after a handover": [
         Edit(
-            "HeartbeatTracker",
-            "SignedAttestation newest = getPeer(signer).newestAttestation;",
-            """SignedAttestation newest = getPeer(signer).newestAttestation;
-            if (signer == record.operator() && log.getId().epoch() != record.epoch()) { return null; }""",
+            "EpochSession",
+            "isParticipant ? peers.findNewestSignature(",
+            """isParticipant && (recipient != rules.getRecord().operator() || log.getId().epoch() == epoch)
+            ? peers.findNewestSignature(""",
         ),
     ],
     "a syncing member denies a wallet": [Edit("CallHandler", "!leadership.isReady() ? createUnavailable(\"this node is syncing", "false ? createUnavailable(\"")],

@@ -29,6 +29,7 @@ import org.tarnwell.replication.context.LeaderDirectory;
 import org.tarnwell.replication.context.MacKeys;
 import org.tarnwell.replication.context.NetworkClock;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeQueries;
@@ -63,6 +64,7 @@ public final class Node implements NodeEvents {
   public record State(int version, PublicKey key, Hash networkId, long lostStateHeight) {}
 
   private final NodeSettings settings;
+  private final Timeouts timeouts;
   private final Store store;
   private final Rows rows;
   private final NodeHost host;
@@ -75,8 +77,7 @@ public final class Node implements NodeEvents {
   private @Nullable PeerRequests requests;
   private long lostStateHeight;
   private long startedAtMicros;
-  private long lastTickMicros;
-  private long lastPollMicros;
+  private long pollDueAtMicros;
 
   /** Peers whose heartbeats showed a higher chain height, and that height. */
   private final Map<Integer, Long> peersAhead = new TreeMap<>();
@@ -85,13 +86,14 @@ public final class Node implements NodeEvents {
 
   public Node(NodeSettings settings, Store store, NodeHost host) {
     this.settings = settings;
+    this.timeouts = Timeouts.createTimeouts(settings);
     this.store = store;
     this.rows = new Rows(store);
     this.host = host;
     this.chain = new ChainView(store, settings);
     this.submitter = new TransactionSubmitter(settings, host, chain);
     submitter.setCapacityCheck(_ -> host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT);
-    this.leaders = new LeaderDirectory(chain);
+    this.leaders = new LeaderDirectory(chain, timeouts);
     this.clock = new NetworkClock(host, settings.network().blockIntervalMs());
   }
 
@@ -113,10 +115,9 @@ public final class Node implements NodeEvents {
     startedAtMicros = host.getTimeMicros();
     chain.listOperators().forEach(host::updatePeer);
     reconcileReplicas(List.of());
-    lastTickMicros = host.getTimeMicros();
+
     host.scheduleTask(Math.floorMod(settings.incarnation(), getTickMicros()), this::onTick);
-    lastPollMicros = lastTickMicros;
-    host.scheduleTask(getPollMicros(), this::onPoll);
+    schedulePoll();
   }
 
   private State createState(long height) {
@@ -130,7 +131,7 @@ public final class Node implements NodeEvents {
   }
 
   private long getTickMicros() {
-    return settings.network().blockIntervalMs() * 1000L / NodeContext.TICKS_PER_BLOCK;
+    return timeouts.getTickMicros();
   }
 
   @Override
@@ -251,16 +252,16 @@ public final class Node implements NodeEvents {
         : tickMicros;
   }
 
-  private long getPollMicros() {
-    return settings.failoverTimeoutMicros() / NodeContext.POLLS_PER_TIMEOUT;
+  private void schedulePoll() {
+    pollDueAtMicros = host.getTimeMicros() + timeouts.getPollMicros();
+    host.scheduleTask(timeouts.getPollMicros(), this::onPoll);
   }
 
   private void onPoll() {
-    long now = host.getTimeMicros();
-    long elapsedMicros = Math.min(now - lastPollMicros, getPollMicros() * 5 / 4);
-    lastPollMicros = now;
-    host.scheduleTask(getPollMicros(), this::onPoll);
-    replicas.values().forEach(replica -> replica.onPoll(elapsedMicros));
+    long queueDelayMicros =
+        Math.max(host.getTimeMicros() - pollDueAtMicros, host.getCallDelayMicros());
+    schedulePoll();
+    replicas.values().forEach(replica -> replica.onPoll(queueDelayMicros));
   }
 
   @Override
@@ -279,9 +280,7 @@ public final class Node implements NodeEvents {
 
   private void onTick() {
     long now = host.getTimeMicros();
-    // A late tick means that the process was paused or starved, which no peer is blamed for.
-    long elapsedMicros = Math.min(now - lastTickMicros, getTickMicros() * 5 / 4);
-    lastTickMicros = now;
+
     host.scheduleTask(getTickDelayMicros(now), this::onTick);
     peersAhead.values().removeIf(height -> height <= chain.getHeight());
     if (wasBehindAtLastTick && !peersAhead.isEmpty()) {
@@ -296,7 +295,7 @@ public final class Node implements NodeEvents {
       leaders.onTick(context);
     }
     for (Replica replica : replicas.values()) {
-      replica.onTick(elapsedMicros);
+      replica.onTick();
     }
   }
 

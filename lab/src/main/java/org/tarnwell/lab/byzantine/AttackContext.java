@@ -110,7 +110,7 @@ final class AttackContext {
         status.hasLostState(),
         status.canLead(),
         status.hasHistory(),
-        status.loadPercent(),
+        status.capacity(),
         status.view(),
         status.timing(),
         null,

@@ -76,4 +76,14 @@ public abstract class ForwardingHost implements NodeHost {
   public int getLoadPercent() {
     return host.getLoadPercent();
   }
+
+  @Override
+  public int getCoreCount() {
+    return host.getCoreCount();
+  }
+
+  @Override
+  public long getCallDelayMicros() {
+    return host.getCallDelayMicros();
+  }
 }

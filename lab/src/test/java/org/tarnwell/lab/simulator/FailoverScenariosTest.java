@@ -17,6 +17,7 @@ import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Vacancy;
 
 /**
  * The longest wait of any transfer from or to ledger 0, in virtual time, with a 40 ms round trip. A
@@ -213,6 +214,19 @@ class FailoverScenariosTest {
     scenario.finishScenario();
     assertThat(seizures).isEmpty();
     assertThat(scenario.getEpoch().operator()).isZero();
+  }
+
+  /** No majority of the members runs for silence_blocks without a restart. */
+  @Test
+  void restartsOfMembersDoNotPostponeAVacancy() {
+    Scenario scenario = new Scenario(TOPOLOGY.withSilenceBlocks(10), 1);
+    scenario.faults.terminateNode(0);
+    for (int round = 0; round < 6; round++) {
+      scenario.simulation.runBlocks(1.5);
+      scenario.faults.killNode(1 + round % 3, 0.1);
+    }
+
+    assertThat(scenario.awaitVacancy(5).cause()).isEqualTo(Vacancy.Cause.SILENCE);
   }
 
   @Test

@@ -47,7 +47,6 @@ public final class Escalations {
 
   private boolean hasResumedRequest;
   private int admittedInTickCount;
-  private int ticksSinceFullUpdate = NodeContext.TICKS_PER_BLOCK;
 
   public Escalations(
       NodeContext context, LedgerHead log, Leadership leadership, InboundChannels inbound) {
@@ -64,16 +63,6 @@ public final class Escalations {
 
   public void onTick() {
     admittedInTickCount = 0;
-    ticksSinceFullUpdate = Math.min(ticksSinceFullUpdate + 1, NodeContext.TICKS_PER_BLOCK);
-  }
-
-  /**
-   * Returns the wait that counts as censorship. Full updates that were already in flight may delay
-   * an honest operator. The extension is fixed, because any operator can fill its updates.
-   */
-  public long getTimeoutMicros() {
-    boolean isOverloaded = ticksSinceFullUpdate < NodeContext.TICKS_PER_BLOCK;
-    return (isOverloaded ? 2 : 1) * context.getBlockMicros();
   }
 
   public void addRequest(SignedRequest request) {
@@ -102,7 +91,7 @@ public final class Escalations {
   public void onExecuted(Execution execution) {
     inbound.restartTimersWithoutHeadroom();
     if (EntryChecks.isMostlyFull(execution.body().entries())) {
-      ticksSinceFullUpdate = 0;
+
       inbound.onFullUpdate(execution.body().entries());
     }
     if (!nonces.isEmpty()) {
@@ -178,7 +167,7 @@ public final class Escalations {
     long deliveryMicros = inbound.advanceTimers(watchedMicros);
     longestMicros =
         nonces.values().stream().reduce(Math.max(longestMicros, deliveryMicros), Math::max);
-    long warningMicros = context.getBlockMicros() / 2;
+    long warningMicros = context.getTimeouts().getProgressMicros() / 2;
     if (longestMicros >= warningMicros && longestMicros - watchedMicros < warningMicros) {
       context
           .host()

@@ -110,6 +110,11 @@ public final class SigningRules {
     return ViewCertificate.getLeader(participants, state.view() == null ? 0 : state.view().view());
   }
 
+  /** Returns whether the epoch may still change its view and commit updates. */
+  public boolean isOpen() {
+    return stage instanceof Stage.Open && !isFrozen();
+  }
+
   public boolean isChangingView() {
     return stage instanceof Stage.ChangingView;
   }
@@ -175,9 +180,8 @@ public final class SigningRules {
       case Stage.ChangingView(LogSuffix adopted) ->
           adopted != null && update.hash().equals(adopted.findHash(update.height()));
       case Stage.InView(LogSuffix inherited) ->
-          (inherited != null && update.height() <= inherited.getLastHeight())
-              ? update.hash().equals(inherited.findHash(update.height()))
-              : proposer == getLeader();
+          proposer == getLeader()
+              || (inherited != null && update.hash().equals(inherited.findHash(update.height())));
       // Reports that name the same head close the report window sooner.
       case Stage.Frozen _, Stage.Reported _ -> true;
       case Stage.Closed _ -> false;

@@ -15,16 +15,17 @@ import org.tarnwell.protocol.update.Update;
 public final class TimeBounds {
   static final int MAX_STALE_BLOCKS = 2;
 
-  /**
-   * After the first commit that follows an outage, the older updates may be fetched for this long.
-   */
-  static final int DELAY_TICKS = 5;
-
   private record Moment(long chainHeight, long epochMillis) {}
 
+  private final int delayTickCount;
   private final Deque<Moment> recentCommits = new ArrayDeque<>();
   private Moment lastCommit = new Moment(0, 0);
   private Moment floor = lastCommit;
+
+  /** After a commit, updates that were already in flight may arrive for delayTickCount ticks. */
+  public TimeBounds(int delayTickCount) {
+    this.delayTickCount = delayTickCount;
+  }
 
   public void onCommitted(long chainHeight, long epochMillis) {
     lastCommit = new Moment(chainHeight, epochMillis);
@@ -32,7 +33,7 @@ public final class TimeBounds {
 
   public void onTick() {
     recentCommits.addLast(lastCommit);
-    if (recentCommits.size() > DELAY_TICKS) {
+    if (recentCommits.size() > delayTickCount) {
       floor = recentCommits.removeFirst();
     }
   }

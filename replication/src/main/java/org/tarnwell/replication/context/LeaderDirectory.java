@@ -27,9 +27,9 @@ public final class LeaderDirectory {
   private final Map<Integer, Long> pausedUntilMicros = new TreeMap<>();
   private int tickCount;
 
-  public LeaderDirectory(ChainView chain) {
+  public LeaderDirectory(ChainView chain, Timeouts timeouts) {
     this.chain = chain;
-    this.stalls = new StallWatcher(chain);
+    this.stalls = new StallWatcher(chain, timeouts);
   }
 
   /** Returns the ledger's leader, or {@link Leadership#NO_LEADER} if it does not exist. */

@@ -55,6 +55,10 @@ public record NodeContext(
     return host.getTimeMicros();
   }
 
+  public Timeouts getTimeouts() {
+    return Timeouts.createTimeouts(settings);
+  }
+
   public long getBlockMicros() {
     return settings.network().blockIntervalMs() * 1000L;
   }

@@ -13,19 +13,20 @@ import org.tarnwell.replication.message.PeerMessage;
  * participant ends with a newer certificate, so no minority can make a serving ledger look stalled.
  */
 public final class StallWatcher {
-  /** An idle ledger commits an update every 3 ticks. */
-  private static final int STALLED_TICKS = 6;
+  private final int stalledTickCount;
 
   private final ChainView chain;
   private final Map<Integer, Integer> watchedTickCounts = new TreeMap<>();
   private final Map<Integer, Long> certifiedHeights = new HashMap<>();
 
-  StallWatcher(ChainView chain) {
+  StallWatcher(ChainView chain, Timeouts timeouts) {
+    // A watch begins between two ticks.
+    stalledTickCount = timeouts.convertToTicks(timeouts.getActivityMicros()) - 1;
     this.chain = chain;
   }
 
   boolean isStalled(int ledger) {
-    return watchedTickCounts.getOrDefault(ledger, 0) >= STALLED_TICKS;
+    return watchedTickCounts.getOrDefault(ledger, 0) >= stalledTickCount;
   }
 
   void watchLedger(int ledger) {
@@ -54,7 +55,7 @@ public final class StallWatcher {
   }
 
   void onTick(NodeContext context) {
-    watchedTickCounts.replaceAll((_, tickCount) -> Math.min(tickCount + 1, STALLED_TICKS));
+    watchedTickCounts.replaceAll((_, tickCount) -> Math.min(tickCount + 1, stalledTickCount));
     for (int ledger : watchedTickCounts.keySet()) {
       chain.listOpenEpochs(ledger).stream()
           .flatMap(epoch -> epoch.listParticipants().stream())

@@ -1,9 +1,11 @@
 package org.tarnwell.replication.failover;
 
+import java.util.Locale;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.LeaderMonitor;
-import org.tarnwell.replication.detection.OperatorMonitor;
+import org.tarnwell.replication.detection.FailureDetector;
+import org.tarnwell.replication.detection.PeerTable;
+import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -13,27 +15,31 @@ import org.tarnwell.replication.message.PeerMessage;
 public final class Failover {
   private final NodeContext context;
   private final SigningRules rules;
-  private final LeaderMonitor leaderMonitor;
-  private final OperatorMonitor operatorMonitor;
+  private final PeerTable peers;
+  private final FailureDetector detector;
+  private final ProgressTimer progress;
   private final LeadPolicy policy;
   private final ViewChanger viewChanger;
   private final int ledgerId;
   private final int epoch;
   private boolean isReady;
   private boolean isStopping;
+  private int yieldedView;
   private long yieldingUntilMicros = Long.MIN_VALUE;
 
   public Failover(
       NodeContext context,
       SigningRules rules,
-      LeaderMonitor leaderMonitor,
-      OperatorMonitor operatorMonitor,
+      PeerTable peers,
+      FailureDetector detector,
+      ProgressTimer progress,
       LeadPolicy policy,
       ViewChanger viewChanger) {
     this.context = context;
     this.rules = rules;
-    this.leaderMonitor = leaderMonitor;
-    this.operatorMonitor = operatorMonitor;
+    this.peers = peers;
+    this.detector = detector;
+    this.progress = progress;
     this.policy = policy;
     this.viewChanger = viewChanger;
     ledgerId = rules.getRecord().ledger();
@@ -48,8 +54,9 @@ public final class Failover {
   public boolean canLead() {
     return isReady
         && !isStopping
+        && peers.isConnected()
         && rules.isPastDroppedUpdates()
-        && !policy.isBarred(context.self());
+        && !policy.isIneligible(context.self());
   }
 
   /** Returns whether this leader has named a successor, and so proposes nothing more. */
@@ -57,38 +64,44 @@ public final class Failover {
     return context.getTimeMicros() < yieldingUntilMicros;
   }
 
-  public boolean isLeaderSuspected() {
-    return leaderMonitor.findSuspicion() != null;
-  }
-
   public void onViewEntered() {
     yieldingUntilMicros = Long.MIN_VALUE;
-    leaderMonitor.onViewEntered();
+    detector.onViewEntered(rules.getView().view(), rules.getLeader());
     policy.onViewEntered();
   }
 
-  /** Asks for the next view if this member has a reason to. */
+  /** Asks for the next view if this member has a reason to. That needs no intact state. */
   public void checkLeader() {
-    String reason = leaderMonitor.findSuspicion();
-    if (policy.isBarred(rules.getLeader())
-        && !rules.listParticipants().stream().allMatch(policy::isBarred)) {
-      reason = "barred";
-    } else if (operatorMonitor.isNeglectedBy(rules.getLeader())) {
-      reason = "overdue";
-    }
-    if (reason != null && (isReady || rules.getState().hasLostState()) && !rules.hasHandedOver()) {
-      viewChanger.suspectLeader(policy.chooseNextView(canLead()), reason);
+    FailureDetector.Reason reason = detector.findSuspicion();
+    boolean isIneligible =
+        policy.isIneligible(rules.getLeader())
+            && !rules.listParticipants().stream().allMatch(policy::isIneligible);
+    if ((reason != null || isIneligible)
+        && (isReady || peers.isConnected())
+        && !rules.hasHandedOver()) {
+      viewChanger.suspectLeader(
+          policy.chooseNextView(canLead(), progress.isWorkOverdue()),
+          reason == null ? "ineligible" : reason.name().toLowerCase(Locale.ROOT));
     }
   }
 
   public void onPoll() {
     checkLeader();
+    long remainingMicros = detector.getRemainingMicros();
+    if (remainingMicros > 0 && remainingMicros < context.getTimeouts().getPollMicros()) {
+      context.host().scheduleTask(remainingMicros, this::checkLeader);
+    }
     viewChanger.onPoll();
-    if (rules.canPropose() && !isYielding()) {
-      Integer successor = isStopping ? policy.findSuccessor(100) : policy.pollOverload();
-      if (successor != null) {
-        yieldLead(successor);
-      }
+    if (!rules.canPropose() || isYielding()) {
+      return;
+    }
+    if (detector.isIsolated()) {
+      yieldLead(policy.chooseNextView(false, progress.isWorkOverdue()), "isolated");
+      return;
+    }
+    Integer successor = isStopping ? policy.findSuccessor() : policy.pollSuccessor();
+    if (successor != null) {
+      yieldLead(policy.getNextViewOf(successor), isStopping ? "stopping" : "slow");
     }
   }
 
@@ -113,16 +126,21 @@ public final class Failover {
   public boolean prepareStop() {
     isStopping = true;
     Integer successor =
-        rules.getLeader() == context.self() && !rules.isFrozen() ? policy.findSuccessor(100) : null;
+        rules.getLeader() == context.self() && !rules.isFrozen() ? policy.findSuccessor() : null;
     if (successor != null && !isYielding()) {
-      yieldLead(successor);
+      yieldLead(policy.getNextViewOf(successor), "stopping");
     }
     return successor != null;
   }
 
-  private void yieldLead(int successor) {
+  private void yieldLead(int view, String reason) {
+    if (view != yieldedView) {
+      yieldedView = view;
+      context
+          .host()
+          .logEvent("yield", ledgerId, "epoch=%d view=%d reason=%s".formatted(epoch, view, reason));
+    }
     yieldingUntilMicros = context.getTimeMicros() + context.settings().failoverTimeoutMicros();
-    int view = policy.getNextViewOf(successor);
     // The proposals that wait for their sync go first, so that the next view inherits them.
     context.host().syncStore(() -> requestView(view));
   }
@@ -136,7 +154,7 @@ public final class Failover {
 
   /** While work is overdue the views go in their order, which reaches an honest leader. */
   public void onViewRequest(int peer, int view) {
-    if (!operatorMonitor.isWorkOverdue() && policy.shouldGrant(peer, view)) {
+    if (!progress.isWorkOverdue() && policy.shouldGrant(peer, view)) {
       viewChanger.suspectLeader(view, "requested");
     }
   }

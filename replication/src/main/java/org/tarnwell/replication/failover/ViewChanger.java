@@ -12,7 +12,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.BaseChoice;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.LogSuffix;
 import org.tarnwell.replication.message.PeerMessage;
@@ -40,7 +40,7 @@ public final class ViewChanger {
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
-  private final HeartbeatTracker heartbeats;
+  private final PeerTable peers;
   private final Synchronizer synchronizer;
   private final Consumer<QuorumProof> proofSink;
   private final Listener listener;
@@ -60,14 +60,14 @@ public final class ViewChanger {
       NodeContext context,
       LedgerHead log,
       SigningRules rules,
-      HeartbeatTracker heartbeats,
+      PeerTable peers,
       Synchronizer synchronizer,
       Consumer<QuorumProof> proofSink,
       Listener listener) {
     this.context = context;
     this.log = log;
     this.rules = rules;
-    this.heartbeats = heartbeats;
+    this.peers = peers;
     this.synchronizer = synchronizer;
     this.proofSink = proofSink;
     this.listener = listener;
@@ -78,7 +78,7 @@ public final class ViewChanger {
 
   /** Asks for targetView, if this node is a member. The request expires unless it is repeated. */
   public void suspectLeader(int targetView, String reason) {
-    if (!rules.isMember() || rules.isFrozen()) {
+    if (!rules.isMember() || !rules.isOpen()) {
       return;
     }
     if (ownSuspicion == null || ownSuspicion.targetView() != targetView) {
@@ -235,8 +235,7 @@ public final class ViewChanger {
     boolean haveAllAnswered =
         rules.getRecord().listMembers().stream()
             .allMatch(
-                member ->
-                    suffixes.containsKey(member) || heartbeats.findLiveStatus(member) == null);
+                member -> suffixes.containsKey(member) || peers.findLiveStatus(member) == null);
     // With fewer nothing could commit, and a member that is left out could be stranded for the
     // epoch.
     return base.supportCount() >= thresholds.voteThreshold()

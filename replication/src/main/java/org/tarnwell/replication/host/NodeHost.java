@@ -13,8 +13,6 @@ import org.tarnwell.replication.message.PeerMessage;
  * thread as an event of its own, never within the call.
  */
 public interface NodeHost {
-  /** The {@link #getLoadPercent} from which a node counts as overloaded. */
-  int OVERLOADED_PERCENT = 90;
 
   /** Returns monotonic time with an arbitrary origin. */
   long getTimeMicros();
@@ -62,4 +60,10 @@ public interface NodeHost {
 
   /** Returns the share of the last half second in which the node's thread was not idle. */
   int getLoadPercent();
+
+  /** Returns the number of processors that the process may use. */
+  int getCoreCount();
+
+  /** Returns for how long the oldest call that the host has not yet passed on has waited. */
+  long getCallDelayMicros();
 }

@@ -2,6 +2,7 @@ package org.tarnwell.replication.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
@@ -47,7 +48,7 @@ public sealed interface PeerMessage {
       boolean hasLostState,
       boolean canLead,
       boolean hasHistory,
-      int loadPercent,
+      Capacity capacity,
       int view,
       HeartbeatTiming timing,
       @Nullable SignedAttestation yourAttestation,
@@ -160,7 +161,7 @@ public sealed interface PeerMessage {
   @Tag(18)
   record Reports(int ledger, List<SignedReport> reports) implements PeerMessage {}
 
-  /** Shows that the sender leads view, while it has nothing to propose. */
+  /** Shows that the sender leads view, while it has nothing to propose. Members send it back. */
   @Tag(60)
   record Beacon(int ledger, int epoch, int view) implements PeerMessage {}
 

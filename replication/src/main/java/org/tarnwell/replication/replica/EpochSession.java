@@ -19,12 +19,12 @@ import org.tarnwell.replication.consensus.Handshake;
 import org.tarnwell.replication.consensus.Ready;
 import org.tarnwell.replication.consensus.SignatureCollector;
 import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.FailureDetector;
 import org.tarnwell.replication.detection.FraudMonitor;
-import org.tarnwell.replication.detection.HeartbeatTracker;
-import org.tarnwell.replication.detection.LeaderMonitor;
-import org.tarnwell.replication.detection.QuorumMonitor;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.failover.Failover;
 import org.tarnwell.replication.failover.LeadPolicy;
 import org.tarnwell.replication.failover.ViewChanger;
@@ -47,11 +47,9 @@ final class EpochSession
     void onLeadershipChanged();
   }
 
-  private static final int MAX_HANDSHAKE_TICKS = 10 * NodeContext.TICKS_PER_BLOCK;
-
   final SigningRules rules;
-  final HeartbeatTracker heartbeats;
-  final QuorumMonitor quorum;
+  final PeerTable peers;
+  final FailureDetector detector;
   final FraudMonitor fraud;
   final TakeoverCoordinator takeover;
   final Failover failover;
@@ -64,7 +62,7 @@ final class EpochSession
   private final Rows rows;
   private final int epoch;
   private final SignatureCollector collector;
-  private final LeaderMonitor leaderMonitor;
+
   private final LeadPolicy leadPolicy;
   private final ViewChanger viewChanger;
   private final MemberSession member;
@@ -79,10 +77,9 @@ final class EpochSession
   private long handledHeight;
 
   private boolean wasReady;
-  private boolean isIsolated;
+
   private boolean isClosed;
   private int tickCount;
-  private int blockedTickCount;
 
   EpochSession(ReplicaParts parts, EpochRecord record, Owner owner) {
     this.parts = parts;
@@ -98,28 +95,50 @@ final class EpochSession
     if (record.registeredAt() <= context.lostStateHeight()) {
       rules.markStateLost();
     }
-    heartbeats = new HeartbeatTracker(context, log, record, stored.proof());
+    peers = PeerTable.createTable(context, record, parts.clock());
+    recordStoredProposals(stored.proof());
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
-    quorum = new QuorumMonitor(context, log, rules, heartbeats);
+    // An epoch that began well after this node's start is no part of a whole-network restart.
+    long startupMicros =
+        record.registeredAt() > context.startChainHeight() + 1
+            ? 0
+            : context.startedAtMicros()
+                + context.getTimeouts().getStartupMicros()
+                - context.getTimeMicros();
+    detector =
+        new FailureDetector(
+            record,
+            rules.getView().view(),
+            context.self(),
+            context.getTimeouts(),
+            peers,
+            parts.timers().progress,
+            new Deadline(parts.clock(), startupMicros));
     fraud = new FraudMonitor(context, log, record, collector, parts.inboundTags(), this);
-    takeover = new TakeoverCoordinator(context, log, rules, heartbeats, this);
-    leaderMonitor = new LeaderMonitor(context, log, rules, heartbeats);
-    leadPolicy = new LeadPolicy(context, log, rules, heartbeats);
+    takeover = new TakeoverCoordinator(context, log, rules, peers, this);
+
+    leadPolicy = new LeadPolicy(context, log, rules, peers, parts.meter());
     viewChanger =
         new ViewChanger(
-            context,
-            log,
-            rules,
-            heartbeats,
-            parts.synchronizer(),
-            parts.writer()::offerProof,
-            this);
+            context, log, rules, peers, parts.synchronizer(), parts.writer()::offerProof, this);
     failover =
         new Failover(
-            context, rules, leaderMonitor, parts.operatorMonitor(), leadPolicy, viewChanger);
+            context, rules, peers, detector, parts.timers().progress, leadPolicy, viewChanger);
     member = new MemberSession(parts, rules);
     appendPolicy = new AppendPolicy(context, log, rules, parts.timeBounds());
     leader = rules.isChangingView() ? null : createLeaderSession();
+  }
+
+  /** The head may be in the next epoch, and proof is then this one's handover. */
+  private void recordStoredProposals(@Nullable QuorumProof proof) {
+    for (long height : List.of(proof == null ? 0 : proof.header().height(), log.getHeight())) {
+      UpdateId id = log.findId(height);
+      SignedAttestation proposal =
+          id == null || id.epoch() != epoch ? null : log.findProposal(height);
+      if (proposal != null) {
+        peers.recordSignature(proposal);
+      }
+    }
   }
 
   private byte[] createKey() {
@@ -128,7 +147,7 @@ final class EpochSession
 
   private @Nullable LeaderSession createLeaderSession() {
     return rules.getLeader() == context.self()
-        ? new LeaderSession(parts, rules, heartbeats, failover::isYielding, this::advanceRules)
+        ? new LeaderSession(parts, rules, peers, failover::isYielding, this::advanceRules)
         : null;
   }
 
@@ -199,16 +218,12 @@ final class EpochSession
         || log.isNextIn(rules.getRecord());
   }
 
-  private boolean areUpdatesDue() {
-    return hasBegun() && !rules.hasHandedOver() && !rules.isFrozen();
-  }
-
   /** See {@link Leadership#getLeader}. */
   int getLeader() {
     boolean isServing =
         rules.getLeader() == context.self()
-            ? wasReady && rules.canPropose() && !isIsolated
-            : !failover.isLeaderSuspected();
+            ? wasReady && rules.canPropose() && !detector.isIsolated()
+            : !detector.isLeaderUnreachable();
     return isServing && !rules.isFrozen() ? rules.getLeader() : Leadership.NO_LEADER;
   }
 
@@ -219,7 +234,7 @@ final class EpochSession
   /** Handles a verified proposal that the log lacks. */
   void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival) {
     inspectOwnSignature(proposal);
-    heartbeats.recordSignature(proposal);
+    peers.recordSignature(proposal);
     fraud.inspectProposal(proposal);
     if (rival != null) {
       fraud.inspectPair(rival, proposal);
@@ -227,10 +242,7 @@ final class EpochSession
   }
 
   void onAppended(Execution execution, SignedAttestation proposal) {
-    leaderMonitor.onProgress();
-    if (proposal.signer() == rules.getLeader()) {
-      parts.operatorMonitor().onProposed(proposal.signer());
-    }
+
     advanceRules();
     assembleProof(execution.id().height());
     if (rules.isChangingView()) {
@@ -244,8 +256,7 @@ final class EpochSession
     if (proof instanceof Certificate certificate && proof.header().height() > handledHeight) {
       handledHeight = proof.header().height();
       collector.discardThrough(proof.header().height());
-      quorum.onCommitted();
-      leaderMonitor.onProgress();
+      parts.timers().progress.onCommitted(epoch);
       parts.timeBounds().onCommitted(context.chain().getHeight(), context.clock().getEpochMillis());
       if (leader != null) {
         leader.onCertified(certificate);
@@ -256,7 +267,7 @@ final class EpochSession
   }
 
   private void collectAttestation(SignedAttestation signed, boolean isVerified) {
-    heartbeats.recordVote(signed);
+    peers.recordVote(signed, log);
     long height = signed.attestation().update().height();
     if (height > rules.getCertifiedHeight() && height <= log.getHeight() + LedgerHead.WINDOW) {
       SignedAttestation conflicting = collector.addAttestation(signed, isVerified);
@@ -286,18 +297,21 @@ final class EpochSession
   }
 
   void onMessage(int peer, PeerMessage message) {
-    if (isClosed || !rules.listParticipants().contains(peer)) {
+    if (isClosed || !peers.recordMessage(peer)) {
       return;
     }
-    heartbeats.setUnreachable(peer, false);
     switch (message) {
       case PeerMessage.Status status when status.epoch() == epoch -> onStatus(peer, status);
       case PeerMessage.Attest attest -> onAttestation(peer, attest);
       case PeerMessage.Propose propose when propose.update().header().epoch() == epoch ->
           onLeaderMessage(peer);
       case PeerMessage.Beacon beacon
-          when beacon.epoch() == epoch && beacon.view() == rules.getView().view() ->
-          onLeaderMessage(peer);
+          when beacon.epoch() == epoch && beacon.view() == rules.getView().view() -> {
+        if (peer == rules.getLeader() && rules.isMember()) {
+          context.sendMessage(peer, beacon);
+        }
+        onLeaderMessage(peer);
+      }
       case PeerMessage.RequestLock request
           when request.epoch() == epoch && peer == rules.getLeader() -> {
         rules.requestLock(request.throughHeight());
@@ -328,7 +342,7 @@ final class EpochSession
 
   private void onLeaderMessage(int peer) {
     if (peer == rules.getLeader() && !rules.isChangingView()) {
-      leaderMonitor.onLeaderHeard();
+      detector.onLeaderHeard();
       owner.onLeadershipChanged();
     }
   }
@@ -365,7 +379,7 @@ final class EpochSession
   }
 
   private void onStatus(int peer, PeerMessage.Status status) {
-    boolean isRestarted = heartbeats.recordStatus(peer, status);
+    boolean isRestarted = peers.recordStatus(peer, status);
     SignedAttestation own = status.yourAttestation();
     if (own != null) {
       inspectOwnSignature(own);
@@ -392,16 +406,18 @@ final class EpochSession
       context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), certificate));
     }
     fraud.compareHead(peer, status.head());
-    isIsolated &= !heartbeats.isConnected();
+
     applyHandshake();
   }
 
   private void applyHandshake() {
     rules.applyHandshake(
         new Handshake(
-            heartbeats.countAnswers(),
+            peers.countAnswers(),
             context.chain().isRegisteredSinceStart(rules.getRecord()),
-            rules.getState().hasLostState() && heartbeats.hasRecovered()));
+            rules.getState().hasLostState()
+                && log.findLedger() != null
+                && peers.hasRecovered(log.getHeight())));
     advanceRules();
   }
 
@@ -427,7 +443,7 @@ final class EpochSession
 
   private PeerMessage.Status createStatus(int recipient) {
     boolean isParticipant = rules.listParticipants().contains(recipient);
-    PeerMessage.Status heard = isParticipant ? heartbeats.findStatus(recipient) : null;
+    PeerMessage.Status heard = isParticipant ? peers.findStatus(recipient) : null;
     return new PeerMessage.Status(
         log.getLedgerId(),
         epoch,
@@ -440,10 +456,10 @@ final class EpochSession
         rules.getState().hasLostState(),
         failover.canLead(),
         log.hasHistory(),
-        leadPolicy.getLoadPercent(),
+        leadPolicy.measureCapacity(),
         rules.getView().view(),
-        heartbeats.createTiming(recipient),
-        isParticipant ? heartbeats.findNewestSignature(recipient, rules.getState().proof()) : null,
+        peers.createTiming(recipient, peers.getMinRoundTripMicros()),
+        isParticipant ? peers.findNewestSignature(recipient, rules.getState().proof()) : null,
         takeover.findReport(recipient));
   }
 
@@ -472,7 +488,7 @@ final class EpochSession
 
   @Override
   public void onViewStarted() {
-    leaderMonitor.onLeaderHeard();
+    detector.onLeaderHeard();
     member.repeatAttestations(List.of(rules.getLeader()));
     leader = createLeaderSession();
     if (leader != null) {
@@ -531,29 +547,29 @@ final class EpochSession
 
   void onPeerReset(int peer) {
     if (rules.listParticipants().contains(peer)) {
-      heartbeats.setUnreachable(peer, true);
+      detector.onPeerReset(peer);
       if (leader != null) {
         leader.onPeerReset(peer);
       } else if (peer == rules.getLeader()) {
-        leaderMonitor.onLeaderDisconnected();
+
         failover.checkLeader();
       }
       advanceRules();
     }
   }
 
-  void onPoll(long elapsedMicros) {
+  void onPoll() {
+    detector.onPoll(leader != null && wasReady && rules.canPropose());
     if (rules.isFrozen() || rules.hasHandedOver()) {
       return;
     }
-    leaderMonitor.onPoll(elapsedMicros, wasReady && areUpdatesDue());
     failover.onPoll();
     if (leader != null) {
       leader.onPoll(wasReady);
     }
   }
 
-  void onTick(long elapsedMicros) {
+  void onTick() {
     boolean isHeartbeat = ++tickCount % 2 == 0;
     if (isHeartbeat) {
       broadcastStatus();
@@ -561,10 +577,9 @@ final class EpochSession
       member.shareAttestation();
       failover.onHeartbeat();
     }
-    isIsolated = tickCount > HeartbeatTracker.ALIVE_TICKS && !heartbeats.isConnected();
+
     member.onTick();
-    quorum.onTick(elapsedMicros, areUpdatesDue());
-    if (quorum.isStalled()) {
+    if (detector.isStalled()) {
       takeover.accuseParticipant(rules.getRecord().operator(), Accusation.Kind.STALL);
     }
     if (leader != null) {
@@ -572,14 +587,24 @@ final class EpochSession
     }
 
     // Members that withhold their answers would keep this node from signing for the whole epoch.
-    boolean isHandshakeBlocked =
-        heartbeats.isConnected() && !rules.canAttest() && !rules.isFrozen();
-    blockedTickCount = isHandshakeBlocked ? blockedTickCount + 1 : 0;
     takeover.onTick(
-        elapsedMicros,
-        isHeartbeat,
-        leadPolicy.isKeptFromLead() || blockedTickCount >= MAX_HANDSHAKE_TICKS);
+        isHeartbeat, peers.isConnected() && (!rules.canAttest() || leadPolicy.isLeadDue()));
     applyHandshake();
+  }
+
+  /** Returns how many members have voted for an update that was the head a while ago. */
+  int countVotingMembers() {
+    return (int)
+        rules.getRecord().listMembers().stream()
+            .filter(
+                id -> {
+                  PeerMessage.Status status = peers.findLiveStatus(id);
+                  return (id == context.self()
+                          ? rules.canAttest()
+                          : status != null && status.ready())
+                      && peers.getVotedHeight(id) >= member.getExpectedVoteHeight();
+                })
+            .count();
   }
 
   void closeSession() {

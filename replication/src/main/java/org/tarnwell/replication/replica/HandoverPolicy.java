@@ -1,14 +1,12 @@
 package org.tarnwell.replication.replica;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.HeartbeatTracker;
-import org.tarnwell.replication.detection.QuorumMonitor;
+import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
@@ -18,118 +16,102 @@ import org.tarnwell.replication.sync.RotationDelay;
  * Decides when a leader ends its epoch, from the heartbeats of the pending epoch's participants.
  */
 final class HandoverPolicy {
-  /**
-   * How long a handover waits for the last participants, after the newcomers' {@link
-   * RotationDelay}.
-   */
+  /** How long a handover waits for the last participants, after their {@link RotationDelay}. */
   private static final int STRAGGLER_TICKS = 15;
 
   /** Members that never say that they are ready delay a handover by at most this many blocks. */
   private static final int MAX_WAIT_BLOCKS = 10;
 
-  private static final int OVERDUE_SLACK_BLOCKS = 3;
-
-  private record Heartbeat(int tickCount, boolean isReady) {}
-
-  private final NodeContext context;
-  private final LedgerHead log;
-  private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
-  private @Nullable EpochRecord pending;
-
-  /** The ticks since the pending epoch was registered. */
-  private int tickCount;
-
-  private int overdueTickCount;
-  private long heightAtRegistration;
-
-  HandoverPolicy(NodeContext context, LedgerHead log) {
-    this.context = context;
-    this.log = log;
-  }
-
-  void onChainAdvanced() {
-    int newest = log.getEpochs().getRecord().pendingEpoch();
-    if (newest != (pending == null ? 0 : pending.epoch())) {
-      pending = newest == 0 ? null : log.getEpochs().findEpoch(newest);
-      tickCount = 0;
-      heightAtRegistration = log.getCertifiedHeight();
-      heartbeats.clear();
+  /** The newest pending epoch, and this node's clock and log when it was registered. */
+  private record Pending(
+      EpochRecord record, PeerTable peers, long registeredAtMicros, long certifiedHeight) {
+    boolean isReady(int participant) {
+      PeerMessage.Status status = peers.findRecentStatus(participant);
+      return status != null && status.ready() && status.head().height() >= certifiedHeight;
     }
   }
 
-  void onTick() {
-    tickCount++;
-    overdueTickCount = pending != null && hasWaitedEnough(pending) ? overdueTickCount + 1 : 0;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final RunClock clock;
+  private @Nullable Pending pending;
+  private int currentEpoch;
+
+  /** For how long the current epoch's handover has been due to any leader. */
+  private long waitMicros;
+
+  HandoverPolicy(NodeContext context, LedgerHead log, RunClock clock) {
+    this.context = context;
+    this.log = log;
+    this.clock = clock;
+  }
+
+  void onChainAdvanced() {
+    LedgerRecord ledger = log.getEpochs().getRecord();
+    if (ledger.currentEpoch() != currentEpoch || ledger.pendingEpoch() == 0) {
+      currentEpoch = ledger.currentEpoch();
+      waitMicros = 0;
+    }
+    if (ledger.pendingEpoch() != (pending == null ? 0 : pending.record().epoch())) {
+      EpochRecord next =
+          ledger.pendingEpoch() == 0 ? null : log.getEpochs().findEpoch(ledger.pendingEpoch());
+      pending =
+          next == null
+              ? null
+              : new Pending(
+                  next,
+                  PeerTable.createTable(context, next, clock),
+                  clock.getTimeMicros(),
+                  log.getCertifiedHeight());
+    }
+  }
+
+  /** Adds to the time for which epoch's handover has been due, and returns that time. */
+  long advanceTimer(int epoch, long elapsedMicros) {
+    if (pending == null || epoch != currentEpoch || !hasWaitedEnough(pending)) {
+      return 0;
+    }
+    waitMicros += elapsedMicros;
+    return waitMicros;
   }
 
   void onStatus(int participant, PeerMessage.Status status) {
     if (pending != null
-        && status.epoch() == pending.epoch()
-        && LedgerEpochs.isParticipant(pending, participant)) {
-      heartbeats.put(
-          participant,
-          new Heartbeat(
-              tickCount, status.ready() && status.head().height() >= heightAtRegistration));
+        && status.epoch() == pending.record().epoch()
+        && LedgerEpochs.isParticipant(pending.record(), participant)) {
+      pending.peers().recordStatus(participant, status);
     }
   }
 
   /** Returns the epoch that an update of epoch at chainHeight should hand over to, or 0. */
   int findDueSuccessor(int epoch, long chainHeight) {
-    EpochRecord next = pending;
-    if (next == null
-        || next.registeredAt() > chainHeight
-        || log.getEpochs().getRecord().currentEpoch() != epoch) {
+    if (pending == null || pending.record().registeredAt() > chainHeight || epoch != currentEpoch) {
       return 0;
     }
-    long delayTicks =
-        RotationDelay.computeDelayMicros(context, log.getLedgerId()) / context.getTickMicros();
+    EpochRecord next = pending.record();
+    long stragglerMicros =
+        RotationDelay.computeDelayMicros(context, log.getLedgerId())
+            + STRAGGLER_TICKS * context.getTickMicros();
     boolean isDue =
-        next.listParticipants().stream().allMatch(this::isReady)
-            || (tickCount >= delayTicks + STRAGGLER_TICKS
-                && next.listMembers().stream().filter(this::isReady).count()
+        next.listParticipants().stream().allMatch(pending::isReady)
+            || (clock.getTimeMicros() - pending.registeredAtMicros() >= stragglerMicros
+                && next.listMembers().stream().filter(pending::isReady).count()
                     >= next.getThresholds().voteThreshold())
-            || hasWaitedEnough(next);
+            || hasWaitedEnough(pending);
     return isDue ? next.epoch() : 0;
   }
 
   /** An epoch without a running majority could not even freeze, so no wait justifies its start. */
-  private boolean hasWaitedEnough(EpochRecord next) {
+  private boolean hasWaitedEnough(Pending next) {
     EpochRecord oldestPending = context.chain().listOpenEpochs(log.getLedgerId()).get(1);
     return context.chain().getHeight() >= oldestPending.registeredAt() + MAX_WAIT_BLOCKS
-        && next.listMembers().stream().filter(this::isAlive).count()
-            >= next.getThresholds().majority();
+        && next.peers().isConnected();
   }
 
-  boolean isHandoverOverdue() {
-    return overdueTickCount > OVERDUE_SLACK_BLOCKS * NodeContext.TICKS_PER_BLOCK;
-  }
-
-  /**
-   * Returns the pending epoch's members that have been unheard for so long that their seats should
-   * be redrawn.
-   */
+  /** Returns the pending epoch's members whose seats should be redrawn. */
   List<Integer> listAbsentMembers() {
     return pending == null
         ? List.of()
-        : pending.listMembers().stream()
-            .filter(
-                member ->
-                    countUnheardTicks(member)
-                        >= QuorumMonitor.ABSENT_BLOCKS * NodeContext.TICKS_PER_BLOCK)
-            .toList();
-  }
-
-  private int countUnheardTicks(int participant) {
-    Heartbeat heartbeat = heartbeats.get(participant);
-    return tickCount - (heartbeat == null ? 0 : heartbeat.tickCount());
-  }
-
-  private boolean isAlive(int participant) {
-    return heartbeats.containsKey(participant)
-        && countUnheardTicks(participant) <= HeartbeatTracker.ALIVE_TICKS;
-  }
-
-  private boolean isReady(int participant) {
-    return isAlive(participant) && Objects.requireNonNull(heartbeats.get(participant)).isReady();
+        : pending.peers().listAbsentMembers(pending.registeredAtMicros());
   }
 }

@@ -16,7 +16,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -47,7 +47,7 @@ final class LeaderSession {
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
-  private final HeartbeatTracker heartbeats;
+  private final PeerTable heartbeats;
   private final BooleanSupplier isYielding;
   private final Runnable onRulesChanged;
   private final List<Integer> members;
@@ -75,7 +75,7 @@ final class LeaderSession {
   LeaderSession(
       ReplicaParts parts,
       SigningRules rules,
-      HeartbeatTracker heartbeats,
+      PeerTable heartbeats,
       BooleanSupplier isYielding,
       Runnable onRulesChanged) {
     this.parts = parts;
@@ -224,6 +224,7 @@ final class LeaderSession {
         areAcknowledgementsDue
             ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
             : List.of();
+    long startMicros = context.getTimeMicros();
     UpdateBuilder builder =
         ledger.beginUpdate(
             epoch,
@@ -238,6 +239,7 @@ final class LeaderSession {
         parts.queue().addOtherRequests(builder, window.getRequestLimit(messageCount));
     Execution execution = builder.finishUpdate(parts.queue().takeNonces(), handoverEpoch);
     context.host().recordExecution(execution.results().size());
+    long executionMicros = context.getTimeMicros() - startMicros;
     long height = execution.id().height();
     window.onProposed(height, messageCount + requestCount);
     long creditWorkMicros = window.estimateMicros(messageCount);
@@ -260,7 +262,8 @@ final class LeaderSession {
         .writer()
         .appendUpdate(
             execution,
-            SignedAttestation.createProposal(execution.id(), context.self(), update.signature()));
+            SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),
+            executionMicros);
     scheduleProposal();
   }
 

@@ -1,7 +1,6 @@
 package org.tarnwell.replication.replica;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +21,6 @@ import org.tarnwell.replication.message.PeerMessage;
  * missed.
  */
 final class MemberSession {
-  /** The leader passes certificates on once a tick, so an older uncommitted update is stuck. */
-  private static final int STUCK_TICKS = 3;
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -32,7 +29,15 @@ final class MemberSession {
   private final List<Integer> members;
   private final Map<Attestation.Kind, SignedAttestation> newest =
       new EnumMap<>(Attestation.Kind.class);
-  private final Deque<Long> headHeightsAtTicks = new ArrayDeque<>();
+
+  /** The leader passes certificates on once a tick, so an older uncommitted update is stuck. */
+  private final int stuckTickCount;
+
+  private final int activeTickCount;
+
+  /** Newest first. */
+  private final List<Long> headHeightsAtTicks = new ArrayList<>();
+
   private @Nullable SignedAttestation unshared;
 
   MemberSession(ReplicaParts parts, SigningRules rules) {
@@ -40,6 +45,9 @@ final class MemberSession {
     this.log = parts.log();
     this.tags = parts.outbound().tags;
     this.rules = rules;
+    activeTickCount =
+        context.getTimeouts().convertToTicks(context.getTimeouts().getActivityMicros());
+    stuckTickCount = context.getTimeouts().convertToTicks(context.getTimeouts().getRetryMicros());
     members = rules.getRecord().listMembers();
   }
 
@@ -80,15 +88,26 @@ final class MemberSession {
     }
   }
 
+  /** Returns the head's height at the tick that is tickCount ticks old, counting from 1; or 0. */
+  private long getEarlierHeight(int tickCount) {
+    return headHeightsAtTicks.size() < tickCount ? 0 : headHeightsAtTicks.get(tickCount - 1);
+  }
+
+  /** Returns the height for which every working member's vote has arrived. */
+  long getExpectedVoteHeight() {
+    return Math.min(getEarlierHeight(activeTickCount), log.getHeight());
+  }
+
   /**
    * Takes the locked path for a stuck update, so that the members can commit it without the leader.
    */
   void onTick() {
     UpdateId head = log.getId();
-    headHeightsAtTicks.addLast(head.epoch() == rules.getRecord().epoch() ? head.height() : 0);
-    if (headHeightsAtTicks.size() < STUCK_TICKS
-        || headHeightsAtTicks.removeFirst() <= rules.getCertifiedHeight()
-        || !rules.isMember()) {
+    headHeightsAtTicks.addFirst(head.epoch() == rules.getRecord().epoch() ? head.height() : 0);
+    if (headHeightsAtTicks.size() > activeTickCount) {
+      headHeightsAtTicks.removeLast();
+    }
+    if (getEarlierHeight(stuckTickCount) <= rules.getCertifiedHeight() || !rules.isMember()) {
       return;
     }
     rules.requestLock(head.height());

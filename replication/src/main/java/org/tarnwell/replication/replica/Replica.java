@@ -34,7 +34,9 @@ import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.OperatorMonitor;
+import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.context.Timeouts;
+import org.tarnwell.replication.failover.CapacityMeter;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
@@ -112,6 +114,11 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
     liquidity =
         new LiquidityManager(
             context.settings(), context.host(), context.chain(), id, context.self());
+    Timeouts timeouts = context.getTimeouts();
+    RunClock clock =
+        new RunClock(
+            context::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));
+    HandoverPolicy handoverPolicy = new HandoverPolicy(context, log, clock);
     parts =
         new ReplicaParts(
             context,
@@ -121,9 +128,11 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
             inboundTags,
             outbound,
             queue,
-            new OperatorMonitor(context, log, escalations),
-            new HandoverPolicy(context, log),
-            new TimeBounds(),
+            clock,
+            new ReplicaTimers(context, log, clock, escalations, handoverPolicy),
+            new CapacityMeter(context.getTimeMicros()),
+            handoverPolicy,
+            new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros())),
             this);
     reloadState();
     log.resetChecks();
@@ -226,6 +235,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
   @Override
   public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
     pendingCalls.failAll("the node replaced its state by a snapshot");
+    parts.timers().silence.resetTimer();
     snapshotter.resetSnapshot();
     outbound.resetChannels();
     if (manifest.proof() != null) {
@@ -236,7 +246,10 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
   }
 
   @Override
-  public void appendUpdate(Execution execution, SignedAttestation proposal) {
+  public void appendUpdate(Execution execution, SignedAttestation proposal, long executionMicros) {
+    parts.meter().recordExecution(executionMicros, execution.results().size());
+    parts.timers().progress.onAppended();
+    parts.timers().silence.onAppended(proposal.signer());
     log.appendUpdate(execution, proposal.signature());
     snapshotter.onAppended(execution);
     download.onAppended(execution);
@@ -404,33 +417,24 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
     outbound.repeatPush(ledger);
   }
 
-  /** Runs the failover timers. elapsedMicros excludes time in which the process did not run. */
-  public void onPoll(long elapsedMicros) {
-    sessions.listSessions().forEach(session -> session.onPoll(elapsedMicros));
+  /** Runs the failover timers. hostDelayMicros is the wait in the host's queues. */
+  public void onPoll(long hostDelayMicros) {
+    parts.clock().onTimer();
+    parts.meter().onPoll(context.getTimeMicros(), hostDelayMicros);
+    sessions.listSessions().forEach(EpochSession::onPoll);
     inbound.onPoll();
     calls.expireHeldCalls(context.getTimeMicros());
     onLeadershipChanged();
   }
 
-  /**
-   * Runs the timers that count in blocks. elapsedMicros excludes time in which the process did not
-   * run.
-   */
-  public void onTick(long elapsedMicros) {
+  /** Runs the timers that count in blocks. */
+  public void onTick() {
     boolean isHeartbeat = ++tickCount % 2 == 0;
+    parts.clock().onTimer();
     parts.timeBounds().onTick();
-    parts.handoverPolicy().onTick();
-    sessions.listSessions().forEach(session -> session.onTick(elapsedMicros));
     EpochSession live = Objects.requireNonNull(sessions.findLiveSession());
-    parts
-        .operatorMonitor()
-        .onTick(
-            elapsedMicros,
-            live.rules,
-            live.heartbeats,
-            live.quorum,
-            live.rules.getRecord().state() == EpochRecord.State.ACTIVE
-                && parts.handoverPolicy().isHandoverOverdue());
+    parts.timers().onTick(live);
+    sessions.listSessions().forEach(EpochSession::onTick);
     if (isHeartbeat) {
       escalations.forwardAll();
       submitAccusations();
@@ -443,7 +447,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
         && thresholds.voteThreshold() == thresholds.memberCount()) {
       snapshotter.snapshotHead();
     }
-    stalledTickCount = live.isReady() && live.quorum.isOverdue() ? stalledTickCount + 1 : 0;
+    stalledTickCount = live.isReady() && live.detector.isCommitOverdue() ? stalledTickCount + 1 : 0;
     if (stalledTickCount % NodeContext.TICKS_PER_BLOCK == 1) {
       context.leaders().announceStall(context, id);
     }
@@ -470,12 +474,12 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
     if (current == null || current.rules.hasHandedOver()) {
       return;
     }
-    Accusation.Kind fault = parts.operatorMonitor().findFault();
+    Accusation.Kind fault = parts.timers().findOperatorFault();
     if (fault != null) {
       current.takeover.accuseParticipant(current.rules.getRecord().operator(), fault);
     }
-    Set<Integer> absent = new TreeSet<>(current.quorum.listAbsentMembers());
-    if (current.heartbeats.isConnected()) {
+    Set<Integer> absent = new TreeSet<>(current.detector.listAbsentMembers());
+    if (current.peers.isConnected()) {
       absent.addAll(parts.handoverPolicy().listAbsentMembers());
     }
     for (int member : absent) {
@@ -515,6 +519,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
               context,
               new PeerMessage.Announce(id, session.rules.getView(), log.findCertificate()));
     }
+    parts.timers().censorship.restartCheck();
     calls.onLeaderChanged();
     if (knownLead.leader() != previousLeader) {
       inbound.onLeaderChanged();
@@ -549,6 +554,7 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
 
   public void closeReplica() {
     log.closeLog();
+    parts.timers().closeTimers();
     sessions.listSessions().forEach(sessions::closeSession);
     download.stopDownload();
     snapshotter.resetSnapshot();

@@ -6,7 +6,8 @@ import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.OperatorMonitor;
+import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.failover.CapacityMeter;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.sync.Synchronizer;
@@ -20,7 +21,9 @@ record ReplicaParts(
     InboundTags inboundTags,
     OutboundChannels outbound,
     RequestQueue queue,
-    OperatorMonitor operatorMonitor,
+    RunClock clock,
+    ReplicaTimers timers,
+    CapacityMeter meter,
     HandoverPolicy handoverPolicy,
     TimeBounds timeBounds,
     LogWriter writer) {}

@@ -25,7 +25,7 @@ final class StatusReader {
     } else if (record.state() == EpochRecord.State.REGISTERED) {
       role = NodeStatus.Role.NEWCOMER;
     }
-    int votingCount = session.quorum.countVotingMembers();
+    int votingCount = session.countVotingMembers();
     return new NodeStatus.ReplicaStatus(
         log.getLedgerId(),
         record.epoch(),
@@ -46,7 +46,7 @@ final class StatusReader {
   }
 
   private static Health getHealth(EpochSession session, int votingCount) {
-    if (session.rules.isFrozen() || session.quorum.isOverdue()) {
+    if (session.rules.isFrozen() || session.detector.isCommitOverdue()) {
       return Health.STALLED;
     }
     return votingCount < session.rules.getRecord().members().size()

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.storage;
 
 import java.nio.ByteBuffer;
+import org.tarnwell.replication.host.Store;
 
 /** The tables of a node's {@link Store}. A key is the table's ordinal byte, then its columns. */
 public enum Table {
@@ -22,7 +23,8 @@ public enum Table {
   EPOCH_STATE,
   RESULT_BLOCK,
   SOURCE_CERTIFICATE,
-  INCOMING_INDEX;
+  INCOMING_INDEX,
+  OPERATOR_SILENCE;
 
   /** Returns whether key is in a table of large values that only a rollback ever deletes. */
   public static boolean isArchiveKey(byte[] key) {

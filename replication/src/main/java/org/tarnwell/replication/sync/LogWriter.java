@@ -16,8 +16,8 @@ public interface LogWriter {
   /** Applies a verified certificate. */
   void addCertificate(Certificate certificate);
 
-  /** Records an update that the state has just executed. */
-  void appendUpdate(Execution execution, SignedAttestation proposal);
+  /** Records an update that the state has just executed, in executionMicros. */
+  void appendUpdate(Execution execution, SignedAttestation proposal, long executionMicros);
 
   /** Rebuilds the state from storage, after it executed an update that is not appended. */
   void reloadState();

@@ -26,6 +26,7 @@ import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
+import org.tarnwell.replication.message.PeerMessage;
 
 /** Verifies updates from peers, several at a time, and executes them in order. */
 public final class UpdateIngest {
@@ -309,6 +310,7 @@ public final class UpdateIngest {
           "an entry's signature or the handover is invalid");
       return false;
     }
+    long startMicros = context.getTimeMicros();
     Execution execution;
     try {
       execution = ledger.executeUpdate(candidate.update, context.chain());
@@ -330,7 +332,7 @@ public final class UpdateIngest {
     if (candidate.stage != Stage.COMMITTED) {
       log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredChecks);
     }
-    writer.appendUpdate(execution, candidate.proposal);
+    writer.appendUpdate(execution, candidate.proposal, context.getTimeMicros() - startMicros);
     return true;
   }
 

@@ -22,8 +22,9 @@ import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.detection.HeartbeatTracker;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.ReportChecks;
@@ -42,15 +43,10 @@ public final class TakeoverCoordinator {
     void onReportedProof(QuorumProof proof);
   }
 
-  /**
-   * A member that has been frozen for this long without a majority can vote only in a new epoch.
-   */
-  private static final int FROZEN_ALONE_BLOCKS = 3;
-
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
-  private final HeartbeatTracker heartbeats;
+  private final PeerTable peers;
 
   private final Listener listener;
   private final Thresholds thresholds;
@@ -59,22 +55,22 @@ public final class TakeoverCoordinator {
   /** The reports that are durable at their signers, so this node's own only after its sync. */
   private final Map<Integer, SignedReport> reports = new TreeMap<>();
 
+  /** Expires when this node has been unable to do its part in the epoch for long. */
+  private final Deadline renewal;
+
   private int submittedReportCount;
-  private long frozenMicros;
+
   private long requestedAtHeight = -1;
 
   public TakeoverCoordinator(
-      NodeContext context,
-      LedgerHead log,
-      SigningRules rules,
-      HeartbeatTracker heartbeats,
-      Listener listener) {
+      NodeContext context, LedgerHead log, SigningRules rules, PeerTable peers, Listener listener) {
     this.context = context;
     this.log = log;
     this.rules = rules;
-    this.heartbeats = heartbeats;
+    this.peers = peers;
 
     this.listener = listener;
+    renewal = new Deadline(peers.getClock(), context.getTimeouts().getAbsenceMicros());
     thresholds = rules.getRecord().getThresholds();
     accusations = new AccusationPool(context, log.getEpochs(), rules.getRecord());
     SignedReport own = rules.getState().report();
@@ -95,7 +91,7 @@ public final class TakeoverCoordinator {
         };
     if (rules.isMember()
         && !isRedundant
-        && heartbeats.countAnswers() >= thresholds.majority()
+        && peers.countAnswers() >= thresholds.majority()
         && (kind == Accusation.Kind.STALL
             || rules.getRecord().state() == EpochRecord.State.ACTIVE)) {
       accusations.accuseParticipant(accused, kind);
@@ -128,6 +124,7 @@ public final class TakeoverCoordinator {
     rules.freezeEpoch(new EpochState.Freeze(verdict, invalidUpdate, List.of()));
     if (!wasFrozen) {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
+      renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());
       repeatStallAccusations();
       listener.onFrozen();
       context
@@ -232,16 +229,22 @@ public final class TakeoverCoordinator {
     }
   }
 
-  /** needsRenewal is whether this node wants a new epoch for a reason of its own. */
-  public void onTick(long elapsedMicros, boolean isHeartbeat, boolean needsRenewal) {
-    frozenMicros += rules.isFrozen() ? elapsedMicros : 0;
+  /** isBlocked is whether others keep this node from voting or leading, which a new epoch ends. */
+  public void onTick(boolean isHeartbeat, boolean isBlocked) {
+    boolean needsRenewal =
+        rules.isFrozen()
+            ? reports.size() < thresholds.majority()
+            : isBlocked && rules.getRecord().state() == EpochRecord.State.ACTIVE;
+    if (!needsRenewal) {
+      renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());
+    }
     if (isHeartbeat && !reports.isEmpty() && !isDecided()) {
       repeatStallAccusations();
       context.broadcastMessage(
           rules.listParticipants(),
           new PeerMessage.Reports(log.getLedgerId(), List.copyOf(reports.values())));
     }
-    EpochRequest.Kind kind = findDueRequest(needsRenewal);
+    EpochRequest.Kind kind = findDueRequest();
     if (kind != null && requestedAtHeight < context.chain().getHeight()) {
       requestedAtHeight = context.chain().getHeight();
       EpochRequest request =
@@ -252,7 +255,7 @@ public final class TakeoverCoordinator {
     }
   }
 
-  private EpochRequest.@Nullable Kind findDueRequest(boolean needsRenewal) {
+  private EpochRequest.@Nullable Kind findDueRequest() {
     LedgerRecord ledger = log.getEpochs().getRecord();
     EpochRecord record = rules.getRecord();
     if (rules.getState().isResigning()
@@ -261,12 +264,7 @@ public final class TakeoverCoordinator {
         && doesMajorityHoldHistory()) {
       return EpochRequest.Kind.RESIGN;
     }
-    boolean isFrozenAlone =
-        frozenMicros >= FROZEN_ALONE_BLOCKS * context.getBlockMicros()
-            && reports.size() < thresholds.majority();
-    return (isFrozenAlone
-                || (needsRenewal && record.state() == EpochRecord.State.ACTIVE)
-                || (rules.getState().hasLostState() && log.findLedger() != null))
+    return (renewal.isExpired() || (rules.getState().hasLostState() && log.findLedger() != null))
             && record.state() != EpochRecord.State.FROZEN
             && record.epoch() == Math.max(ledger.currentEpoch(), ledger.pendingEpoch())
         ? EpochRequest.Kind.RENEW
@@ -278,7 +276,7 @@ public final class TakeoverCoordinator {
     return rules.getRecord().listMembers().stream()
             .filter(
                 member -> {
-                  PeerMessage.Status status = heartbeats.findRecentStatus(member);
+                  PeerMessage.Status status = peers.findRecentStatus(member);
                   return status != null && status.hasHistory();
                 })
             .count()

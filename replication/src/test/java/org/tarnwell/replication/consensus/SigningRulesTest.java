@@ -330,7 +330,7 @@ class SigningRulesTest {
   }
 
   @Test
-  void appendsOnlyTheInheritedSuffixAndThenTheLeadersProposals() {
+  void appendsOnlyTheInheritedSuffixAndTheLeadersProposals() {
     UpdateId inherited = log.createNext(1, 0, 0).computeId();
     UpdateId rival = createForkedHeader(1).computeId();
     UpdateId next = createForkedHeader(2).computeId();
@@ -343,7 +343,9 @@ class SigningRulesTest {
         .containsOnly(false);
     rules.startView(suffix);
     assertThat(List.of(rules.mayAppend(inherited, 0), rules.mayAppend(next, 2))).containsOnly(true);
-    assertThat(List.of(rules.mayAppend(rival, 2), rules.mayAppend(next, 0))).containsOnly(false);
+    assertThat(List.of(rules.mayAppend(rival, 0), rules.mayAppend(next, 0))).containsOnly(false);
+    // A false suffix must not hide the leader's updates from this member's timers.
+    assertThat(rules.mayAppend(rival, 2)).isTrue();
 
     rules.enterView(createView(7));
     rules.adoptSuffix(suffix);

@@ -15,7 +15,9 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 
 class TimeBoundsTest {
-  private final TimeBounds bounds = new TimeBounds();
+  private static final int DELAY_TICKS = 5;
+
+  private final TimeBounds bounds = new TimeBounds(DELAY_TICKS);
 
   private boolean isTimely(long chainHeight, long timeMillis, long parentMillis, long nowMillis) {
     return bounds.isTimely(
@@ -59,7 +61,7 @@ class TimeBoundsTest {
   void boundsTheChainHeightAndTheTime(
       long chainHeight, long timeMillis, long parentMillis, long nowMillis, boolean expected) {
     bounds.onCommitted(50, 100_000);
-    runTicks(TimeBounds.DELAY_TICKS + 1);
+    runTicks(DELAY_TICKS + 1);
     assertThat(isTimely(chainHeight, timeMillis, parentMillis, nowMillis)).isEqualTo(expected);
   }
 
@@ -68,7 +70,7 @@ class TimeBoundsTest {
     bounds.onCommitted(50, 100_000);
     runTicks(1000);
     bounds.onCommitted(150, 1_100_000);
-    runTicks(TimeBounds.DELAY_TICKS);
+    runTicks(DELAY_TICKS);
     assertThat(isTimely(50, 100_000, 0, 1_100_000)).isTrue();
     runTicks(1);
     assertThat(isTimely(50, 100_000, 0, 1_100_000)).isFalse();

@@ -83,6 +83,10 @@ final class CallQueue {
     return abandonedCount;
   }
 
+  long getDelayNanos() {
+    return scheduler.getDelayNanos();
+  }
+
   long getPendingCalls() {
     return pendingCalls.getUsed();
   }

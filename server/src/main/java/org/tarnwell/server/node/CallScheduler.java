@@ -97,6 +97,18 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
     }
   }
 
+  /** Returns the longest wait of a call that is next in its queue. */
+  long getDelayNanos() {
+    long nowNanos = nanoClock.getAsLong();
+    long oldestNanos = nowNanos;
+    for (Queue queue : activeQueues) {
+      oldestNanos =
+          Math.min(
+              oldestNanos, queue.tasksByClient.firstEntry().getValue().element().arrivalNanos());
+    }
+    return nowNanos - oldestNanos;
+  }
+
   @Override
   public boolean hasRunnableWork() {
     for (Queue queue : activeQueues) {

@@ -50,6 +50,7 @@ import org.tarnwell.server.storage.RocksStore;
  * Connects a node's state machine to its store, peers, chain and API. Confined to the core loop.
  */
 public final class NodeRuntime implements NodeHost, PeerTransport.Listener, AutoCloseable {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int STOP_TIMEOUT_MS = 2000;
   private static final int MIN_HEAP_CHECK_PERIOD_S = 300;
@@ -331,6 +332,16 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public int getLoadPercent() {
     return loadMeter.getLoadPercent();
+  }
+
+  @Override
+  public int getCoreCount() {
+    return CORE_COUNT;
+  }
+
+  @Override
+  public long getCallDelayMicros() {
+    return calls.getDelayNanos() / 1000;
   }
 
   @Override

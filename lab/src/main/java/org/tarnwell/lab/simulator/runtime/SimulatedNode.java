@@ -45,6 +45,7 @@ public final class SimulatedNode {
   private final Set<Consumer<Answer>> openCalls = new LinkedHashSet<>();
   private SimulatedDisk disk;
   private CpuCosts cpuCosts = CpuCosts.ZERO;
+  private int coreCount = 1;
   private long syncCount;
   private long signatureCheckCount;
   private @Nullable NodeProcess process;
@@ -88,6 +89,11 @@ public final class SimulatedNode {
 
   public long getSignatureCheckCount() {
     return signatureCheckCount;
+  }
+
+  /** Sets the count that the node reports. Its speed follows only from its costs. */
+  public void setCoreCount(int count) {
+    coreCount = count;
   }
 
   public CpuCosts getCpuCosts() {
@@ -393,6 +399,17 @@ public final class SimulatedNode {
     @Override
     public int getLoadPercent() {
       return thread.getLoadPercent();
+    }
+
+    @Override
+    public int getCoreCount() {
+      return coreCount;
+    }
+
+    /** Calls share the thread's queue with the node's timers. */
+    @Override
+    public long getCallDelayMicros() {
+      return 0;
     }
 
     @Override

@@ -1,0 +1,204 @@
+package org.tarnwell.replication.detection;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.replication.context.Deadline;
+import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.context.Timeouts;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.ViewCertificate;
+
+/**
+ * What one participant observes of an epoch's leader and members. It performs no effect. Its {@link
+ * ProgressTimer} is the replica's, because a dishonest participant can change epochs at will.
+ */
+public final class FailureDetector {
+  /** Why a participant suspects the leader. */
+  public enum Reason {
+    TIMEOUT,
+    DISCONNECTED,
+    NO_UPDATES,
+    OVERDUE
+  }
+
+  private static final int MAX_DOUBLINGS = 3;
+
+  /** Round trips include the queues of starved machines, where a fixed timeout keeps expiring. */
+  private static final int ROUND_TRIPS_PER_TIMEOUT = 8;
+
+  /** One doubling is undone after this many timeouts without another. */
+  private static final int DECAY_TIMEOUTS = 8;
+
+  private final int epoch;
+  private final int self;
+  private final Timeouts timeouts;
+  private final RunClock clock;
+  private final PeerTable peers;
+  private final ProgressTimer progress;
+  private final Deadline startup;
+  private final Deadline leaderSilence;
+  private final Deadline stableView;
+  private final Deadline doublingDecay;
+  private int view;
+  private int leader;
+  private int doublingCount;
+  private long timeoutMicros;
+  private long connectedSinceMicros;
+  private long majorityHeardAtMicros;
+  private boolean isLeaderDisconnected;
+
+  /**
+   * @param startup expires when peers that have not been heard yet are no longer waited for
+   */
+  public FailureDetector(
+      EpochRecord record,
+      int view,
+      int self,
+      Timeouts timeouts,
+      PeerTable peers,
+      ProgressTimer progress,
+      Deadline startup) {
+    this.epoch = record.epoch();
+    this.view = view;
+    this.leader = ViewCertificate.getLeader(record.listParticipants(), view);
+    this.self = self;
+    this.timeouts = timeouts;
+    this.clock = peers.getClock();
+    this.peers = peers;
+    this.progress = progress;
+    this.startup = startup;
+    timeoutMicros = timeouts.failoverMicros();
+    // The leader of a new epoch may get its block later than this node.
+    leaderSilence = new Deadline(clock, timeouts.getTickMicros() + timeoutMicros);
+    stableView = new Deadline(clock, 0);
+    doublingDecay = new Deadline(clock, 0);
+    connectedSinceMicros = clock.getTimeMicros();
+    majorityHeardAtMicros = connectedSinceMicros;
+  }
+
+  /** Handles a proposal or a beacon of the leader. */
+  public void onLeaderHeard() {
+    leaderSilence.restartTimeout(timeoutMicros);
+    isLeaderDisconnected = false;
+  }
+
+  /**
+   * Only a connection that closes during the view counts against its leader, or views could change
+   * as fast as messages travel.
+   */
+  public void onPeerReset(int participant) {
+    peers.markUnreachable(participant);
+    isLeaderDisconnected |= participant == leader;
+  }
+
+  public void onViewEntered(int nextView, int nextLeader) {
+    if (leaderSilence.isExpired() || !stableView.isExpired()) {
+      setDoublingCount(doublingCount + 1);
+    }
+    view = nextView;
+    leader = nextLeader;
+    stableView.restartTimeout(2 * timeoutMicros);
+    majorityHeardAtMicros = clock.getTimeMicros();
+    onLeaderHeard();
+  }
+
+  private void setDoublingCount(int count) {
+    doublingCount = Math.clamp(count, 0, MAX_DOUBLINGS);
+    updateTimeout();
+    doublingDecay.restartTimeout(DECAY_TIMEOUTS * timeoutMicros);
+  }
+
+  private void updateTimeout() {
+    timeoutMicros =
+        Math.clamp(
+            ROUND_TRIPS_PER_TIMEOUT * peers.getMaxRoundTripMicros(),
+            timeouts.failoverMicros() << doublingCount,
+            timeouts.failoverMicros() << MAX_DOUBLINGS);
+  }
+
+  /** isLeading is whether this node sends proposals or beacons, which members answer. */
+  public void onPoll(boolean isLeading) {
+    if (doublingDecay.isExpired()) {
+      setDoublingCount(doublingCount - 1);
+    } else {
+      updateTimeout();
+    }
+    if (leader == self || isLeaderStarting()) {
+      leaderSilence.restartTimeout(timeoutMicros);
+    } else if (leaderSilence.isExpired()) {
+      peers.markUnreachable(leader);
+    }
+    if (!isLeading || peers.isMajorityHeardAfter(majorityHeardAtMicros)) {
+      majorityHeardAtMicros = clock.getTimeMicros();
+    }
+    if (!peers.isConnected()) {
+      connectedSinceMicros = clock.getTimeMicros();
+    }
+  }
+
+  private boolean isLeaderStarting() {
+    if (view > 0 || startup.isExpired()) {
+      return false;
+    }
+    PeerMessage.Status status = peers.findStatus(leader);
+    return status == null || (!status.ready() && !status.hasLostState());
+  }
+
+  private boolean areMembersStarting() {
+    return !startup.isExpired() && !peers.areAllMembersKnown();
+  }
+
+  /** Returns whether another participant leads, and has fallen silent or closed its connection. */
+  public boolean isLeaderUnreachable() {
+    return leader != self
+        && (isLeaderDisconnected || leaderSilence.isExpired())
+        && !isLeaderStarting();
+  }
+
+  /** Returns the time until the leader counts as silent, which is negative afterwards. */
+  public long getRemainingMicros() {
+    return leaderSilence.getRemainingMicros();
+  }
+
+  /** Returns why the leader should be replaced, or null. */
+  public @Nullable Reason findSuspicion() {
+    if (isLeaderUnreachable()) {
+      return isLeaderDisconnected ? Reason.DISCONNECTED : Reason.TIMEOUT;
+    }
+    if (!progress.isTiming(epoch, view) || isLeaderStarting()) {
+      return null;
+    }
+    if (progress.isWorkNeglected()) {
+      return Reason.OVERDUE;
+    }
+    return leader != self && progress.isLeaderIdle() ? Reason.NO_UPDATES : null;
+  }
+
+  /**
+   * Returns whether this leader's messages go unanswered by a majority of the members. They cannot
+   * observe that themselves if its own messages still arrive.
+   */
+  public boolean isIsolated() {
+    return clock.getTimeMicros() - majorityHeardAtMicros >= timeoutMicros * 3 / 2
+        && leader == self
+        && !peers.isMajorityHeardAfter(majorityHeardAtMicros);
+  }
+
+  /** Returns whether the epoch should be frozen. */
+  public boolean isStalled() {
+    return progress.isTiming(epoch) && progress.isStalled() && !areMembersStarting();
+  }
+
+  /** Returns whether a commit has been due for longer than on an idle ledger. */
+  public boolean isCommitOverdue() {
+    return progress.hasCommitted(epoch)
+        ? !progress.isCommitting()
+        : !peers.isConnected() || (progress.isTiming(epoch) && progress.isFirstCommitOverdue());
+  }
+
+  /** Returns the members whose seats should be redrawn. */
+  public List<Integer> listAbsentMembers() {
+    return areMembersStarting() ? List.of() : peers.listAbsentMembers(connectedSinceMicros);
+  }
+}

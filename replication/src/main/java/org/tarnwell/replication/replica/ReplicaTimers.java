@@ -1,0 +1,178 @@
+package org.tarnwell.replication.replica;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.detection.CensorshipCheck;
+import org.tarnwell.replication.detection.ProgressTimer;
+import org.tarnwell.replication.detection.SilenceTimer;
+import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
+
+/** Feeds the timers that outlast a replica's epochs with the state of the live one. */
+final class ReplicaTimers {
+  /** A new epoch's newcomers get this many blocks to sync before a stall is declared. */
+  private static final int FIRST_COMMIT_BLOCKS = 3;
+
+  private static final int MAX_STALL_DOUBLINGS = 3;
+
+  /** The next leader ends the censorship, so the accusation must outlast the observation. */
+  private static final int CENSORSHIP_MEMORY_BLOCKS = 2;
+
+  final ProgressTimer progress;
+  final SilenceTimer silence;
+  final CensorshipCheck censorship;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final RunClock clock;
+  private final Escalations escalations;
+  private final HandoverPolicy handoverPolicy;
+  private final Rows rows;
+  private SilenceTimer.State storedSilence;
+  private long tickAtMicros;
+  private long escalationWaitMicros;
+  private long censoredThroughHeight = -1;
+
+  ReplicaTimers(
+      NodeContext context,
+      LedgerHead log,
+      RunClock clock,
+      Escalations escalations,
+      HandoverPolicy handoverPolicy) {
+    this.context = context;
+    this.log = log;
+    this.clock = clock;
+    this.escalations = escalations;
+    this.handoverPolicy = handoverPolicy;
+    rows = new Rows(context.store());
+    storedSilence =
+        Objects.requireNonNullElse(
+            rows.findRow(SilenceTimer.State.class, createKey()), SilenceTimer.State.INITIAL);
+    progress = new ProgressTimer(context.getTimeouts(), clock);
+    silence = new SilenceTimer(context.getBlockMicros(), storedSilence);
+    censorship = new CensorshipCheck(clock);
+    tickAtMicros = clock.getTimeMicros();
+  }
+
+  private byte[] createKey() {
+    return Table.OPERATOR_SILENCE.createKey(log.getLedgerId());
+  }
+
+  void onTick(EpochSession live) {
+    SigningRules rules = live.rules;
+    int epoch = rules.getRecord().epoch();
+    int operator = rules.getRecord().operator();
+    boolean isConnected = live.peers.isConnected();
+    // No honest member signs past this height, however far a leader runs ahead.
+    long signableHeight =
+        Math.min(log.getHeight(), rules.getCertifiedHeight() + Limits.MAX_UNCERTIFIED_UPDATES);
+    progress.onTick(
+        new ProgressTimer.Observation(
+            epoch,
+            rules.getView().view(),
+            isConnected && live.hasBegun() && !rules.hasHandedOver(),
+            rules.isFrozen(),
+            log.getId().epoch() == epoch ? signableHeight : 0,
+            rules.getCertifiedHeight(),
+            rules.isMember() && log.getHeight() == rules.getCertifiedHeight(),
+            context.chain().getHeight(),
+            context.getTimeouts().getBlocksMicros(computeStallBlocks(live))),
+        elapsedMicros ->
+            Math.max(
+                advanceEscalations(elapsedMicros),
+                handoverPolicy.advanceTimer(epoch, elapsedMicros)));
+    if (operator != storedSilence.operator()) {
+      censoredThroughHeight = -1;
+    }
+    if (rules.getLeader() != operator || rules.isFrozen()) {
+      censorship.restartCheck();
+    } else if (censorship.checkOmission(live.peers, operator, log.getHeight())
+        && escalationWaitMicros > context.getTimeouts().getProgressMicros()) {
+      censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
+    }
+    long now = clock.getTimeMicros();
+    silence.onTick(
+        isConnected ? now - tickAtMicros : 0,
+        operator,
+        operator == context.self() || live.peers.findRecentStatus(operator) != null,
+        rules.getLeader() != operator && progress.isCommitting());
+    tickAtMicros = now;
+    if (!silence.getState().equals(storedSilence)) {
+      storedSilence = silence.getState();
+      rows.putRow(SilenceTimer.State.class, createKey(), storedSilence);
+    }
+  }
+
+  private long advanceEscalations(long elapsedMicros) {
+    long waitMicros = escalations.advanceTimers(elapsedMicros);
+    boolean isSameWork =
+        escalationWaitMicros > 0
+            && waitMicros == escalationWaitMicros + elapsedMicros
+            && !escalations.hasResumedRequest();
+    if (!isSameWork) {
+      censorship.restartCheck();
+    }
+    escalationWaitMicros = waitMicros;
+    return waitMicros;
+  }
+
+  /**
+   * A second stall would redraw the quorum and restart every download, so while a newcomer syncs,
+   * the timeout doubles with each preceding epoch that committed nothing.
+   */
+  private int computeStallBlocks(EpochSession live) {
+    EpochRecord record = live.rules.getRecord();
+    if (progress.hasCommitted(record.epoch())) {
+      return 1;
+    }
+    Certificate certificate = log.findCertificate();
+    EpochRecord committed =
+        certificate == null ? null : log.getEpochs().findEpoch(certificate.header().epoch());
+    // Any member can claim to be syncing, but only a newcomer has a reason to.
+    if (committed == null
+        || record.listMembers().stream()
+            .noneMatch(id -> !LedgerEpochs.isParticipant(committed, id) && isSyncing(live, id))) {
+      return FIRST_COMMIT_BLOCKS;
+    }
+    long emptyEpochCount =
+        IntStream.range(committed.epoch() + 1, record.epoch())
+            .mapToObj(log.getEpochs()::findEpoch)
+            .filter(epoch -> epoch != null && epoch.state() != EpochRecord.State.CANCELLED)
+            .limit(MAX_STALL_DOUBLINGS)
+            .count();
+    return FIRST_COMMIT_BLOCKS << (int) emptyEpochCount;
+  }
+
+  private static boolean isSyncing(EpochSession live, int member) {
+    PeerMessage.Status status = live.peers.findRecentStatus(member);
+    return status != null
+        && !status.hasLostState()
+        && status.head().height() < live.rules.getCertifiedHeight();
+  }
+
+  /** Returns what this member holds against the operator now. */
+  Accusation.@Nullable Kind findOperatorFault() {
+    if (context.chain().getHeight() <= censoredThroughHeight) {
+      return Accusation.Kind.CENSORSHIP;
+    }
+    return silence.isSilent(context.chain().getParameters().silenceBlocks())
+        ? Accusation.Kind.SILENCE
+        : null;
+  }
+
+  /** Forgets the silence, which this node no longer observes. */
+  void closeTimers() {
+    rows.deleteRow(createKey());
+  }
+}

@@ -1,0 +1,41 @@
+package org.tarnwell.replication.detection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.replication.detection.DetectorFixture.SECOND;
+
+import org.junit.jupiter.api.Test;
+
+class CensorshipCheckTest {
+  private final DetectorFixture fixture = new DetectorFixture(10 * SECOND);
+  private final CensorshipCheck check = new CensorshipCheck(fixture.clock);
+
+  /** Receives the operator's next heartbeat, and checks a log of ownHeight. */
+  private boolean checkHeartbeat(long echoMicros, long operatorHeight, long ownHeight) {
+    fixture.runFor(2 * SECOND, () -> {});
+    fixture.receiveStatus(0, echoMicros, operatorHeight);
+    return check.checkOmission(fixture.peers, 0, ownHeight);
+  }
+
+  @Test
+  void needsAnUpdateThatTheOperatorMadeAfterItHadTheWork() {
+    assertThat(checkHeartbeat(0, 10, 11)).isFalse();
+    assertThat(checkHeartbeat(0, 20, 20)).isFalse();
+    assertThat(checkHeartbeat(0, 30, 21)).isTrue();
+    check.restartCheck();
+    assertThat(checkHeartbeat(0, 40, 41)).isFalse();
+  }
+
+  @Test
+  void operatorThatDoesNotHearThisMemberIsNeverBlamed() {
+    for (int height = 0; height < 100; height++) {
+      assertThat(checkHeartbeat(-1, height, height + 1)).isFalse();
+    }
+  }
+
+  @Test
+  void memberThatLagsBlamesNobody() {
+    for (int height = 100; height < 200; height++) {
+      assertThat(checkHeartbeat(0, height, height - 100)).isFalse();
+    }
+  }
+}
