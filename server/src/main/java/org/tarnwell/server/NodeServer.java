@@ -15,8 +15,10 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.storage.IndexMigration;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.HttpClientConnection;
@@ -110,8 +112,10 @@ public final class NodeServer {
         RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
-      runtime.startNode(
-          store.isEmpty() && !restored ? GenesisFiles.readUpdates(dataDirectory) : List.of());
+      List<Update> genesis =
+          store.isEmpty() && !restored ? GenesisFiles.readUpdates(dataDirectory) : List.of();
+      new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
+      runtime.startNode(genesis);
       // Nothing is sent before the loop runs, so these deletions precede the node's first
       // signature.
       GenesisFiles.deleteFiles(dataDirectory);

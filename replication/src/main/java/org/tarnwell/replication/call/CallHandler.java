@@ -42,8 +42,6 @@ public final class CallHandler {
   /** A call is held for at most this many failover timeouts. */
   private static final int HOLD_TIMEOUTS = 2;
 
-  private static final long INDEXING_PAUSE_MICROS = 5000;
-
   private record HeldCall(LedgerCall call, Consumer<Answer> reply, long deadlineMicros) {}
 
   private record Submission(SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
@@ -61,7 +59,6 @@ public final class CallHandler {
   private final Deque<HeldCall> heldCalls = new ArrayDeque<>();
 
   private boolean wasLeading;
-  private boolean isIndexing;
   private List<Submission> unverified = new ArrayList<>();
   private int verifyingCount;
 
@@ -388,23 +385,10 @@ public final class CallHandler {
   }
 
   private Answer getIncoming(Call.GetIncoming get) {
-    if (!isIndexing) {
-      indexOldCredits();
-    }
-    if (isIndexing) {
-      return createUnavailable("this node is indexing the history of ledger=" + log.getLedgerId());
-    }
     Answer committed = findCommittedAnswer(get);
     return committed != null
         ? committed
         : createNotFound("this node holds no committed " + get.type() + " with id=" + get.id());
-  }
-
-  private void indexOldCredits() {
-    isIndexing = !log.isClosed() && !log.getStorage().indexOldCredits();
-    if (isIndexing) {
-      context.host().scheduleTask(INDEXING_PAUSE_MICROS, this::indexOldCredits);
-    }
   }
 
   private void getCredit(Ledger ledger, Call.GetCredit get, Consumer<Answer> reply) {

@@ -1,10 +1,12 @@
 package org.tarnwell.replication.log;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,12 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
@@ -35,8 +36,8 @@ public final class LedgerHead implements LogView {
   /** How far the head may pass the highest proof, and the most updates in one response. */
   public static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  private static final int MAX_COMMITTED_UPDATES = 8;
-  private static final int MAX_COMMITTED_RESULTS = 8192;
+  /** Index maintenance then takes at most a fifth of the thread, unless it falls behind. */
+  private static final long MAINTENANCE_PAUSE_MICROS = 4000;
 
   private final NodeContext context;
   private final int ledgerId;
@@ -49,25 +50,24 @@ public final class LedgerHead implements LogView {
   /** The uncertified executions and the newest certified one. */
   private final NavigableMap<Long, Execution> recent = new TreeMap<>();
 
-  /**
-   * The leader's newest committed results, for the calls for credits that arrive just after them.
-   */
-  private final NavigableMap<Long, CommittedResults> committed = new TreeMap<>();
-
   private @Nullable Ledger ledger;
   private @Nullable Certificate certificate;
-  private int committedResultCount;
+  private boolean isMaintenanceScheduled;
   private boolean isClosed;
-
-  private record CommittedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
 
   public LedgerHead(NodeContext context, int ledgerId) {
     this.context = context;
     this.ledgerId = ledgerId;
     this.unchecked = new UncheckedSignatures(context.host());
     this.epochs = new LedgerEpochs(context, ledgerId);
-    this.log = new LedgerLog(context.store(), ledgerId);
+    this.log = new LedgerLog(context.store(), ledgerId, createIndexSeed(context));
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
+  }
+
+  /** Peers learn the incarnation, but never this signature of it. */
+  private static long createIndexSeed(NodeContext context) {
+    ReadNonce nonce = new ReadNonce(new UUID(0, context.settings().incarnation()));
+    return ByteBuffer.wrap(context.signRecord(nonce).getArray()).getLong();
   }
 
   /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
@@ -121,6 +121,22 @@ public final class LedgerHead implements LogView {
     Update update = new Update(execution.header(), signature, execution.body());
     log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
     cacheExecution(execution);
+    scheduleMaintenance();
+  }
+
+  private void scheduleMaintenance() {
+    if (!isMaintenanceScheduled && log.needsMaintenance()) {
+      isMaintenanceScheduled = true;
+      context.host().scheduleTask(MAINTENANCE_PAUSE_MICROS, this::runMaintenance);
+    }
+  }
+
+  private void runMaintenance() {
+    isMaintenanceScheduled = false;
+    if (!isClosed) {
+      log.runMaintenance();
+      scheduleMaintenance();
+    }
   }
 
   private void cacheExecution(Execution execution) {
@@ -151,19 +167,12 @@ public final class LedgerHead implements LogView {
   private void cacheResults(Execution execution) {
     long height = execution.id().height();
     HeaderProof header = Objects.requireNonNull(findHeaderProof(height));
-    committed.put(
-        height, new CommittedResults(execution.results(), execution.resultsTree(), header));
-    committedResultCount += execution.results().size();
-    while (committed.size() > MAX_COMMITTED_UPDATES
-        || committedResultCount > MAX_COMMITTED_RESULTS) {
-      committedResultCount -= committed.pollFirstEntry().getValue().results().size();
-    }
+    log.getResults().cacheResults(height, execution.results(), execution.resultsTree(), header);
   }
 
   private void clearCaches() {
     recent.clear();
-    committed.clear();
-    committedResultCount = 0;
+    log.getResults().clearCommitted();
   }
 
   /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
@@ -347,21 +356,23 @@ public final class LedgerHead implements LogView {
    * Returns the proof of a committed result, or null if it is not committed or not yet backfilled.
    */
   public @Nullable ResultProof findProof(long height, int index) {
-    CommittedResults cached = committed.get(height);
-    HeaderProof header = cached == null ? findHeaderProof(height) : cached.header();
+    Location location = new Location(height, index);
+    ResultProof cached = log.getResults().findCachedProof(location);
+    if (cached != null) {
+      return cached;
+    }
+    HeaderProof header = findHeaderProof(height);
     Execution execution = recent.get(height);
     if (header == null) {
       return null;
     }
-    if (cached == null && execution != null) {
-      cached = new CommittedResults(execution.results(), execution.resultsTree(), header);
+    if (execution == null) {
+      return log.getResults().findProof(location, header);
     }
-    if (cached == null) {
-      return log.getResults().findProof(new Location(height, index), header);
-    }
-    return index >= cached.results().size()
+    return index >= execution.results().size()
         ? null
-        : new ResultProof(cached.results().get(index), cached.tree().getPath(index), header);
+        : new ResultProof(
+            execution.results().get(index), execution.resultsTree().getPath(index), header);
   }
 
   /** Records that this node has left the ledger, which outstanding callbacks must check. */

@@ -1,13 +1,13 @@
 package org.tarnwell.replication.storage;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -16,23 +16,31 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
-import org.tarnwell.replication.host.Store;
 
-/** Finds a ledger's results by wallet, request id or channel message. */
+/**
+ * Finds a ledger's results by wallet, request id or channel message. Keys hold hashes, and a
+ * rollback leaves its entries in the index, so each candidate is compared with the stored result.
+ */
 public final class HistoryIndex {
+  /** The high parts of the keys that hold no id. */
+  private static final long HISTORY_KEYS = -1;
 
-  /** A restart indexes at most this many results again. An update counts as UPDATE_WORK results. */
-  private static final int MAX_OPEN_WORK = 100_000;
+  private static final long CREDIT_KEYS = -2;
 
-  private static final int UPDATE_WORK = 32;
-  private static final int WALLET_PREFIX_BYTES = 16;
-  private static final int COUNTERPARTY_BYTES = Integer.BYTES + PublicKey.LENGTH;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private static final Address FIRST_ADDRESS =
-      new Address(0, PublicKey.wrapArray(new byte[PublicKey.LENGTH]));
+  /** Separates the hashes of one wallet in its different roles. */
+  private enum Role {
+    HISTORY,
+    REQUEST,
+    CREDIT,
+    REFUND
+  }
 
-  /** A lookup without a counterparty compares this many senders of one id. */
-  private static final int MAX_SCANNED_SENDERS = 64;
+  private interface EntrySink {
+    void addEntry(IndexKey key, int qualifier, Location location);
+  }
 
   /** A history entry and its position. */
   public record HistoryRow(Location location, Result.WalletEntry entry) {}
@@ -73,181 +81,190 @@ public final class HistoryIndex {
     }
   }
 
-  private final Store store;
-  private final int ledger;
   private final ResultStore resultStore;
-  private final SequenceIndex<PublicKey> histories;
-  private final SequenceIndex<Integer> credits;
-  private long work;
+  private final LocationIndex locations;
+  private final long seed;
 
-  HistoryIndex(Store store, int ledger, ResultStore resultStore) {
-    this.store = store;
-    this.ledger = ledger;
+  HistoryIndex(RunStore runs, ResultStore resultStore) {
     this.resultStore = resultStore;
-    histories =
-        new SequenceIndex<>(
-            store,
-            wallet ->
-                Table.HISTORY_INDEX
-                    .beginKey(ledger, PublicKey.LENGTH)
-                    .put(wallet.getArray())
-                    .array());
-    credits = new SequenceIndex<>(store, source -> Table.CHANNEL_INDEX.createKey(ledger, source));
+    locations = new LocationIndex(runs);
+    seed = runs.getSeed();
   }
 
-  /**
-   * Indexes the outcomes of requests and the incoming payments by id, which are stored at once. A
-   * reused id keeps its earliest result, so that the rollback of a later one cannot make it absent.
-   */
-  void addRequests(long height, List<Result> results) {
-    for (int index = 0; index < results.size(); index++) {
-      byte[] key = findIdKey(results.get(index));
-      if (key != null && !isIndexedBefore(key, new Location(height, index))) {
-        store.putValue(
-            key,
-            ByteBuffer.allocate(Long.BYTES)
-                .putLong(new Location(height, index).packBits())
-                .array());
-      }
-    }
+  LocationIndex getLocations() {
+    return locations;
   }
 
-  /**
-   * Indexes the histories and credits, which are stored later: see {@link #getOldestOpenHeight}.
-   */
-  void addSequences(long height, List<Result> results) {
+  /** Indexes an update in memory: see {@link LocationIndex#getMinUnstoredHeight}. */
+  void addResults(long height, List<Result> results) {
+    locations.finishUpdate(height, createEntries(height, results, locations::addEntry));
+  }
+
+  /** Indexes an update in a run of its own. */
+  void storeResults(long height, List<Result> results) {
+    IndexEntries entries = new IndexEntries(2 * results.size());
+    createEntries(
+        height,
+        results,
+        (key, qualifier, location) -> entries.addEntry(key, qualifier, location.packBits()));
+    locations.storeEntries(entries);
+  }
+
+  /** Returns the number of entries that it passed to sink. */
+  private int createEntries(long height, List<Result> results, EntrySink sink) {
+    int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
       Result result = results.get(index);
       Location location = new Location(height, index);
-      if (result instanceof Result.WalletEntry entry) {
-        histories.addLocation(entry.wallet(), entry.sequence(), location, work);
+      RequestKey request = RequestKey.findForResult(result);
+      if (request != null) {
+        sink.addEntry(createIdKey(request.id(), request.wallet(), Role.REQUEST), 0, location);
+        entryCount++;
       }
       CreditKey credit = CreditKey.findForResult(result);
       if (credit != null) {
-        credits.addLocation(credit.source(), credit.sequence(), location, work);
+        sink.addEntry(createCreditKey(credit), 0, location);
+        entryCount++;
+      }
+      if (result instanceof Result.WalletEntry entry) {
+        sink.addEntry(createHistoryKey(entry.wallet(), entry.sequence()), 0, location);
+        entryCount++;
+        Address counterparty = entry.counterparty();
+        if ((entry.type() == EntryType.CREDIT || entry.type() == EntryType.REFUND)
+            && counterparty != null) {
+          sink.addEntry(
+              createIncomingKey(entry.id(), entry.wallet(), entry.type()),
+              hashAddress(counterparty),
+              location);
+          entryCount++;
+        }
       }
     }
-    work += UPDATE_WORK + results.size();
-    histories.storeRunsBefore(work - MAX_OPEN_WORK);
-    credits.storeRunsBefore(work - MAX_OPEN_WORK);
+    return entryCount;
   }
 
-  /** Returns the height from which a restart must repeat addSequences, or Long.MAX_VALUE. */
-  long getOldestOpenHeight() {
-    return Math.min(histories.getOldestOpenHeight(), credits.getOldestOpenHeight());
-  }
-
-  void storeOpenRuns() {
-    histories.storeRunsBefore(Long.MAX_VALUE);
-    credits.storeRunsBefore(Long.MAX_VALUE);
-  }
-
-  private boolean isIndexedBefore(byte[] key, Location location) {
-    byte[] value = store.getValue(key);
-    return value != null && decodeLocation(value).packBits() < location.packBits();
-  }
-
-  /** Removes the results of the newest update, which is at height. No run may be open. */
-  void removeResults(long height, List<Result> results) {
-    Set<PublicKey> wallets = new HashSet<>();
-    Set<Integer> sources = new HashSet<>();
-    for (Result result : results) {
-      if (result instanceof Result.WalletEntry entry && wallets.add(entry.wallet())) {
-        histories.removeFrom(entry.wallet(), entry.sequence());
-      }
-      CreditKey credit = CreditKey.findForResult(result);
-      if (credit != null && sources.add(credit.source())) {
-        credits.removeFrom(credit.source(), credit.sequence());
-      }
-      byte[] key = findIdKey(result);
-      if (key != null && !isIndexedBefore(key, new Location(height, 0))) {
-        store.deleteKey(key);
-      }
-    }
-  }
-
+  /** Returns the earliest outcome: a dishonest leader can apply an id that the state forgot. */
   public @Nullable Location findRequest(RequestKey request) {
-    byte[] value = store.getValue(createRequestKey(request));
-    return value == null ? null : decodeLocation(value);
+    return findEarliest(
+        createIdKey(request.id(), request.wallet(), Role.REQUEST),
+        _ -> true,
+        result -> request.equals(RequestKey.findForResult(result)));
   }
 
   /** Returns the earliest entry that matches call. */
   public @Nullable Location findIncoming(Call.GetIncoming call) {
     Address counterparty = call.counterparty();
-    if (counterparty != null) {
-      byte[] value =
-          store.getValue(createIncomingKey(call.wallet(), call.id(), call.type(), counterparty));
-      return value == null ? null : decodeLocation(value);
-    }
-    byte[] fromKey = createIncomingKey(call.wallet(), call.id(), call.type(), FIRST_ADDRESS);
-    byte[] toKey = fromKey.clone();
-    // No ledger id is negative, so this follows every counterparty.
-    toKey[toKey.length - COUNTERPARTY_BYTES] = -1;
-    return store.scanRange(fromKey, toKey, MAX_SCANNED_SENDERS).stream()
-        .map(row -> decodeLocation(row.value().getArray()))
-        .min(Comparator.comparingLong(Location::packBits))
-        .orElse(null);
-  }
-
-  private static Location decodeLocation(byte[] value) {
-    return Location.unpackBits(ByteBuffer.wrap(value).getLong());
+    int expectedQualifier = counterparty == null ? 0 : hashAddress(counterparty);
+    return findEarliest(
+        createIncomingKey(call.id(), call.wallet(), call.type()),
+        qualifier -> counterparty == null || qualifier == expectedQualifier,
+        result ->
+            result instanceof Result.WalletEntry entry
+                && entry.type() == call.type()
+                && entry.id().equals(call.id())
+                && entry.wallet().equals(call.wallet())
+                && (counterparty == null || counterparty.equals(entry.counterparty())));
   }
 
   public @Nullable Location findCredit(CreditKey credit) {
-    List<Location> locations = credits.findLocations(credit.source(), credit.sequence(), 1);
-    return locations == null ? null : locations.getFirst();
+    return findUnique(
+        createCreditKey(credit), result -> credit.equals(CreditKey.findForResult(result)));
   }
 
   /**
    * Returns the entries with afterSequence < sequence <= throughSequence; none if any is absent.
    */
   public List<HistoryRow> listHistory(PublicKey wallet, long afterSequence, long throughSequence) {
-    List<Location> locations =
-        histories.findLocations(wallet, afterSequence + 1, (int) (throughSequence - afterSequence));
     List<HistoryRow> rows = new ArrayList<>();
-    for (Location location : Objects.requireNonNullElse(locations, List.<Location>of())) {
-      if (!(resultStore.findResult(location) instanceof Result.WalletEntry entry)) {
-        throw new IllegalStateException(
-            "ledger=" + ledger + " has no entry of wallet=" + wallet + " at " + location);
+    while (afterSequence + rows.size() < throughSequence) {
+      long sequence = afterSequence + rows.size() + 1;
+      Location location =
+          findUnique(
+              createHistoryKey(wallet, sequence),
+              result ->
+                  result instanceof Result.WalletEntry entry
+                      && entry.sequence() == sequence
+                      && entry.wallet().equals(wallet));
+      if (location == null
+          || !(resultStore.findResult(location) instanceof Result.WalletEntry entry)) {
+        return List.of();
       }
       rows.add(new HistoryRow(location, entry));
     }
     return rows;
   }
 
-  /** The id comes first, so that time-ordered ids touch only the newest part of the index. */
-  private byte[] createRequestKey(RequestKey request) {
-    return Table.REQUEST_INDEX
-        .beginKey(ledger, 2 * Long.BYTES + WALLET_PREFIX_BYTES)
-        .putLong(request.id().getMostSignificantBits())
-        .putLong(request.id().getLeastSignificantBits())
-        .put(request.wallet().getArray(), 0, WALLET_PREFIX_BYTES)
-        .array();
+  private @Nullable Location findEarliest(
+      IndexKey key, IntPredicate qualifierFilter, Predicate<Result> resultFilter) {
+    List<Long> candidates = new ArrayList<>(0);
+    IndexEntries.Visitor collector =
+        (qualifier, locationBits) -> {
+          if (qualifierFilter.test(qualifier)) {
+            candidates.add(locationBits);
+          }
+        };
+    locations.visitRecentEntries(key, collector);
+    locations.visitStoredEntries(key, collector);
+    return findFirstMatch(candidates, resultFilter);
   }
 
-  /** Returns the key under which result is found by its id, or null. */
-  private byte @Nullable [] findIdKey(Result result) {
-    RequestKey request = RequestKey.findForResult(result);
-    if (request != null) {
-      return createRequestKey(request);
+  /** At most one result matches, so a recent one needs no run. */
+  private @Nullable Location findUnique(IndexKey key, Predicate<Result> resultFilter) {
+    List<Long> candidates = new ArrayList<>(1);
+    IndexEntries.Visitor collector = (_, locationBits) -> candidates.add(locationBits);
+    locations.visitRecentEntries(key, collector);
+    Location recent = findFirstMatch(candidates, resultFilter);
+    if (recent != null) {
+      return recent;
     }
-    return result instanceof Result.WalletEntry entry
-            && (entry.type() == EntryType.CREDIT || entry.type() == EntryType.REFUND)
-            && entry.counterparty() != null
-        ? createIncomingKey(entry.wallet(), entry.id(), entry.type(), entry.counterparty())
-        : null;
+    candidates.clear();
+    locations.visitStoredEntries(key, collector);
+    return findFirstMatch(candidates, resultFilter);
   }
 
-  private byte[] createIncomingKey(
-      PublicKey wallet, UUID id, EntryType type, Address counterparty) {
-    return Table.INCOMING_INDEX
-        .beginKey(ledger, 2 * Long.BYTES + PublicKey.LENGTH + 1 + COUNTERPARTY_BYTES)
-        .putLong(id.getMostSignificantBits())
-        .putLong(id.getLeastSignificantBits())
-        .put(wallet.getArray())
-        .put((byte) (type == EntryType.CREDIT ? 0 : 1))
-        .putInt(counterparty.ledger())
-        .put(counterparty.key().getArray())
-        .array();
+  private @Nullable Location findFirstMatch(List<Long> candidates, Predicate<Result> resultFilter) {
+    candidates.sort(null);
+    for (long bits : candidates) {
+      Location location = Location.unpackBits(bits);
+      Result result = resultStore.findResult(location);
+      if (result != null && resultFilter.test(result)) {
+        return location;
+      }
+    }
+    return null;
+  }
+
+  private IndexKey createIdKey(UUID id, PublicKey wallet, Role role) {
+    return new IndexKey(
+        id.getMostSignificantBits(),
+        id.getLeastSignificantBits(),
+        (int) hashKey(wallet, role.ordinal()));
+  }
+
+  private IndexKey createIncomingKey(UUID id, PublicKey wallet, EntryType type) {
+    return createIdKey(id, wallet, type == EntryType.CREDIT ? Role.CREDIT : Role.REFUND);
+  }
+
+  /** A wallet's entries are adjacent in a run. */
+  private IndexKey createHistoryKey(PublicKey wallet, long sequence) {
+    long hash = hashKey(wallet, Role.HISTORY.ordinal());
+    return new IndexKey(HISTORY_KEYS, (hash & (-1L << 32)) + sequence, (int) hash);
+  }
+
+  private IndexKey createCreditKey(CreditKey credit) {
+    return new IndexKey(
+        CREDIT_KEYS, ((long) credit.source() << 40) + credit.sequence(), (int) seed);
+  }
+
+  private int hashAddress(Address address) {
+    return (int) hashKey(address.key(), address.ledger());
+  }
+
+  private long hashKey(PublicKey key, int variant) {
+    long hash = IndexKey.mixBits(seed + variant);
+    for (int offset = 0; offset < PublicKey.LENGTH; offset += Long.BYTES) {
+      hash = IndexKey.mixBits(hash ^ (long) LONG_VIEW.get(key.getArray(), offset));
+    }
+    return hash;
   }
 }

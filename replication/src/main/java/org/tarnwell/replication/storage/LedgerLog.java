@@ -2,7 +2,6 @@ package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -25,7 +24,7 @@ public final class LedgerLog {
    * snapshot and are still missing.
    *
    * @param backfillHash the header hash at backfillHeight
-   * @param indexedHeight the index rows of the updates above it may exist only in memory
+   * @param indexedHeight the index entries of the updates above it may exist only in memory
    */
   public record State(
       long headHeight,
@@ -38,26 +37,37 @@ public final class LedgerLog {
   /** A header and its operator's signature. */
   public record SignedHeader(Header header, Signature signature) {}
 
-  /** In results and updates. It takes a few milliseconds. */
-  private static final int MAX_INDEXING_WORK = 1024;
+  /** In results and updates. */
+  private static final int MAX_REPLAY_WORK = 16_384;
 
   private final Store store;
   private final Rows rows;
   private final int ledger;
   private final ResultStore results;
-  private final HistoryIndex index;
+  private final long indexSeed;
   private final LruCache<Long, HeaderProof> headerProofs = new LruCache<>(16);
-  private boolean isIndexLoaded;
+  private @Nullable HistoryIndex index;
+
+  /** The next height that {@link #replayIndex} indexes; Long.MAX_VALUE once it has finished. */
+  private long replayHeight;
+
   private State state;
 
+  /** Opens a log for a caller that appends no results. */
   public LedgerLog(Store store, int ledger) {
+    this(store, ledger, 0);
+  }
+
+  /** indexSeed is a secret that seeds the index's hashes, unless the index already has one. */
+  public LedgerLog(Store store, int ledger, long indexSeed) {
     this.store = store;
     this.rows = new Rows(store);
     this.ledger = ledger;
     this.results = new ResultStore(rows, ledger);
-    this.index = new HistoryIndex(store, ledger, results);
+    this.indexSeed = indexSeed;
     State stored = rows.findRow(State.class, Table.LOG_STATE.createKey(ledger));
     this.state = stored == null ? new State(0, 0, 0, Hash.ZERO, 0, 0) : stored;
+    this.replayHeight = state.indexedHeight() + 1;
   }
 
   public State getState() {
@@ -66,37 +76,46 @@ public final class LedgerLog {
 
   /** The first call rebuilds the part of the index that was in memory. */
   public HistoryIndex getIndex() {
-    if (!isIndexLoaded) {
-      isIndexLoaded = true;
-      for (long height = state.indexedHeight() + 1; height <= state.headHeight(); height++) {
-        index.addSequences(height, results.listResults(height));
-      }
+    while (replayHeight != Long.MAX_VALUE) {
+      replayIndex();
+    }
+    return openIndex();
+  }
+
+  private HistoryIndex openIndex() {
+    if (index == null) {
+      index = new HistoryIndex(new RunStore(store, ledger, indexSeed), results);
     }
     return index;
   }
 
-  /**
-   * Adds a bounded part of the credits and refunds that format 1 stored without an index by id.
-   * Returns whether none remains.
-   */
-  public boolean indexOldCredits() {
-    byte[] cursorKey = Table.INCOMING_INDEX.createKey(ledger);
-    long height = Objects.requireNonNullElse(rows.findRow(Long.class, cursorKey), 1L);
-    if (height == Long.MAX_VALUE) {
-      return true;
-    }
-    for (int work = 0; work < MAX_INDEXING_WORK; height++) {
-      SignedHeader signed = findHeader(height);
-      if (height > state.headHeight() || (signed != null && signed.header().timeMillis() > 0)) {
-        height = Long.MAX_VALUE;
-        break;
-      }
-      List<Result> stored = results.listResults(height);
-      index.addRequests(height, stored);
+  /** Indexes a bounded part of the updates above indexedHeight. Returns whether none remains. */
+  boolean replayIndex() {
+    for (int work = 0; work < MAX_REPLAY_WORK && replayHeight <= state.headHeight(); ) {
+      List<Result> stored = results.listResults(replayHeight);
+      openIndex().addResults(replayHeight++, stored);
       work += 1 + stored.size();
     }
-    rows.putRow(Long.class, cursorKey, height);
-    return height == Long.MAX_VALUE;
+    if (replayHeight > state.headHeight()) {
+      replayHeight = Long.MAX_VALUE;
+    }
+    setHeights(state.headHeight(), state.certifiedHeight());
+    return replayHeight == Long.MAX_VALUE;
+  }
+
+  /** Makes {@link #replayIndex} start at the first update. The index must not be open. */
+  void resetIndexedHeight() {
+    replayHeight = 1;
+    setHeights(state.headHeight(), state.certifiedHeight());
+  }
+
+  public boolean needsMaintenance() {
+    return index != null && index.getLocations().needsMaintenance();
+  }
+
+  /** Stores or merges a part of the index, in about a millisecond. */
+  public void runMaintenance() {
+    getIndex().getLocations().runMaintenance();
   }
 
   public ResultStore getResults() {
@@ -110,8 +129,8 @@ public final class LedgerLog {
           "ledger=%d appends height=%d at headHeight=%d"
               .formatted(ledger, height, state.headHeight()));
     }
+    getIndex().addResults(height, executed.results());
     putUpdate(executed, resultsTree);
-    getIndex().addSequences(height, executed.results());
     setHeights(height, state.certifiedHeight());
   }
 
@@ -126,12 +145,9 @@ public final class LedgerLog {
 
   /** Removes the updates above height. */
   public void truncateLog(long height) {
-    getIndex().storeOpenRuns();
     headerProofs.clearEntries();
     for (long removed = state.headHeight(); removed > height; removed--) {
-      List<Result> removedResults = results.listResults(removed);
-      index.removeResults(removed, removedResults);
-      results.deleteResults(removed, removedResults.size());
+      results.deleteResults(removed);
       for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
         rows.deleteRow(table.createKey(ledger, removed));
       }
@@ -148,6 +164,8 @@ public final class LedgerLog {
     long floor = state.backfillHeight() > 0 ? state.backfillFloor() : state.certifiedHeight();
     // Nothing is stored in an earlier gap, which may span millions of heights.
     truncateLog(Math.max(state.certifiedHeight(), state.backfillHeight()));
+    // A restart replays no update below the gap.
+    getIndex().getLocations().storeMemtables();
     rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, header.height()),
@@ -166,10 +184,7 @@ public final class LedgerLog {
   public void backfillUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
     putUpdate(executed, resultsTree);
     Header header = executed.update().header();
-    // The head's index keeps its open runs in order of height, so older results get their own.
-    HistoryIndex olderIndex = new HistoryIndex(store, ledger, results);
-    olderIndex.addSequences(header.height(), executed.results());
-    olderIndex.storeOpenRuns();
+    getIndex().storeResults(header.height(), executed.results());
     long next = header.height() - 1 > state.backfillFloor() ? header.height() - 1 : 0;
     setState(
         new State(
@@ -262,10 +277,13 @@ public final class LedgerLog {
         new SignedHeader(update.header(), update.signature()));
     rows.putRow(UpdateBody.class, Table.BODY.createKey(ledger, height), update.body());
     results.putResults(height, executed.results(), resultsTree);
-    index.addRequests(height, executed.results());
   }
 
   private void setHeights(long headHeight, long certifiedHeight) {
+    long unstoredHeight =
+        Math.min(
+            replayHeight,
+            index == null ? Long.MAX_VALUE : index.getLocations().getMinUnstoredHeight());
     setState(
         new State(
             headHeight,
@@ -273,9 +291,7 @@ public final class LedgerLog {
             state.backfillHeight(),
             state.backfillHash(),
             state.backfillFloor(),
-            isIndexLoaded
-                ? Math.min(headHeight, index.getOldestOpenHeight() - 1)
-                : state.indexedHeight()));
+            Math.min(headHeight, unstoredHeight - 1)));
   }
 
   private void setState(State next) {

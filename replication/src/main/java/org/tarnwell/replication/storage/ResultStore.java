@@ -2,7 +2,9 @@ package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
@@ -19,6 +21,13 @@ public final class ResultStore {
   private static final int BLOCK_LEVELS = 5;
   private static final int BLOCK_RESULTS = 1 << BLOCK_LEVELS;
   private static final int CACHED_BLOCKS = 16;
+  private static final int MAX_COMMITTED_UPDATES = 256;
+
+  /** More would outlive the young generation of a busy leader. */
+  private static final int MAX_COMMITTED_RESULTS = 8192;
+
+  /** The limit for MAX_COMMITTED_UPDATES updates after a call missed a recent result. */
+  private static final int MAX_BACKLOG_RESULTS = 65_536;
 
   /**
    * An aligned range of an update's results.
@@ -27,6 +36,8 @@ public final class ResultStore {
    */
   public record Block(List<Hash> upperSiblings, List<Result> results) {}
 
+  private record CommittedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
+
   private final Rows rows;
   private final int ledger;
 
@@ -34,6 +45,10 @@ public final class ResultStore {
   private final LruCache<Location, Block> blocks = new LruCache<>(CACHED_BLOCKS);
 
   private final LruCache<Location, MerkleTree> trees = new LruCache<>(CACHED_BLOCKS);
+
+  private final NavigableMap<Long, CommittedResults> committed = new TreeMap<>();
+  private int committedResultCount;
+  private long backlogUntilHeight;
 
   ResultStore(Rows rows, int ledger) {
     this.rows = rows;
@@ -56,10 +71,38 @@ public final class ResultStore {
     }
   }
 
-  void deleteResults(long height, int resultCount) {
+  /** Keeps the results of a newly committed update in memory, for the calls that arrive late. */
+  public void cacheResults(long height, List<Result> results, MerkleTree tree, HeaderProof header) {
+    CommittedResults replaced = committed.put(height, new CommittedResults(results, tree, header));
+    committedResultCount += results.size() - (replaced == null ? 0 : replaced.results().size());
+    int maxResultCount = height < backlogUntilHeight ? MAX_BACKLOG_RESULTS : MAX_COMMITTED_RESULTS;
+    while (committed.size() > MAX_COMMITTED_UPDATES || committedResultCount > maxResultCount) {
+      committedResultCount -= committed.pollFirstEntry().getValue().results().size();
+    }
+  }
+
+  /** Returns the proof of a result that {@link #cacheResults} still holds, or null. */
+  public @Nullable ResultProof findCachedProof(Location location) {
+    CommittedResults cached = committed.get(location.height());
+    return cached == null || location.index() >= cached.results().size()
+        ? null
+        : new ResultProof(
+            cached.results().get(location.index()),
+            cached.tree().getPath(location.index()),
+            cached.header());
+  }
+
+  /** Drops the results of {@link #cacheResults}. */
+  public void clearCommitted() {
+    committed.clear();
+    committedResultCount = 0;
+  }
+
+  void deleteResults(long height) {
     blocks.clearEntries();
     trees.clearEntries();
-    for (int start = 0; start < resultCount; start += BLOCK_RESULTS) {
+    clearCommitted();
+    for (int start = 0; rows.hasRow(createKey(height, start)); start += BLOCK_RESULTS) {
       rows.deleteRow(createKey(height, start));
     }
   }
@@ -78,6 +121,12 @@ public final class ResultStore {
   }
 
   public @Nullable Result findResult(Location location) {
+    CommittedResults cached = committed.get(location.height());
+    if (cached != null) {
+      return location.index() < cached.results().size()
+          ? cached.results().get(location.index())
+          : null;
+    }
     Block block = findBlock(location);
     int offset = location.index() % BLOCK_RESULTS;
     return block == null || offset >= block.results().size() ? null : block.results().get(offset);
@@ -85,6 +134,9 @@ public final class ResultStore {
 
   /** Returns the proof of the result at location, given that of its update's header. */
   public @Nullable ResultProof findProof(Location location, HeaderProof header) {
+    if (!committed.isEmpty() && location.height() > committed.lastKey() - MAX_COMMITTED_UPDATES) {
+      backlogUntilHeight = committed.lastKey() + MAX_COMMITTED_UPDATES;
+    }
     Result result = findResult(location);
     Block block = findBlock(location);
     if (result == null || block == null) {

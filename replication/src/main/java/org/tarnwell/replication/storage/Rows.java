@@ -19,6 +19,10 @@ public final class Rows {
     return value == null ? null : Encoding.decodeValue(type, value);
   }
 
+  public boolean hasRow(byte[] key) {
+    return store.getValue(key) != null;
+  }
+
   public <T> void putRow(Class<T> type, byte[] key, T value) {
     store.putValue(key, Encoding.encodeValue(type, value));
   }

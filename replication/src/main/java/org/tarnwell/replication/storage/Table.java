@@ -3,7 +3,10 @@ package org.tarnwell.replication.storage;
 import java.nio.ByteBuffer;
 import org.tarnwell.replication.host.Store;
 
-/** The tables of a node's {@link Store}. A key is the table's ordinal byte, then its columns. */
+/**
+ * The tables of a node's {@link Store}. A key is the table's ordinal byte, then its columns. The
+ * tables whose names end in INDEX are empty after {@link IndexMigration}.
+ */
 public enum Table {
   NODE_STATE,
   BLOCK,
@@ -24,7 +27,14 @@ public enum Table {
   RESULT_BLOCK,
   SOURCE_CERTIFICATE,
   INCOMING_INDEX,
-  OPERATOR_SILENCE;
+  OPERATOR_SILENCE,
+  INDEX_RUN,
+  INDEX_FILTER,
+  INDEX_PAGE,
+  INDEX_MIGRATION;
+
+  /** The length of the ordinal and the id, with which every key starts. */
+  public static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   /** Returns whether key is in a table of large values that only a rollback ever deletes. */
   public static boolean isArchiveKey(byte[] key) {
@@ -33,7 +43,7 @@ public enum Table {
 
   /** Returns a buffer for a key of this table with columnBytes bytes after the id. */
   public ByteBuffer beginKey(int id, int columnBytes) {
-    return ByteBuffer.allocate(5 + columnBytes).put((byte) ordinal()).putInt(id);
+    return ByteBuffer.allocate(PREFIX_BYTES + columnBytes).put((byte) ordinal()).putInt(id);
   }
 
   public byte[] createKey(int id) {

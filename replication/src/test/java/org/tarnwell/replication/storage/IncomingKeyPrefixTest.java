@@ -20,14 +20,14 @@ final class IncomingKeyPrefixTest {
   void findsTheCreditOfTheRequestedWallet() {
     MemoryStore store = new MemoryStore();
     ResultStore results = new ResultStore(new Rows(store), 0);
-    HistoryIndex index = new HistoryIndex(store, 0, results);
+    HistoryIndex index = new HistoryIndex(new RunStore(store, 0, 1), results);
     PublicKey merchant = createKey(1, 0);
     List<Result> credits =
         List.of(
             createCredit(createKey(1, 9), createKey(2, 0)),
             createCredit(merchant, createKey(3, 0)));
     results.putResults(1, credits, ResultStore.createTree(credits));
-    index.addRequests(1, credits);
+    index.addResults(1, credits);
 
     assertThat(
             index.findIncoming(new Call.GetIncoming(merchant, PAYMENT_ID, EntryType.CREDIT, null)))

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.Hash;
@@ -26,6 +28,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
@@ -51,8 +54,11 @@ final class LedgerLogTest {
       if (step % 47 == 46) {
         rollBack(updates.size() - random.nextInt(4));
       }
+      for (int slice = random.nextInt(4); slice > 0; slice--) {
+        log.runMaintenance();
+      }
       if (random.nextInt(15) == 0) {
-        log = new LedgerLog(store, 0);
+        log = new LedgerLog(store, 0, random.nextLong());
       }
       checkSamples();
     }
@@ -60,31 +66,68 @@ final class LedgerLogTest {
   }
 
   @Test
-  void indexesTheCreditsOfFormatOneAcrossRestartsAndDropsRolledBackOnes() {
+  void migrationRebuildsTheIndexAcrossRestartsAndDeletesTheOldRows() {
     for (int step = 0; step < 30; step++) {
-      appendUpdate(createUpdate());
+      appendUpdate(createUpdate(2500));
     }
-    List<HistoryRow> stored =
-        histories.values().stream()
-            .flatMap(List::stream)
-            .filter(row -> row.entry().type() == EntryType.CREDIT)
-            .toList();
-    store
-        .scanRange(
-            Table.INCOMING_INDEX.createKey(0), Table.INCOMING_INDEX.createKey(1), Integer.MAX_VALUE)
-        .forEach(row -> store.deleteKey(row.key().getArray()));
-    assertThat(stored).isNotEmpty().allMatch(row -> findIncoming(row) == null);
-
-    int restartCount = 0;
-    for (; !log.indexOldCredits(); restartCount++) {
-      log = new LedgerLog(store, 0);
+    for (Table table : List.of(Table.INDEX_RUN, Table.INDEX_FILTER, Table.INDEX_PAGE)) {
+      listRows(table).forEach(row -> store.deleteKey(row.key().getArray()));
     }
-    assertThat(restartCount).isPositive();
-    assertThat(stored).allMatch(row -> row.location().equals(findIncoming(row)));
+    store.putValue(Table.REQUEST_INDEX.createKey(0, 7), new byte[8]);
+    assertThat(new LedgerLog(store, 0).getIndex().listHistory(createKey(0), 0, 1)).isEmpty();
 
+    // A restart repeats the work that was in memory, so each attempt runs longer.
+    int attemptCount = 1;
+    while (!tryMigration(attemptCount)) {
+      attemptCount++;
+    }
+    assertThat(attemptCount).isGreaterThan(2);
+    assertThat(listRows(Table.REQUEST_INDEX)).isEmpty();
+    log = new LedgerLog(store, 0);
+    checkEverything();
     rollBack(15);
-    assertThat(stored)
-        .allMatch(row -> (findIncoming(row) == null) == (row.location().height() > 15));
+  }
+
+  /** Returns false if the migration was interrupted, which happens at sync number syncLimit. */
+  private boolean tryMigration(int syncLimit) {
+    AtomicInteger syncCount = new AtomicInteger();
+    Runnable syncAction =
+        () -> {
+          if (syncCount.incrementAndGet() == syncLimit) {
+            throw new CancellationException();
+          }
+        };
+    try {
+      new IndexMigration(store, syncAction).migrateStore(random.nextLong());
+      return true;
+    } catch (CancellationException _) {
+      return false;
+    }
+  }
+
+  private List<Store.Row> listRows(Table table) {
+    return store.scanRange(table.createKey(0), table.createKey(1), Integer.MAX_VALUE);
+  }
+
+  @Test
+  void appendsAndFindsRecentResultsWithoutReadingTheStore() {
+    for (int step = 0; step < 100; step++) {
+      ExecutedUpdate update = createUpdate(200);
+      while (log.needsMaintenance()) {
+        log.runMaintenance();
+      }
+      long readCount = step < 10 ? -1 : store.getReadCount();
+      MerkleTree tree = ResultStore.createTree(update.results());
+      log.appendUpdate(update, tree);
+      Header header = update.update().header();
+      HeaderProof proof =
+          new HeaderProof(List.of(), new QuorumProof.Certificate(header, List.of()));
+      log.getResults().cacheResults(header.height(), update.results(), tree, proof);
+      Location credit = log.getIndex().findCredit(new CreditKey(1, credits.size()));
+      assertThat(log.getResults().findCachedProof(credit).result())
+          .isEqualTo(update.results().get(credit.index()));
+      assertThat(readCount).isIn(-1L, store.getReadCount());
+    }
   }
 
   /** A dishonest leader can apply a second signature of an id once the state has forgotten it. */
@@ -139,15 +182,14 @@ final class LedgerLogTest {
       assertThat(
               entry.type() == EntryType.DEBIT
                   ? log.getIndex().findRequest(new RequestKey(entry.wallet(), entry.id()))
-                  : findIncoming(new HistoryRow(location, entry)))
+                  : findIncoming(entry))
           .isEqualTo(location);
     }
   }
 
-  private Location findIncoming(HistoryRow row) {
+  private Location findIncoming(Result.WalletEntry entry) {
     return log.getIndex()
-        .findIncoming(
-            new Call.GetIncoming(row.entry().wallet(), row.entry().id(), EntryType.CREDIT, null));
+        .findIncoming(new Call.GetIncoming(entry.wallet(), entry.id(), EntryType.CREDIT, null));
   }
 
   @Test
@@ -195,6 +237,7 @@ final class LedgerLogTest {
       for (Result result : updates.removeLast().results()) {
         RequestKey request = RequestKey.findForResult(result);
         assertThat(request == null ? null : log.getIndex().findRequest(request)).isNull();
+        assertThat(findIncoming((Result.WalletEntry) result)).isNull();
       }
     }
   }
@@ -228,6 +271,8 @@ final class LedgerLogTest {
           for (HistoryRow row : rows) {
             assertThat(index.findRequest(new RequestKey(wallet, row.entry().id())))
                 .isEqualTo(row.entry().type() == EntryType.DEBIT ? row.location() : null);
+            assertThat(findIncoming(row.entry()))
+                .isEqualTo(row.entry().type() == EntryType.CREDIT ? row.location() : null);
           }
         });
     for (int position = 0; position < credits.size(); position++) {

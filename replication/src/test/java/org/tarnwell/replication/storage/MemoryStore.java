@@ -11,9 +11,15 @@ import org.tarnwell.replication.host.Store;
 /** A store whose writes are all durable. */
 public final class MemoryStore implements Store {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private long readCount;
+
+  public long getReadCount() {
+    return readCount;
+  }
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
+    readCount++;
     return rows.get(key);
   }
 
@@ -29,6 +35,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
+    readCount++;
     return rows.subMap(fromKey, toKey).entrySet().stream()
         .limit(limit)
         .map(row -> new Row(Bytes.wrapArray(row.getKey()), Bytes.wrapArray(row.getValue())))

@@ -1,0 +1,178 @@
+package org.tarnwell.replication.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A log-structured multimap from keys to locations (journal/history-index.md). Adding an entry
+ * touches only memory. {@link #runMaintenance} later moves the oldest memtables into a sorted run,
+ * and merges runs of similar size. No entry is ever removed, so the caller checks each location.
+ */
+final class LocationIndex {
+  /** Sorting a full memtable takes about a millisecond. */
+  private static final int MAX_MEMTABLE_CAPACITY = 8192;
+
+  /** Memtables grow with the index, so that short simulations also write and merge runs. */
+  private static final int MIN_MEMTABLE_CAPACITY = 128;
+
+  /** An update uses this much capacity, which bounds the updates that a restart replays. */
+  private static final int UPDATE_WORK = 32;
+
+  private static final int RETAINED_MEMTABLES = 8;
+
+  /** The number of memtables, or of runs of one size class, that starts a merge. */
+  private static final int FANOUT = 4;
+
+  private static final int MAX_MERGED_RUNS = 16;
+  private static final int FLUSH_CLASS = -1;
+
+  /** In entries. A slice takes under a millisecond, unless it sorts a memtable. */
+  private static final int SLICE_WORK = 2048;
+
+  private static final int STEP_WORK = 64;
+
+  /** While maintenance is behind, each added entry pays for this much of it. */
+  private static final int CATCH_UP_WORK_PER_ENTRY = 16;
+
+  private final RunStore runs;
+
+  /** Oldest first. */
+  private final List<Memtable> memtables = new ArrayList<>();
+
+  /** At most one per size class. The smallest has priority, so a long merge delays no other. */
+  private final TreeMap<Integer, RunMerge> merges = new TreeMap<>();
+
+  private int flushedMemtableCount;
+  private boolean isBehind;
+
+  LocationIndex(RunStore runs) {
+    this.runs = runs;
+    planMerges();
+  }
+
+  void addEntry(IndexKey key, int qualifier, Location location) {
+    getOpenMemtable().addEntry(key, qualifier, location);
+  }
+
+  /** Follows the entryCount entries of the update at height. */
+  void finishUpdate(long height, int entryCount) {
+    getOpenMemtable().addWork(height, UPDATE_WORK);
+    catchUp(entryCount);
+  }
+
+  /** Stores entries at once, because no restart would replay them. */
+  void storeEntries(IndexEntries entries) {
+    new RunMerge(runs, List.of(), List.of(entries)).finishMerge();
+    planMerges();
+    catchUp(entries.getCount());
+  }
+
+  void storeMemtables() {
+    while (merges.containsKey(FLUSH_CLASS)) {
+      runStep();
+    }
+    createFlush(memtables.size()).finishMerge();
+    memtables.clear();
+    planMerges();
+  }
+
+  /** Returns the lowest height with an entry that no run holds, or Long.MAX_VALUE. */
+  long getMinUnstoredHeight() {
+    long height = Long.MAX_VALUE;
+    for (Memtable memtable : memtables) {
+      height = Math.min(height, memtable.getMinHeight());
+    }
+    return height;
+  }
+
+  void visitRecentEntries(IndexKey key, IndexEntries.Visitor visitor) {
+    long keyHash = key.computeHash();
+    for (Memtable memtable : memtables) {
+      memtable.visitEntries(key, keyHash, visitor);
+    }
+  }
+
+  void visitStoredEntries(IndexKey key, IndexEntries.Visitor visitor) {
+    runs.visitEntries(key, key.computeHash(), visitor);
+  }
+
+  boolean needsMaintenance() {
+    return !merges.isEmpty() || runs.hasObsoleteRuns();
+  }
+
+  void runMaintenance() {
+    for (int work = 0; work < SLICE_WORK && needsMaintenance(); ) {
+      work += runStep();
+    }
+  }
+
+  private void catchUp(int entryCount) {
+    long maxWork = (long) CATCH_UP_WORK_PER_ENTRY * (entryCount + UPDATE_WORK);
+    for (long work = 0; work < maxWork && isBehind; ) {
+      work += runStep();
+    }
+  }
+
+  private int runStep() {
+    Map.Entry<Integer, RunMerge> smallest = merges.firstEntry();
+    if (runs.hasObsoleteRuns() && !merges.containsKey(FLUSH_CLASS)) {
+      runs.deleteObsoletePages();
+      return 4 * STEP_WORK;
+    }
+    int entryCount = smallest.getValue().runStep();
+    if (smallest.getValue().isFinished()) {
+      merges.remove(smallest.getKey());
+      if (smallest.getKey() == FLUSH_CLASS) {
+        memtables.subList(0, flushedMemtableCount).clear();
+      }
+      planMerges();
+    }
+    return STEP_WORK + entryCount;
+  }
+
+  private Memtable getOpenMemtable() {
+    if (memtables.isEmpty() || memtables.getLast().isFull()) {
+      long storedCount =
+          runs.listRuns().stream().mapToLong(run -> run.descriptor.entryCount()).sum();
+      memtables.add(
+          new Memtable(
+              Math.clamp(
+                  Long.highestOneBit(storedCount), MIN_MEMTABLE_CAPACITY, MAX_MEMTABLE_CAPACITY)));
+      planMerges();
+    }
+    return memtables.getLast();
+  }
+
+  private RunMerge createFlush(int memtableCount) {
+    flushedMemtableCount = memtableCount;
+    return new RunMerge(
+        runs,
+        List.of(),
+        memtables.subList(0, memtableCount).stream().map(Memtable::getEntries).toList());
+  }
+
+  private void planMerges() {
+    int excessCount = memtables.size() - RETAINED_MEMTABLES;
+    isBehind = excessCount >= 2 * FANOUT;
+    if (excessCount >= FANOUT && !merges.containsKey(FLUSH_CLASS)) {
+      merges.put(FLUSH_CLASS, createFlush(Math.min(excessCount, MAX_MERGED_RUNS)));
+    }
+    Map<Integer, List<RunStore.Run>> runsByClass = new TreeMap<>();
+    for (RunStore.Run run : runs.listRuns()) {
+      // Each class spans a factor of 4.
+      int sizeClass = (Long.SIZE - 1 - Long.numberOfLeadingZeros(run.descriptor.entryCount())) / 2;
+      runsByClass.computeIfAbsent(sizeClass, _ -> new ArrayList<>()).add(run);
+    }
+    runsByClass.forEach(
+        (sizeClass, similar) -> {
+          isBehind |= similar.size() >= 2 * FANOUT;
+          if (similar.size() >= FANOUT && !merges.containsKey(sizeClass)) {
+            List<RunStore.Run> inputs =
+                similar.subList(0, Math.min(similar.size(), MAX_MERGED_RUNS));
+            merges.put(sizeClass, new RunMerge(runs, inputs, List.of()));
+          }
+        });
+  }
+}
