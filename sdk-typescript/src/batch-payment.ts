@@ -92,7 +92,7 @@ function findContent(
 export interface BatchContext {
   client: Pick<NetworkClient, "hasLedger">;
   wallet: Pick<WalletReader, "getBalance">;
-  outcomes: Pick<OutcomeReader, "findOutcome" | "completeOutcome">;
+  outcomes: Pick<OutcomeReader, "findResult">;
   sender: Pick<RequestSender, "submitOnce">;
   fee: bigint;
 }
@@ -196,14 +196,8 @@ export class BatchPayer {
   }
 
   async #findResult({ id, tree }: Slot, signal: AbortSignal) {
-    const { outcomes } = this.context;
-    const outcome = await outcomes.findOutcome(id, 0n, signal);
-    if (!outcome) return undefined;
-    const result = await outcomes.completeOutcome(id, outcome, signal).then(
-      (final): RequestResult => ({ ...final, isRepeat: true }),
-      (cause): RequestResult => ({ id, status: "unknown", cause }),
-    );
-    return { content: findContent(outcome, tree.recipient), result };
+    const saved = await this.context.outcomes.findResult(id, signal);
+    return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 
   #createReview(balance: bigint): BatchReview {

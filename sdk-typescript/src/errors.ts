@@ -75,6 +75,18 @@ export class UnexpectedRecoveryKeyError extends Error {
   }
 }
 
+/** A refund above what earlier refunds have left of the payment. It was not sent. */
+export class ExcessiveRefundError extends FormatError {
+  override name = "ExcessiveRefundError";
+
+  constructor(
+    amount: bigint,
+    readonly remainingAmount: bigint,
+  ) {
+    super(`amount=${amount} exceeds the payment's remainingAmount=${remainingAmount}`);
+  }
+}
+
 /** A proof that does not prove its claim. */
 export class VerificationError extends Error {
   override name = "VerificationError";

@@ -44,9 +44,9 @@ export class HistoryReader {
     return (await this.#sendRead(after, count, undefined, signal)).entries;
   }
 
-  /** Returns the sequence of the last entry before timeMillis, among the first entryCount. */
+  /** Returns the sequence of the last entry that isBefore a time, among the first entryCount. */
   async findLastSequenceBefore(
-    timeMillis: bigint,
+    isBefore: (entry: WalletEntry) => Promise<boolean>,
     entryCount: bigint,
     signal: AbortSignal,
   ): Promise<bigint> {
@@ -56,7 +56,7 @@ export class HistoryReader {
       const middle = (low + high + 1n) / 2n;
       const sequence = high - step + 1n > middle ? high - step + 1n : middle;
       const [entry] = await this.readEntries(sequence - 1n, 1, signal);
-      if ((entry?.timeMillis ?? 0n) < timeMillis) low = sequence;
+      if (await isBefore(entry as WalletEntry)) low = sequence;
       else high = sequence - 1n;
     }
     return low;

@@ -55,7 +55,10 @@ export function computeRowId(batchUuid: string, recipient: string, slotIndex: bi
   return deriveId(batchUuid, `row:${recipient.toLowerCase()}:${slotIndex}`);
 }
 
-/** Returns the id of a payment's refund after `attempt` earlier ones have failed. */
-export function computeRefundId(payer: string, paymentId: string, attempt = 0): string {
-  return deriveId(paymentId, `refund:${payer.toLowerCase()}${attempt === 0 ? "" : `:${attempt}`}`);
+/** Returns the id of a slot of a credit's refunds. */
+export function computeRefundId(payer: string, paymentId: string, slotIndex = 0): string {
+  return deriveId(
+    paymentId,
+    `refund:${payer.toLowerCase()}${slotIndex === 0 ? "" : `:${slotIndex}`}`,
+  );
 }

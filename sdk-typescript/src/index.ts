@@ -15,6 +15,7 @@ export type {
 export {
   ChangedRowError,
   ConflictError,
+  ExcessiveRefundError,
   escapeControls,
   FormatError,
   InsufficientFundsError,
@@ -56,9 +57,15 @@ export {
   type PaymentRequest,
   parsePaymentUri,
 } from "./payment-request.js";
+export type { RefundList, SentRefund } from "./refunds.js";
 export type * from "./schema.generated.js";
 export type { CallOptions } from "./timeouts.js";
-export { getBalanceChange, type VerifiedPayment, type WalletEntry } from "./verification.js";
+export {
+  getBalanceChange,
+  type Posting,
+  type VerifiedPayment,
+  type WalletEntry,
+} from "./verification.js";
 export {
   type OpenOptions,
   type Refund,

@@ -5,6 +5,7 @@ import { createPaymentCredential } from "./credentials.js";
 import { hasProblemCode, requireProof } from "./errors.js";
 import type { HistoryReader } from "./history-reader.js";
 import type { NetworkClient } from "./network-client.js";
+import { getLookupId } from "./payment-request.js";
 import type { CallSpecification } from "./pending-call.js";
 import type {
   Answer_Outcome,
@@ -12,6 +13,7 @@ import type {
   Credential,
   Reason,
   Receipt,
+  Result_RequestPayment,
   ResultProof,
   SignedRequest,
 } from "./schema.generated.js";
@@ -29,6 +31,8 @@ export type RequestResult = {
       receipt?: Receipt;
       /** The wallet did not send this payment but received it. Its sender chose the id. */
       isIncoming?: true;
+      /** Present with isIncoming. It names the payment for Wallet.refundPayment. */
+      credit?: Posting;
     }
   | { status: "rejected" | "refunded"; reason: Reason }
   | { status: "expired" }
@@ -63,6 +67,45 @@ export class OutcomeReader {
   findOutcome(
     id: string,
     minChainHeight: bigint,
+    signal: AbortSignal,
+  ): Promise<Answer_Outcome | undefined> {
+    const verifyAnswer = (outcome: Answer_Outcome) =>
+      this.client.verifier.verifyOutcome(this.address, id, outcome);
+    return this.#findAnswer(id, minChainHeight, verifyAnswer, signal);
+  }
+
+  /** Follows a saved outcome to its final status, whatever its content. */
+  async findResult(id: string, signal: AbortSignal) {
+    const outcome = await this.findOutcome(id, 0n, signal);
+    if (!outcome) return undefined;
+    const result = await this.completeOutcome(id, outcome, signal).then(
+      (final): RequestResult => ({ ...final, isRepeat: true }),
+      (cause): RequestResult => ({ id, status: "unknown", cause }),
+    );
+    return { outcome, result };
+  }
+
+  /** Returns undefined only on proof that this wallet's request is unpaid through minChainHeight. */
+  async findRequestPayment(requestId: string, minChainHeight: bigint, signal: AbortSignal) {
+    const verifyAnswer = async ({ proof }: Answer_Outcome) => {
+      const { result } = proof;
+      requireProof(
+        result.kind === "request_payment" &&
+          result.wallet === this.#walletKey &&
+          result.requestId === requestId,
+        `result is not the payment of request id=${requestId}`,
+      );
+      await this.client.verifier.verifyResult(this.#ledger, proof);
+    };
+    const id = getLookupId(requestId);
+    const outcome = await this.#findAnswer(id, minChainHeight, verifyAnswer, signal);
+    return outcome?.proof.result as Result_RequestPayment | undefined;
+  }
+
+  #findAnswer(
+    id: string,
+    minChainHeight: bigint,
+    verifyAnswer: (outcome: Answer_Outcome) => Promise<void>,
     parent: AbortSignal,
   ): Promise<Answer_Outcome | undefined> {
     const { getCredential } = this;
@@ -74,7 +117,10 @@ export class OutcomeReader {
           if (isRequested) return;
           isRequested = true;
           this.client.dispatcher
-            .sendUntilVerified({ ...this.specifyOutcomeCall(call, id), getCredential }, signal)
+            .sendUntilVerified(
+              { ...this.specifyOutcomeCall(call, id), getCredential, verifyAnswer },
+              signal,
+            )
             .then(resolve, reject);
         };
         addAbortCallback(signal, () => reject(signal.reason));
@@ -86,10 +132,10 @@ export class OutcomeReader {
     });
   }
 
-  /** Returns the earliest credit with the id, or undefined if a majority of the members has none. */
-  async findCredit(id: string, signal: AbortSignal): Promise<Posting | undefined> {
+  /** Returns the payer's credit with the id, or undefined if a majority of the members has none. */
+  async findCredit(id: string, payer: string, signal: AbortSignal): Promise<Posting | undefined> {
     try {
-      const specification = this.#specifyIncomingCall(id, "credit");
+      const specification = this.#specifyIncomingCall(id, "credit", payer);
       const { proof } = await this.client.dispatcher.sendUntilVerified(
         { ...specification, finalCodes: ["not_found", "unauthorized"] },
         signal,
@@ -99,6 +145,13 @@ export class OutcomeReader {
       if (hasProblemCode(error, "not_found")) return undefined;
       throw error;
     }
+  }
+
+  /** The credit exists, so not_found only means that a node is behind. */
+  async fetchRequestCredit(payment: Result_RequestPayment, signal: AbortSignal): Promise<Posting> {
+    const specification = this.#specifyIncomingCall(payment.paymentId, "credit", payment.payer);
+    return (await this.client.dispatcher.sendUntilVerified(specification, signal)).proof
+      .result as Posting;
   }
 
   /** `outcome` must be verified, and belong to this wallet. */
@@ -126,19 +179,6 @@ export class OutcomeReader {
       };
     await this.#waitForRefund(getDebit(proof), signal);
     return { id, status: "refunded", reason: credit.result.reason };
-  }
-
-  /** Whether the id has a final status that moved no money, whatever its content. False if unsure. */
-  async hasFailed(id: string, signal: AbortSignal): Promise<boolean> {
-    try {
-      const outcome = await this.findOutcome(id, 0n, signal);
-      return (
-        outcome !== undefined &&
-        (await this.completeOutcome(id, outcome, signal)).status !== "completed"
-      );
-    } catch {
-      return false;
-    }
   }
 
   /** `credit` must be a verified credit of this wallet. */
@@ -206,17 +246,25 @@ export class OutcomeReader {
     throw signal.reason;
   }
 
-  #specifyIncomingCall(id: string, type: "credit" | "refund"): CallSpecification<"outcome"> {
+  #specifyIncomingCall(
+    id: string,
+    type: "credit" | "refund",
+    counterparty?: string,
+  ): CallSpecification<"outcome"> {
     const wallet = this.#walletKey;
     return {
       ledger: this.#ledger,
-      call: { kind: "get_incoming", wallet, id, type },
+      call: { kind: "get_incoming", wallet, id, type, counterparty },
       answerKind: "outcome",
       getCredential: this.getCredential,
       verifyAnswer: async ({ proof }) => {
         const { result } = proof;
         requireProof(
-          isPosting(result) && result.wallet === wallet && result.id === id && result.type === type,
+          isPosting(result) &&
+            result.wallet === wallet &&
+            result.id === id &&
+            result.type === type &&
+            (counterparty === undefined || result.counterparty === counterparty),
           `result is not a ${type} with id=${id}`,
         );
         await this.client.verifier.verifyResult(this.#ledger, proof);

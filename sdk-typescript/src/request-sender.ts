@@ -19,8 +19,6 @@ export interface Submission {
   action: Action;
   /** Whether the SDK has just created the id, so that it cannot have been signed before. */
   isNewId: boolean;
-  /** Limits the request's expiry, which is otherwise 30 blocks away. */
-  maxExpiryBlocks?: bigint;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
   /** Whether the caller decides only after signing to send the request. onSigned implies it. */
@@ -55,7 +53,7 @@ export class RequestSender {
    * saved after this check is still remembered when the new one expires, so only one can apply.
    */
   async signIfUnused(
-    { id, action, isNewId, maxExpiryBlocks = EXPIRY_BLOCKS, mayStayUnsent, onSigned }: Submission,
+    { id, action, isNewId, mayStayUnsent, onSigned }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { clock } = this.client.chain;
@@ -64,9 +62,8 @@ export class RequestSender {
       const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
       await this.client.getHead(this.#ledger, options);
     }
-    const blockCount = maxExpiryBlocks < EXPIRY_BLOCKS ? maxExpiryBlocks : EXPIRY_BLOCKS;
     const expiry =
-      (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + blockCount;
+      (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS;
     const request = normalizeRecord("Request", { wallet: this.#address, id, expiry, action });
     const outcome = isNewId
       ? undefined

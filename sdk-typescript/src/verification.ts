@@ -91,8 +91,10 @@ export function checkEntryLink(previous: WalletEntry, entry: WalletEntry): void 
 function formatContent(action: Action): string {
   return JSON.stringify(
     Object.entries(action)
-      .filter(([field]) => field !== "maxFee")
-      .map(String)
+      .filter(([field, value]) => field !== "maxFee" && value !== undefined)
+      .map(
+        ([field, value]) => `${field},${field === "terms" ? [value.expires, value.nonce] : value}`,
+      )
       .sort(),
   );
 }

@@ -1,19 +1,25 @@
-import { parseAddress } from "./address.js";
+import { formatAddress, parseAddress } from "./address.js";
 import { ReaderCredentials } from "./credentials.js";
-import { CreditWatcher } from "./credit-watcher.js";
+import { EntryTimes } from "./entry-times.js";
 import { FormatError, hasProblemCode } from "./errors.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import { OutcomeReader, type RequestResult } from "./outcome-reader.js";
-import { normalizePaymentRequest, type PaymentRequest } from "./payment-request.js";
+import {
+  getAttemptId,
+  isLastAttempt,
+  MAX_ATTEMPT_COUNT,
+  normalizePaymentRequest,
+  type PaymentRequest,
+} from "./payment-request.js";
+import { type RefundList, RefundSlots } from "./refunds.js";
+import { type RequestOutcome, RequestWatcher } from "./request-watcher.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import { checkEntryLink, NEWEST_ENTRIES, type WalletEntry } from "./verification.js";
+import { checkEntryLink, NEWEST_ENTRIES, type Posting, type WalletEntry } from "./verification.js";
 
 const DEFAULT_PAGE_ENTRIES = 100;
-/** A payment is final within 3 blocks while both ledgers are live. */
-const PAYMENT_GRACE_BLOCKS = 3;
 
 export interface HistoryOptions extends CallOptions {
   /** Returns the entries with a higher sequence. Without it, returns the newest entries. */
@@ -54,7 +60,7 @@ export class WalletReader {
   readonly publicKey: string;
   protected readonly outcomes: OutcomeReader;
   readonly #history: HistoryReader;
-  readonly #creditWatcher: CreditWatcher;
+  readonly #requestWatcher: RequestWatcher;
 
   constructor(
     protected readonly client: NetworkClient,
@@ -65,13 +71,13 @@ export class WalletReader {
     this.address = getKeyAddress(key);
     this.ledger = parseAddress(this.address).ledger;
     this.publicKey = getPublicKey(key);
-    const { networkId, blockIntervalMs } = client.network;
+    const { networkId } = client.network;
     const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);
     const getCredential = (node: number) =>
       credentials.getCredential(node, client.chain.clock.getHeight(this.ledger));
     this.#history = new HistoryReader(client, this.address, getCredential);
     this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);
-    this.#creditWatcher = new CreditWatcher(this.#history, PAYMENT_GRACE_BLOCKS * blockIntervalMs);
+    this.#requestWatcher = new RequestWatcher(this.#history, this.outcomes);
   }
 
   async getBalance(options: CallOptions = {}): Promise<bigint> {
@@ -100,15 +106,24 @@ export class WalletReader {
     return this.#history.followEntries(after, signal, onCurrent);
   }
 
-  /** Yields the entries of a period, oldest first. An entry of format 1 has no time and precedes every `from`. */
+  /** Yields the entries of a period, oldest first. An entry without a time counts as of its block. */
   async *readStatement(options: StatementOptions = {}): AsyncGenerator<WalletEntry> {
     const fromMillis = convertToMillis("from", options.from);
     const toMillis = convertToMillis("to", options.to);
     if (fromMillis !== undefined && toMillis !== undefined && fromMillis > toMillis)
       throw new FormatError("from is later than to");
     const { sequence } = await this.getHistory({ ...options, limit: 0 });
+    const times = new EntryTimes(this.client.chain);
+    const isBefore = async (entry: WalletEntry, timeMillis: bigint) =>
+      (await times.getTimeMillis(entry)) < timeMillis;
     let cursor = await runWithOptions(options, async (signal) =>
-      fromMillis ? this.#history.findLastSequenceBefore(fromMillis, sequence, signal) : 0n,
+      fromMillis
+        ? this.#history.findLastSequenceBefore(
+            (entry) => isBefore(entry, fromMillis),
+            sequence,
+            signal,
+          )
+        : 0n,
     );
     let previous: WalletEntry | undefined;
     while (cursor < sequence) {
@@ -116,7 +131,7 @@ export class WalletReader {
       const readPage = (signal: AbortSignal) => this.#history.readEntries(cursor, count, signal);
       for (const entry of await runWithOptions(options, readPage)) {
         if (previous) checkEntryLink(previous, entry);
-        if (toMillis !== undefined && (entry.timeMillis ?? 0n) >= toMillis) return;
+        if (toMillis !== undefined && !(await isBefore(entry, toMillis))) return;
         previous = entry;
         yield entry;
       }
@@ -125,18 +140,27 @@ export class WalletReader {
   }
 
   /**
-   * Looks up a request of this wallet or, if it has none with the id, a payment to it. The status
-   * is unknown if the ledger has saved neither.
+   * Looks up a request that this wallet has signed. The status is unknown if the ledger has not
+   * saved it. A payment to the wallet never answers this, because its sender chose the id.
    */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
     return this.#lookUp(id, options, async (signal) => {
       const outcome = await this.outcomes.findOutcome(id, 0n, signal);
-      if (outcome) return this.outcomes.completeOutcome(id, outcome, signal);
-      const credit = await this.outcomes.findCredit(id, signal);
-      if (!credit) return { id, status: "unknown" };
-      const receipt = await this.outcomes.fetchIncomingReceipt(credit, signal);
-      return { id, status: "completed", receipt, isIncoming: true };
+      return outcome && this.outcomes.completeOutcome(id, outcome, signal);
+    });
+  }
+
+  /** Looks up a payment to this wallet by its id and its sender's address. */
+  async getIncomingStatus(
+    paymentId: string,
+    payer: string,
+    options: CallOptions = {},
+  ): Promise<RequestResult> {
+    const [id, address] = [parseId(paymentId), formatAddress(parseAddress(payer))];
+    return this.#lookUp(id, options, async (signal) => {
+      const credit = await this.outcomes.findCredit(id, address, signal);
+      return credit && this.#completeCredit(credit, signal);
     });
   }
 
@@ -146,13 +170,26 @@ export class WalletReader {
     if (type === "debit") return this.getStatus(id, options);
     if (type !== "credit")
       throw new FormatError(`entry has type=${type}, expected debit or credit`);
-    return this.#lookUp(id, options, async (signal) => {
-      const receipt = await this.outcomes.fetchIncomingReceipt(entry, signal);
-      return { id, status: "completed", receipt, isIncoming: true };
+    return this.#lookUp(id, options, (signal) => this.#completeCredit(entry, signal));
+  }
+
+  /**
+   * Looks up a request as its recipient, or else this wallet's attempts to pay it. The status is
+   * unknown while it can still be paid.
+   */
+  async getRequestStatus(
+    paymentRequest: PaymentRequest,
+    options: CallOptions = {},
+  ): Promise<RequestResult> {
+    const request = normalizePaymentRequest(paymentRequest);
+    return this.#lookUp(request.id, options, async (signal) => {
+      if (request.to !== this.address) return this.#findLastAttempt(request, signal);
+      const outcome = await this.#requestWatcher.findOutcome(request, signal);
+      return outcome && this.#completeRequest(request, outcome, signal);
     });
   }
 
-  /** Waits for the first payment of a request's exact amount, also one that has already arrived. */
+  /** Waits until the ledger proves that a request to this wallet is paid, or never will be. */
   async waitForPayment(
     paymentRequest: PaymentRequest,
     options: CallOptions = {},
@@ -161,20 +198,52 @@ export class WalletReader {
     if (request.to !== this.address)
       throw new FormatError(`request is to=${request.to}, expected ${this.address}`);
     return this.#lookUp(request.id, options, async (signal) => {
-      const credit = await this.#creditWatcher.waitForCredit(request, signal);
-      if (!credit) return { id: request.id, status: "expired" };
-      const receipt = await this.outcomes.fetchIncomingReceipt(credit, signal);
-      return { id: credit.id, status: "completed", receipt, isIncoming: true };
+      const outcome = await this.#requestWatcher.waitForOutcome(request, signal);
+      return this.#completeRequest(request, outcome, signal);
     });
+  }
+
+  /** Returns what Wallet.refundPayment has sent for a credit of this wallet. */
+  async listRefunds(credit: Posting, options: CallOptions = {}): Promise<RefundList> {
+    const slots = new RefundSlots(this.outcomes, this.address, credit);
+    await runWithOptions(options, (signal) => slots.readSlots(signal));
+    return { refunds: slots.refunds, refundedAmount: slots.refundedAmount };
+  }
+
+  /** A failure that allows a further attempt is not final: that attempt may be in flight. */
+  async #findLastAttempt(request: PaymentRequest, signal: AbortSignal) {
+    for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      const id = getAttemptId(request.id, attempt);
+      const outcome = await this.outcomes.findOutcome(id, 0n, signal);
+      if (!outcome) break;
+      const result = await this.outcomes.completeOutcome(id, outcome, signal);
+      if (isLastAttempt(result)) return { ...result, id: request.id };
+    }
+    return undefined;
+  }
+
+  async #completeRequest(
+    { id }: PaymentRequest,
+    outcome: RequestOutcome,
+    signal: AbortSignal,
+  ): Promise<RequestResult> {
+    if (outcome === "expired") return { id, status: "expired" };
+    const credit = await this.outcomes.fetchRequestCredit(outcome, signal);
+    return { ...(await this.#completeCredit(credit, signal)), id };
+  }
+
+  async #completeCredit(credit: Posting, signal: AbortSignal): Promise<RequestResult> {
+    const receipt = await this.outcomes.fetchIncomingReceipt(credit, signal);
+    return { id: credit.id, status: "completed", receipt, isIncoming: true, credit };
   }
 
   async #lookUp(
     id: string,
     options: CallOptions,
-    operation: (signal: AbortSignal) => Promise<RequestResult>,
+    operation: (signal: AbortSignal) => Promise<RequestResult | undefined>,
   ): Promise<RequestResult> {
     try {
-      return await runWithOptions(options, operation);
+      return (await runWithOptions(options, operation)) ?? { id, status: "unknown" };
     } catch (cause) {
       if (hasProblemCode(cause, "unauthorized")) throw cause;
       return { id, status: "unknown", cause };

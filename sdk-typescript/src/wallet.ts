@@ -1,13 +1,14 @@
 import { NIL } from "uuid";
-import { parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
+import { formatAddress, parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
 import {
   type BatchOptions,
   BatchPayer,
   type BatchReview,
   type PaymentBatch,
 } from "./batch-payment.js";
+import { type CheckoutContext, sendRefund, sendRequestPayment } from "./checkout-payer.js";
 import { FormatError, hasProblemCode, ProblemError, UnexpectedRecoveryKeyError } from "./errors.js";
-import { computeRefundId, createRecoveryId, createRequestId, parseId } from "./ids.js";
+import { createRecoveryId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
@@ -18,12 +19,7 @@ import {
   type Payment,
   refuseUnknownProperties,
 } from "./payment-fields.js";
-import {
-  getAttemptId,
-  MAX_ATTEMPT_COUNT,
-  normalizePaymentRequest,
-  type PaymentRequest,
-} from "./payment-request.js";
+import { normalizePaymentRequest, type PaymentRequest } from "./payment-request.js";
 import { RequestSender, type Submission } from "./request-sender.js";
 import { isSigned } from "./request-signer.js";
 import { findWorkId, WORK_BIT_COUNTS } from "./request-work.js";
@@ -58,10 +54,14 @@ export interface RotationOptions extends CallOptions {
 }
 
 export interface Refund {
-  /** The credit to return: its entry in this wallet's history, or its id. */
+  /** The credit to return: a history entry, the `credit` of an incoming result, or its id. */
   payment: Posting | string;
-  /** Defaults to the whole amount. Only one refund of a payment can complete. */
+  /** The sender's address. Needed with an id, because any wallet can pay under any id. */
+  payer?: string;
+  /** Defaults to the whole amount. The refunds of a payment add up to at most that. */
   amount?: bigint;
+  /** Identifies one of a payment's refunds, so that a repeat pays nothing. A partial one needs it. */
+  refundId?: string;
   maxFee?: bigint;
 }
 
@@ -174,52 +174,34 @@ export class Wallet extends WalletReader {
     return new BatchPayer(context, batch, options);
   }
 
-  /** Pays a request at most once. After a rejection, refund or expiry, a further call tries again. */
+  /**
+   * The recipient's ledger accepts one payment of a request, before its expiry. After a failure for
+   * another reason, a further call tries again.
+   */
   async payRequest(
     paymentRequest: PaymentRequest,
     options: SendOptions & Pick<Payment, "maxFee"> = {},
   ): Promise<RequestResult> {
     const request = normalizePaymentRequest(paymentRequest);
-    const { to, amount, reference: memo, expiresAt } = request;
-    const remainingMs = (expiresAt?.getTime() ?? Number.MAX_SAFE_INTEGER) - Date.now();
-    const blockCount = Math.ceil(remainingMs / this.client.network.blockIntervalMs);
-    return this.#payFirstOpenAttempt(
-      (attempt) => getAttemptId(request, attempt),
-      { to, amount, memo, maxFee: options.maxFee },
-      {
-        ...options,
-        onSigned(signed) {
-          if (remainingMs <= 0)
-            throw new ProblemError("expired", `request expired at ${expiresAt?.toISOString()}`);
-          return options.onSigned?.(signed);
-        },
-      },
-      BigInt(Math.max(0, blockCount) + 1),
-    );
+    return this.#runCheckout(options, (context) => sendRequestPayment(context, request));
   }
 
-  /** Pays a credit back to its sender. The refund's id and memo name the original payment. */
+  /** Pays a credit, or a part of it, back to its sender. The memo names the payment and refundId. */
   async refundPayment(refund: Refund, options: SendOptions = {}): Promise<RequestResult> {
-    const { payment, amount: requestedAmount, maxFee, ...remainder } = refund;
+    const { payment, payer, amount, refundId, maxFee, ...remainder } = refund;
     refuseUnknownProperties(remainder);
-    const credit =
-      typeof payment === "string"
-        ? await runWithOptions(options, (signal) =>
-            this.outcomes.findCredit(parseId(payment), signal),
-          )
-        : payment;
-    if (!credit) throw new ProblemError("not_found", `wallet has no credit with id=${payment}`);
-    const { type, wallet, counterparty: to } = credit;
-    if (type !== "credit" || !to || wallet !== parseAddress(this.address).key)
-      throw new FormatError(`entry id=${credit.id} is not a credit of wallet=${this.address}`);
-    const amount = requestedAmount ?? credit.amount;
-    if (amount > credit.amount)
-      throw new FormatError(`amount=${amount} exceeds the payment's amount=${credit.amount}`);
-    return this.#payFirstOpenAttempt(
-      (attempt) => computeRefundId(to, credit.id, attempt),
-      { to, amount, memo: `refund ${credit.id}`, maxFee },
-      options,
-    );
+    const payerAddress = payer === undefined ? undefined : formatAddress(parseAddress(payer));
+    const findCredit = (signal: AbortSignal) => {
+      if (typeof payment !== "string")
+        return !payerAddress || payment.counterparty === payerAddress ? payment : undefined;
+      if (payerAddress) return this.outcomes.findCredit(parseId(payment), payerAddress, signal);
+      throw new FormatError("a payment's id needs payer; or pass the credit itself as payment");
+    };
+    return this.#runCheckout({ ...options, maxFee }, async (context) => {
+      const credit = await findCredit(context.signal);
+      if (!credit) throw new ProblemError("not_found", `wallet has no such credit from ${payer}`);
+      return sendRefund(context, credit, { amount, refundId });
+    });
   }
 
   /** Lets a key from createKeyForWallet(address, "view") read the wallet. */
@@ -336,23 +318,23 @@ export class Wallet extends WalletReader {
     });
   }
 
-  /** Skips the attempts that have failed, and sends or resumes the next one. */
-  #payFirstOpenAttempt(
-    getId: (attempt: number) => string,
-    payment: Payment,
-    options: SendOptions,
-    maxExpiryBlocks?: bigint,
+  #runCheckout(
+    { onSigned, maxFee, ...options }: SendOptions & Pick<Payment, "maxFee">,
+    sendPayment: (context: CheckoutContext) => Promise<RequestResult>,
   ): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
       this.#requireRole("signing");
-      const action = createTransfer(payment, await this.#fetchFee(signal));
-      const submission = { action, isNewId: false, maxExpiryBlocks, onSigned: options.onSigned };
-      for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        const id = getId(attempt);
-        if (!(await this.outcomes.hasFailed(id, signal)))
-          return this.#sender.submitOnce({ ...submission, id }, signal);
-      }
-      throw new ProblemError("conflict", `id=${getId(0)} has failed ${MAX_ATTEMPT_COUNT} times`);
+      const { address, outcomes } = this;
+      const fee = await this.#fetchFee(signal);
+      return sendPayment({
+        address,
+        outcomes,
+        sender: this.#sender,
+        fee,
+        maxFee,
+        signal,
+        onSigned,
+      });
     });
   }
 

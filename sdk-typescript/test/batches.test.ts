@@ -36,14 +36,17 @@ class MemoryLedger {
         client: { hasLedger: async () => true },
         wallet: { getBalance: async () => 1000n },
         outcomes: {
-          findOutcome: async (id) => {
+          findResult: async (id) => {
             const slot = this.slots.get(id);
-            const result = { kind: "redacted_entry", type: "debit", counterparty: recipient };
-            return (
-              slot && ({ proof: { result: { ...result, ...slot } } } as unknown as Answer_Outcome)
-            );
+            const result = {
+              kind: "redacted_entry",
+              type: "debit",
+              counterparty: recipient,
+              ...slot,
+            };
+            const outcome = { proof: { result } } as unknown as Answer_Outcome;
+            return slot && { outcome, result: { ...getResult(id), isRepeat: true } };
           },
-          completeOutcome: async (id) => getResult(id),
         },
         sender: {
           submitOnce: async ({ id, action }) => {

@@ -73,32 +73,34 @@ test("a key file is never overwritten, and is refused if others can read it", as
   await assert.rejects(readKeyFile(path, "passphrase"), /mode=640/);
 });
 
-test("a payment request round-trips, and a damaged URI raises only FormatError", () => {
+test("a payment request round-trips, and a damaged URI is refused or equal", () => {
   const fields = fc.record({
     amount: fc.bigInt(1n, MAX_AMOUNT),
-    reference: fc.string({ unit: "binary", maxLength: 32 }),
-    expiresAt: fc.option(
-      fc.nat().map((seconds) => new Date(seconds * 1000)),
-      { nil: undefined },
-    ),
+    reference: fc
+      .string({ unit: "binary", maxLength: 32 })
+      .filter((text) => !text.includes("\ufffd")),
+    expiresAt: fc.nat(1_700_000_000).map((seconds) => new Date(seconds * 1000)),
   });
   fc.assert(
     fc.property(fields, fc.nat(250), fc.string({ maxLength: 3 }), (values, index, insertion) => {
       const request = createPaymentRequest({ to: address, ...values });
       const uri = formatPaymentUri(request);
       assert.deepEqual(parsePaymentUri(uri), request);
+      assert.throws(() => parsePaymentUri(uri.slice(0, index % uri.length)), FormatError);
       try {
-        assert.equal(
-          parsePaymentUri(uri.slice(0, index) + insertion + uri.slice(index + 1)).to,
-          address,
+        assert.deepEqual(
+          parsePaymentUri(uri.slice(0, index) + insertion + uri.slice(index + 1)),
+          request,
         );
       } catch (error) {
         assert.ok(error instanceof FormatError, `${error}`);
       }
     }),
   );
-  const uri = formatPaymentUri(createPaymentRequest({ to: address, amount: 5n }));
-  assert.equal(parsePaymentUri(`${uri}&reference=a+b`).reference, "a+b");
+  const uri = formatPaymentUri(createPaymentRequest({ to: address, amount: 5n, reference: "a+b" }));
+  assert.equal(parsePaymentUri(uri.replace("%2B", "+")).reference, "a+b");
+  const expiresAt = new Date(Date.now() + 91 * 86_400_000);
+  assert.throws(() => createPaymentRequest({ to: address, amount: 5n, expiresAt }), /90 days/);
   for (const suffix of ["&amount=5", "&fee=1", ".5", "&reference=%ff", "&expires=-1", "#x"])
     assert.throws(() => parsePaymentUri(uri + suffix), FormatError, suffix);
 });

@@ -15,19 +15,35 @@ import {
   getKeyInfo,
   InsufficientFundsError,
   type NetworkClient,
+  type PaymentRequest,
   parsePaymentUri,
+  type RequestResult,
   type StatementOptions,
   Wallet,
   WalletReader,
 } from "../src/index.js";
+import { getAttemptId } from "../src/payment-request.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = new Cluster();
 let client: NetworkClient;
+let treasury: Wallet;
+
+async function createFundedWallet(ledger: number, amount: bigint): Promise<Wallet> {
+  const { wallet } = await cluster.createWallet(client, ledger);
+  await treasury.sendPayment({ to: wallet.address, amount });
+  return wallet;
+}
+
+function formatResult(result: RequestResult): string {
+  const reason = "reason" in result ? ` ${result.reason}` : "";
+  return `${result.status}${reason}${result.isRepeat ? " repeat" : ""}`;
+}
 
 before(async () => {
   await cluster.startCluster();
   client = cluster.createClient();
+  treasury = (await cluster.createWallet(client, 6, 100_000n)).wallet;
 });
 
 after(() => cluster.deleteCluster());
@@ -93,55 +109,112 @@ test("a bad row is named, and nothing is sent", async () => {
   assert.equal((await payer.getHistory()).sequence, sequence);
 });
 
-test("a request is paid once, after a rejection too, and refunded once", async () => {
-  const { wallet: customer } = await cluster.createWallet(client, 1, 10n);
-  const { wallet: shop } = await cluster.createWallet(client, 2, 10n);
-  const expiresAt = new Date(Date.now() + 600_000);
-  const request = createPaymentRequest({
-    to: shop.address,
-    amount: 50n,
-    reference: "order 7",
-    expiresAt,
-  });
+test("a request is paid once: after a rejection, and whatever strangers send", async () => {
+  const [customer, stranger, shop] = await Promise.all([
+    createFundedWallet(1, 10n),
+    createFundedWallet(3, 200n),
+    createFundedWallet(2, 10n),
+  ]);
+  const request = createPaymentRequest({ to: shop.address, amount: 50n, reference: "order 7" });
   const waiting = shop.waitForPayment(request);
   const scanned = parsePaymentUri(formatPaymentUri(request));
+  await assert.rejects(customer.payRequest({ ...scanned, amount: 5n }), /was changed/);
   assert.equal((await customer.payRequest(scanned)).status, "rejected");
-  await cluster.fundWallet(customer.address, 200n);
-  const underpayment = {
-    id: `${request.id.slice(0, -2)}ff`,
-    to: shop.address,
-    amount: 1n,
-    memo: "order 7",
-  };
-  assert.equal((await customer.sendPayment(underpayment)).status, "completed");
-  const paid = await customer.payRequest(scanned);
-  const repeated = await customer.payRequest(scanned);
-  assert.deepEqual(
-    [paid.status, repeated.status, repeated.id],
-    ["completed", "completed", paid.id],
-  );
-  for (const received of [await waiting, await shop.waitForPayment(request)]) {
-    assert.ok(received.status === "completed" && received.receipt);
-    const { id, amount, memo } = await client.verifyReceipt(received.receipt);
-    assert.deepEqual([id, amount, memo], [paid.id, 50n, "order 7"]);
+  const imitation = { id: getAttemptId(request.id, 1), to: shop.address, memo: "order 7" };
+  assert.equal((await stranger.sendPayment({ ...imitation, amount: 50n })).status, "completed");
+  for (const wallet of [customer, shop])
+    assert.equal((await wallet.getRequestStatus(request)).status, "unknown");
+  await stranger.sendPayment({ to: customer.address, amount: 60n });
+  const results = [await customer.payRequest(scanned), await customer.payRequest(scanned)];
+  assert.deepEqual(results.map(formatResult), ["completed", "completed repeat"]);
+  assert.equal((await customer.getRequestStatus(request)).status, "completed");
+  assert.equal(formatResult(await stranger.payRequest(scanned)), "refunded already_paid");
+  assert.equal(formatResult(await stranger.payRequest(scanned)), "refunded already_paid repeat");
+  for (const received of [waiting, shop.waitForPayment(request), shop.getRequestStatus(request)]) {
+    const result = await received;
+    assert.ok(result.status === "completed" && result.receipt && result.credit);
+    const { sender, amount, memo } = await client.verifyReceipt(result.receipt);
+    assert.deepEqual(
+      [result.id, sender, amount, memo],
+      [request.id, customer.address, 50n, "order 7"],
+    );
+    assert.equal(result.credit.counterparty, customer.address);
   }
+  assert.equal(await shop.getBalance(), 110n);
+});
 
-  const balance = await customer.getBalance();
-  await assert.rejects(shop.refundPayment({ payment: paid.id, amount: 51n }), /exceeds/);
-  await assert.rejects(shop.refundPayment({ payment: createRequestId() }), { code: "not_found" });
-  await shop.withdrawFunds({ amount: 60n });
-  assert.equal((await shop.refundPayment({ payment: paid.id, amount: 49n })).status, "rejected");
-  await cluster.fundWallet(shop.address, 200n);
-  for (const _ of [1, 2])
-    assert.equal((await shop.refundPayment({ payment: paid.id })).status, "completed");
-  await assert.rejects(shop.refundPayment({ payment: paid.id, amount: 1n }), ConflictError);
-  assert.equal(await customer.getBalance(), balance + 50n);
-  const refund = await customer.getStatus(computeRefundId(customer.address, paid.id, 1));
-  assert.ok(refund.status === "completed" && refund.isIncoming);
-
-  const expiring = createPaymentRequest({ to: shop.address, amount: 5n, expiresAt: new Date() });
-  await assert.rejects(customer.payRequest(expiring), { code: "expired" });
+test("only the ledger's clock expires a request", async (context) => {
+  const [customer, shop] = await Promise.all([
+    createFundedWallet(1, 99n),
+    createFundedWallet(2, 1n),
+  ]);
+  const [expiring, open] = [1000, 600_000].map((lifetimeMs) =>
+    createPaymentRequest({
+      to: shop.address,
+      amount: 5n,
+      expiresAt: new Date(Date.now() + lifetimeMs),
+    }),
+  ) as [PaymentRequest, PaymentRequest];
+  const setHostTime = (timeMs: number) => context.mock.method(Date, "now", () => timeMs);
+  const startedAtMs = Date.now();
+  setHostTime(startedAtMs - 86_400_000);
   assert.equal((await shop.waitForPayment(expiring)).status, "expired");
+  assert.equal((await shop.getRequestStatus(expiring)).status, "expired");
+  assert.match(formatResult(await customer.payRequest(expiring)), /^re\w+ request_expired$/);
+  setHostTime(startedAtMs + 86_400_000);
+  const waiting = shop.waitForPayment(open);
+  assert.equal((await shop.getRequestStatus(open)).status, "unknown");
+  assert.equal((await customer.payRequest(open)).status, "completed");
+  assert.equal((await waiting).status, "completed");
+  assert.equal(await shop.getBalance(), 6n);
+});
+
+test("refunds go to the named payer, apply once per id, and never exceed the payment", async () => {
+  const [customer, stranger, shop] = await Promise.all([
+    createFundedWallet(1, 301n),
+    createFundedWallet(3, 2n),
+    createFundedWallet(2, 1n),
+  ]);
+  const id = createRequestId();
+  await stranger.sendPayment({ id, to: shop.address, amount: 1n });
+  await customer.sendPayment({ id, to: shop.address, amount: 300n });
+  const payment = { payment: id, payer: customer.address };
+  const refundPart = (refundId: string, amount: bigint) =>
+    shop.refundPayment({ ...payment, refundId, amount });
+  await assert.rejects(shop.refundPayment({ payment: id }), /needs payer/);
+  await assert.rejects(shop.refundPayment({ ...payment, amount: 5n }), /needs a refundId/);
+  await assert.rejects(shop.refundPayment({ ...payment, payer: shop.address }), {
+    code: "not_found",
+  });
+  await assert.rejects(refundPart("a b", 5n), /refundId/);
+  await shop.sendPayment({ to: stranger.address, amount: 290n });
+  assert.equal((await refundPart("a", 100n)).status, "rejected");
+  await treasury.sendPayment({ to: shop.address, amount: 1000n });
+  assert.equal(formatResult(await refundPart("a", 100n)), "completed");
+  assert.equal(formatResult(await refundPart("a", 100n)), "completed repeat");
+  await assert.rejects(refundPart("a", 99n), ConflictError);
+  await assert.rejects(shop.refundPayment(payment), { remainingAmount: 200n });
+  const outcomes = await Promise.all(
+    ["b", "c", "d", "e"].map((refundId) =>
+      refundPart(refundId, 100n).then(formatResult, ({ name }) => name),
+    ),
+  );
+  assert.deepEqual(outcomes.sort(), [
+    "ExcessiveRefundError",
+    "ExcessiveRefundError",
+    "completed",
+    "completed",
+  ]);
+  assert.equal(await customer.getBalance(), 300n);
+  const received = await shop.getIncomingStatus(id, customer.address);
+  assert.ok(received.status === "completed" && received.credit);
+  const { refunds, refundedAmount } = await shop.listRefunds(received.credit);
+  assert.deepEqual([refunds.length, refundedAmount, refunds[0]?.memo], [3, 300n, `refund ${id} a`]);
+  const refund = await customer.getIncomingStatus(
+    computeRefundId(customer.address, id, 1),
+    shop.address,
+  );
+  assert.equal(refund.status, "completed");
 });
 
 test("a view key reads until it is revoked, and a stranger never does", async () => {

@@ -184,7 +184,10 @@ test("concurrent and later calls with one id make one payment, which the payee f
   await assert.rejects(payer.sendPayment({ ...payment, max_fee: 0n } as never), /property=max_fee/);
   assert.match((await payer.sendPayment({ to: shop.address, amount: 1n })).id, /^.{14}7/);
 
-  const received = await shop.getStatus(payment.id);
+  // Anyone can send a credit with any id, so only the payer's address finds it.
+  assert.equal((await shop.getStatus(payment.id)).status, "unknown");
+  assert.equal((await shop.getIncomingStatus(payment.id, shop.address)).status, "unknown");
+  const received = await shop.getIncomingStatus(payment.id, payer.address);
   assert.ok(received.status === "completed" && received.isIncoming && received.receipt);
   const { sender, amount, memo, time } = await client.verifyReceipt(received.receipt);
   assert.deepEqual([sender, amount, memo], [payer.address, 11n, "order 1"]);

@@ -12,9 +12,7 @@ import {
   decryptKeyFile,
   formatAccountAddress,
   formatJson,
-  formatPaymentUri,
   parseAccountAddress,
-  parsePaymentUri,
   type SignedRequest,
   VerificationError,
 } from "../src/index.js";
@@ -165,12 +163,6 @@ test("client-formats.json", async () => {
     assert.equal(computeRowId(parent, address, BigInt(number)), id);
   for (const { parent, address, number, id } of vector.refund_ids)
     assert.equal(computeRefundId(address, parent, number), id);
-  for (const { uri, id, recipient, amount, reference, expires } of vector.payment_requests) {
-    const expiry = expires !== "0" && { expiresAt: new Date(Number(expires) * 1000) };
-    const request = { id, to: recipient, amount: BigInt(amount), reference, ...expiry };
-    assert.deepEqual(parsePaymentUri(uri), request);
-    assert.equal(formatPaymentUri(request), uri);
-  }
   const expectedBatch: SignedRequest[] = vector.signed_batch.map((json: unknown) =>
     decodeJson("SignedRequest", json),
   );

@@ -1,10 +1,12 @@
 // Translates the SDK's errors for people who are not programmers.
 import {
+  ExcessiveRefundError,
   PassphraseError,
   ProblemError,
   TimeoutError,
   UnexpectedRecoveryKeyError,
 } from "@tarnwell/sdk";
+import { formatExact } from "./formatting.js";
 
 /** An error whose message is already in plain words. */
 export class InputError extends Error {
@@ -29,6 +31,8 @@ export function describeError(error: unknown): string {
     return "The network did not answer. Check your connection and try again.";
   if (error instanceof UnexpectedRecoveryKeyError)
     return "The key was not replaced, because the wallet's recovery key could undo that. Confirm its file under Recovery key. If you do not have it, move your money to a new wallet now.";
+  if (error instanceof ExcessiveRefundError)
+    return `Only ${formatExact(error.remainingAmount)} of the payment is left to refund.`;
   if (isUnauthorized(error))
     return "This key no longer has access to the wallet. It was replaced or revoked.";
   if (error instanceof DOMException && error.name === "QuotaExceededError")

@@ -5,8 +5,10 @@ import {
   type BrowserContext,
   type BrowserContextOptions,
   chromium,
+  type Locator,
   type Page,
 } from "playwright-core";
+import { waitUntil } from "../../sdk-typescript/test/cluster.js";
 
 export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
   return chromium.launch({
@@ -43,6 +45,14 @@ export async function openTab(
   );
   await page.goto(url);
   return page;
+}
+
+/** Fires the page's timeouts early until the element is visible. Needs page.clock.install. */
+export function advanceClockUntil(element: Locator): Promise<void> {
+  return waitUntil(async () => {
+    await element.page().clock.fastForward(60_000);
+    return element.isVisible();
+  });
 }
 
 /** Does nothing unless SCREENSHOT_DIRECTORY is set. */

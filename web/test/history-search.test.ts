@@ -26,9 +26,8 @@ test("an entry is found by everything that the history shows", () => {
     assert.ok(!isMatch(entry, { text }), text);
 });
 
-test("a period includes its start, and neither its end nor an undated entry", () => {
+test("a period includes its start, and not its end", () => {
   const time = new Date(1000);
   assert.ok(isMatch(entry, { text: "", from: time }));
   assert.ok(!isMatch(entry, { text: "", to: time }));
-  assert.ok(!isMatch({ ...entry, timeMillis: undefined }, { text: "", to: time }));
 });

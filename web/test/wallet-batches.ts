@@ -4,7 +4,7 @@ import { readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { createKey, createRequestId, deriveId, getKeyAddress } from "@tarnwell/sdk";
 import type { Locator } from "playwright-core";
-import { checkNarrowLayout, saveScreenshot } from "./browser.js";
+import { advanceClockUntil, checkNarrowLayout, saveScreenshot } from "./browser.js";
 import { clickButton, confirmPayment, saveDownload, unlockWallet } from "./wallet-driver.js";
 import {
   blockCalls,
@@ -38,8 +38,7 @@ test("a batch continues after a reload, and the review of a repeat shows the pai
   await confirmPayment(panel);
   await waitForText(panel, "0 of 2");
   // The rows time out, as in a long outage.
-  while (!(await panel.getByText("This batch is unfinished").isVisible()))
-    await page.clock.fastForward(60_000);
+  await advanceClockUntil(panel.getByText("This batch is unfinished"));
   await reloadUnblocked(page);
   await page.getByText("1 unfinished batch").waitFor();
   await unlockWallet(page);

@@ -12,7 +12,7 @@ import {
 } from "@tarnwell/sdk";
 import { readKeyFile } from "@tarnwell/sdk/node";
 import type { Page } from "playwright-core";
-import { checkNarrowLayout, saveScreenshot } from "./browser.js";
+import { advanceClockUntil, checkNarrowLayout, saveScreenshot } from "./browser.js";
 import {
   chooseKeyFile,
   clickButton,
@@ -98,8 +98,9 @@ test("offline, a recovery key has no file until it works, and a rotation changes
   await recoveryPanel.locator("summary", { hasText: "pending" }).waitFor();
   const replacePanel = await expandPanel(page, "#replace-key");
   await replacePanel.getByLabel("Passphrase").fill(PASSPHRASE);
+  await page.clock.install();
   await clickButton(replacePanel, "Replace key");
-  await replacePanel.getByText("The network did not answer").waitFor();
+  await advanceClockUntil(replacePanel.getByText("The network did not answer"));
   assert.deepEqual([downloads, await page.locator("#unsaved-keys").count()], [[], 0]);
   await page.goto("about:blank");
   await page.context().setOffline(false);

@@ -14,6 +14,7 @@ import {
   directory,
   errors,
   fundWallet,
+  openFundedWallet,
   openWalletPage,
   writeFile,
 } from "./wallet-fixture.js";
@@ -181,7 +182,7 @@ test("an earlier payment has a date, an id, a receipt and a row in the export", 
   }
 });
 
-test("a request is paid once and refunded once, and the explorer checks its receipt", async () => {
+test("a request is paid once and refunded in parts, and the explorer checks its receipt", async () => {
   const requests = shop.locator("#requests");
   await requests.getByLabel("Amount").fill("1");
   await requests.getByLabel("Reference").fill("W".repeat(128));
@@ -209,11 +210,30 @@ test("a request is paid once and refunded once, and the explorer checks its rece
 
   const credit = shop.locator("#history li", { hasText: /Received from.*order 17/ });
   await credit.locator("summary").click();
-  for (const expectedText of [/250 to tw1.*Completed/, /Nothing was sent now/]) {
-    await clickButton(credit, "Refund");
-    await confirmPayment(credit);
-    await waitForAttempt(shop, expectedText);
+  const otherTab = await openTab(shop.context(), shop.url(), errors);
+  await unlockWallet(otherTab);
+  const otherCredit = otherTab.locator("#history li", { hasText: /Received from.*order 17/ });
+  await otherCredit.locator("summary").click();
+  for (const item of [credit, otherCredit]) {
+    await clickButton(item, "Refund");
+    await item.getByLabel("Amount to refund").fill("100");
+    await clickButton(item, "Review refund");
   }
+  await confirmPayment(credit);
+  await requests.getByText("Paid. 100 of 250 refunded").waitFor();
+  await confirmPayment(otherCredit);
+  await waitForAttempt(otherTab, /Nothing was sent now/);
+  assert.equal(await otherTab.locator("#attempts .serving").count(), 1);
+  await otherTab.close();
+  await credit.getByText("100 of 250 refunded").waitFor();
+  await clickButton(credit, "Refund");
+  await saveScreenshot(shop, "refund");
+  await checkNarrowLayout(shop, "refund-narrow");
+  await clickButton(credit, "Review refund");
+  await clickButton(credit, "Pay 151");
+  await requests.getByText("Paid. Refunded").waitFor();
+  await credit.getByText("Refunded", { exact: true }).waitFor();
+  assert.equal(await credit.getByRole("button", { name: "Refund" }).count(), 0);
   await waitForBalance(payer, "3,497");
 
   const explorer = await openPage(browser, chainUrl, errors);
@@ -234,6 +254,37 @@ test("a request is paid once and refunded once, and the explorer checks its rece
   await clickButton(lookup, "Look up");
   await explorer.waitForURL(/#explorer\?ledger=2$/);
   await explorer.close();
+});
+
+test("a wrong clock on either device changes no request, and one of an earlier release is explained", async () => {
+  const [{ page: seller, wallet }, { page: buyer }] = await Promise.all([
+    openFundedWallet(1n),
+    openFundedWallet(50n),
+  ]);
+  const earlierUri = `tarnwell:${wallet.address}?id=01a2f548-b06a-7219-a68a-ca52d3681d00&amount=5`;
+  await seller.evaluate(
+    ([item = "", text = ""]) => localStorage.setItem(item, text),
+    [`tarnwell/1/${client.network.networkId}/request/0`, earlierUri],
+  );
+  await seller.clock.setSystemTime(Date.now() - 86_400_000);
+  await buyer.clock.setSystemTime(Date.now() + 86_400_000);
+  const requests = seller.locator("#requests");
+  await requests.getByLabel("Amount").fill("20");
+  await clickButton(requests, "Create request");
+  const uri = await requests.locator(".shareable code").innerText();
+  await requests.getByText("from an earlier release").waitFor();
+  for (const [text, expectedText] of [
+    [earlierUri, "from an earlier release"],
+    [uri.replace("amount=20", "amount=2"), "incomplete or mistyped"],
+    [uri, "Valid until"],
+  ] as const) {
+    await buyer.getByLabel("Recipient").fill(text);
+    await clickButton(buyer, "Review payment");
+    await buyer.getByText(expectedText).waitFor();
+  }
+  await confirmPayment(buyer);
+  await requests.getByText("Paid", { exact: true }).waitFor();
+  await Promise.all([seller.context().close(), buyer.context().close()]);
 });
 
 test("a payment needs no mouse", async () => {

@@ -1,3 +1,4 @@
+import type { RequestResult } from "@tarnwell/sdk";
 import { ActionButton } from "../action-button.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { type Attempt, type Attempts, isFinished } from "./attempts.js";
@@ -20,8 +21,13 @@ export function AttemptList({
   session: Session;
   attempts: Attempts;
 }) {
-  const fetchReceipt = async (id: string) =>
-    downloadResultReceipt(await wallet.getStatus(id, { signal, timeoutMs: RECEIPT_TIMEOUT_MS }));
+  /** A stored result has no receipt. */
+  const fetchReceipt = async (result: RequestResult) =>
+    downloadResultReceipt(
+      "receipt" in result
+        ? result
+        : await wallet.getStatus(result.id, { signal, timeoutMs: RECEIPT_TIMEOUT_MS }),
+    );
   return (
     <div id="attempts" tabIndex={-1}>
       {items.length > 0 && (
@@ -43,9 +49,7 @@ export function AttemptList({
               <div class={`status ${color}`}>{text}</div>
               <div class="controls">
                 {result?.status === "completed" && (
-                  <ActionButton onClick={() => fetchReceipt(result.id)}>
-                    Download receipt
-                  </ActionButton>
+                  <ActionButton onClick={() => fetchReceipt(result)}>Download receipt</ActionButton>
                 )}
                 {isFinished(attempt) && (
                   <button type="button" onClick={() => dismissAttempt(attempt)}>

@@ -117,7 +117,7 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
   function recordResult(attempt: Attempt, result: RequestResult) {
     if (!attempt.signed || result.status === "unknown")
       return setLocalAttempt(attempt.key, { ...attempt, result });
-    const { id } = result;
+    const id = attempt.key;
     saveOutcome(attempt, {
       result: result.status === "completed" ? { id, status: "completed" } : result,
     });
@@ -152,7 +152,8 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
       sentIds.add(id);
       storage.saveRecord("attempt", id, JSON.stringify({ timeMs: attempt.timeMs }));
       storage.saveRecord("payment", id, formatJson("SignedRequest", signed));
-      setLocalAttempt(attempt.key);
+      // A refund is signed again if another one has taken its id.
+      dismissAttempt(attempt);
       attempt = { ...attempt, key: id, signed };
     };
     try {

@@ -1,6 +1,7 @@
 import { escapeControls, type RequestResult, type WalletEntry } from "@tarnwell/sdk";
 import Papa from "papaparse";
 import type { BatchRow } from "./batch-file.js";
+import { formatCounterparty } from "./counterparty.js";
 
 const STATEMENT_COLUMNS = "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
 
@@ -19,23 +20,14 @@ function formatCsv(header: string, rows: unknown[][]): string {
 export function formatStatement(entries: WalletEntry[]): string {
   return formatCsv(
     STATEMENT_COLUMNS,
-    entries.map(
-      ({
-        sequence,
-        chainHeight,
-        type,
-        amount,
-        fee,
-        balance,
-        id,
-        counterparty,
-        memo,
-        timeMillis,
-      }) => [
-        ...[sequence, chainHeight, type, amount, fee, balance, id, counterparty, escapeMemo(memo)],
+    entries.map((entry) => {
+      const { sequence, chainHeight, type, amount, fee, balance, id, memo, timeMillis } = entry;
+      return [
+        ...[sequence, chainHeight, type, amount, fee, balance, id, formatCounterparty(entry)],
+        escapeMemo(memo),
         timeMillis && new Date(Number(timeMillis)).toISOString(),
-      ],
-    ),
+      ];
+    }),
   );
 }
 

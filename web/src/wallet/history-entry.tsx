@@ -3,10 +3,15 @@ import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { DefinitionList } from "../definition-list.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
-import type { StartAttempt } from "./attempts.js";
+import { formatCounterparty } from "./counterparty.js";
+import {
+  canRefund,
+  describeRefunds,
+  type RefundContext,
+  RefundForm,
+  useRefunds,
+} from "./refunds.js";
 import { downloadResultReceipt, RECEIPT_TIMEOUT_MS } from "./results.js";
-import { Review } from "./review.js";
-import type { Session } from "./session.js";
 
 const TYPE_LABELS: Record<EntryType, string> = {
   open: "Wallet opened",
@@ -23,23 +28,13 @@ const TYPE_LABELS: Record<EntryType, string> = {
   view_key_removed: "View key revoked",
 };
 
-export interface EntryActions {
-  session: Session;
-  fee: bigint;
-  balance?: bigint;
-  onRefund: StartAttempt;
-}
-
-export function HistoryEntry({
-  entry,
-  session,
-  fee,
-  balance,
-  onRefund,
-}: EntryActions & { entry: WalletEntry }) {
-  const { wallet, signal } = session;
+export function HistoryEntry({ entry, ...context }: RefundContext & { entry: WalletEntry }) {
+  const { wallet, signal } = context.session;
   const { id, type, counterparty = "", memo, amount } = entry;
-  const [isRefunding, setRefunding] = useState(false);
+  const refundList = useRefunds(context, type === "credit" ? entry : undefined);
+  const refundText = describeRefunds(entry, refundList);
+  /** While the refund form is open, the refunded amount when it opened. */
+  const [refundBase, setRefundBase] = useState<bigint>();
   const change = getBalanceChange(entry);
   const isPayment = type === "debit" || type === "credit";
   const hasOtherWallet = isPayment || type === "refund";
@@ -49,16 +44,12 @@ export function HistoryEntry({
     downloadResultReceipt(await wallet.getPaymentResult(entry, options));
   }
 
-  function confirmRefund() {
-    onRefund({ to: counterparty, amount, memo: `refund ${id}` }, (options) =>
-      wallet.refundPayment({ payment: entry, maxFee: fee }, options),
-    );
-    setRefunding(false);
-    document.getElementById("attempts")?.focus();
-  }
-
   const rows = {
     ...(hasOtherWallet && { [type === "debit" ? "To" : "From"]: <code>{counterparty}</code> }),
+    ...(!hasOtherWallet &&
+      counterparty && {
+        [type.includes("key") ? "Key" : "Account"]: <code>{formatCounterparty(entry)}</code>,
+      }),
     Amount: formatExact(amount),
     Fee: formatExact(entry.fee),
     Id: <code>{id}</code>,
@@ -72,6 +63,7 @@ export function HistoryEntry({
             {TYPE_LABELS[type]} {hasOtherWallet && <code>{abbreviateAddress(counterparty)}</code>}
             <bdi class="memo">{memo}</bdi>
             <small>{formatDate(entry.timeMillis, "UTC")}</small>
+            {refundText && <span class="status idle">{refundText}</span>}
           </span>
           <span class="number">
             <b class={change > 0n ? "gain" : ""}>
@@ -80,22 +72,20 @@ export function HistoryEntry({
             <small>balance {formatExact(entry.balance)}</small>
           </span>
         </summary>
-        {isRefunding ? (
-          <Review
-            details={{ "Refund to": <code>{counterparty}</code> }}
-            amounts={[amount]}
-            fee={fee}
-            balance={balance}
-            onConfirm={confirmRefund}
-            onCancel={() => setRefunding(false)}
+        {refundBase !== undefined ? (
+          <RefundForm
+            {...context}
+            credit={entry}
+            refundedAmount={refundBase}
+            onClose={() => setRefundBase(undefined)}
           />
         ) : (
           <>
             <DefinitionList rows={rows} />
             <p class="controls">
               {isPayment && <ActionButton onClick={fetchReceipt}>Download receipt</ActionButton>}
-              {type === "credit" && wallet.role === "signing" && (
-                <button type="button" onClick={() => setRefunding(true)}>
+              {refundList && canRefund(entry, refundList) && wallet.role === "signing" && (
+                <button type="button" onClick={() => setRefundBase(refundList.refundedAmount)}>
                   Refund
                 </button>
               )}

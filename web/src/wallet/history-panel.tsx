@@ -6,9 +6,10 @@ import { formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
 import { formatStatement } from "./csv.js";
 import { downloadText } from "./download.js";
-import { type EntryActions, HistoryEntry } from "./history-entry.js";
+import { HistoryEntry } from "./history-entry.js";
 import { isMatch, type Query } from "./history-search.js";
 import { parseDay } from "./inputs.js";
+import type { RefundContext } from "./refunds.js";
 import { PAGE_ENTRIES } from "./wallet-state.js";
 
 /** All lists of entries are oldest first. */
@@ -18,16 +19,13 @@ interface Search {
   /** The wallet's sequence when the search was made. */
   sequence: bigint;
   shownCount: number;
-  omitsUndatedEntries: boolean;
   /** Why newer entries are no longer added. */
   error?: unknown;
 }
 
-export function HistoryPanel({
-  newestEntries,
-  ...actions
-}: EntryActions & { newestEntries: WalletEntry[] }) {
-  const { wallet, signal } = actions.session;
+export function HistoryPanel(context: RefundContext) {
+  const { newestEntries } = context;
+  const { wallet, signal } = context.session;
   /** The page that the user has turned back to. */
   const [olderEntries, setOlderEntries] = useState<WalletEntry[]>();
   const [search, setSearch] = useState<Search>();
@@ -56,17 +54,11 @@ export function HistoryPanel({
   async function searchHistory(query: Query): Promise<Search> {
     const { from, to } = query;
     if (from && to && from >= to) throw new InputError("The first day is after the last day.");
-    const { sequence, entries: firstEntries } = await wallet.getHistory({
-      after: 0n,
-      limit: 1,
-      signal,
-    });
+    const { sequence } = await wallet.getHistory({ limit: 0, signal });
     const matches: WalletEntry[] = [];
     for await (const entry of wallet.readStatement({ from, to, signal }))
       if (entry.sequence <= sequence && isMatch(entry, query)) matches.push(entry);
-    const omitsUndatedEntries =
-      Boolean(from || to) && firstEntries.some(({ timeMillis }) => !timeMillis);
-    return { query, matches, sequence, shownCount: PAGE_ENTRIES, omitsUndatedEntries };
+    return { query, matches, sequence, shownCount: PAGE_ENTRIES };
   }
 
   async function showPageUntil(lastSequence: bigint) {
@@ -105,18 +97,12 @@ export function HistoryPanel({
       <p role="status" class="muted">
         {search && `Entries found: ${formatExact(search.matches.length)}`}
       </p>
-      {search?.omitsUndatedEntries && (
-        <p class="notice">
-          This wallet's oldest entries have no date, so they are left out. Search without days to
-          include them.
-        </p>
-      )}
       {search?.error !== undefined && (
         <p class="error">Newer entries are missing. {describeError(search.error)}</p>
       )}
       <ul class="list">
         {entries.toReversed().map((entry) => (
-          <HistoryEntry key={`${entry.sequence}`} entry={entry} {...actions} />
+          <HistoryEntry key={`${entry.sequence}`} entry={entry} {...context} />
         ))}
       </ul>
       <p class="controls">

@@ -1,5 +1,6 @@
 import { getBalanceChange, type WalletEntry } from "@tarnwell/sdk";
 import { formatExact } from "../formatting.js";
+import { formatCounterparty } from "./counterparty.js";
 
 /** Shorter text occurs by chance in most ids and addresses. */
 const MIN_IDENTIFIER_CHARACTERS = 8;
@@ -17,7 +18,7 @@ function normalizeText(text: string): string {
 }
 
 function hasWord(entry: WalletEntry, word: string): boolean {
-  const { memo, id, counterparty = "", amount, balance } = entry;
+  const { memo, id, amount, balance } = entry;
   const change = getBalanceChange(entry);
   const figures = [amount, change, change < 0n ? -change : change, balance];
   const number = word.replace(/^\+/, "");
@@ -28,18 +29,21 @@ function hasWord(entry: WalletEntry, word: string): boolean {
   const parts = word.split("...");
   return (
     parts.join("").length >= MIN_IDENTIFIER_CHARACTERS &&
-    [id, counterparty].some((identifier) => parts.every((part) => identifier.includes(part)))
+    [id, formatCounterparty(entry)].some((identifier) =>
+      parts.every((part) => identifier.includes(part)),
+    )
   );
 }
 
-/** Each word must match something that the history shows. An undated entry is in no period. */
+/**
+ * Each word must match something that the history shows. The period of an entry without a time is
+ * left to Wallet.readStatement.
+ */
 export function isMatch(entry: WalletEntry, { text, from, to }: Query): boolean {
-  const timeMs = Number(entry.timeMillis || Number.NaN);
-  return (
-    (!from || timeMs >= from.getTime()) &&
-    (!to || timeMs < to.getTime()) &&
-    normalizeText(text)
-      .split(/\s+/)
-      .every((word) => hasWord(entry, word))
-  );
+  const { timeMillis } = entry;
+  if (timeMillis && ((from && timeMillis < from.getTime()) || (to && timeMillis >= to.getTime())))
+    return false;
+  return normalizeText(text)
+    .split(/\s+/)
+    .every((word) => hasWord(entry, word));
 }

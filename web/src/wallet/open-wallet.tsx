@@ -94,6 +94,7 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
             <PaymentForm
               key={parameters.get("pay")}
               {...{ session, ledgers, fee, balance, attempts }}
+              ledgerTimeMs={state.ledgerTimeMs ?? 0}
               initialRecipient={parameters.get("pay") ?? ""}
             />
           ) : (
@@ -117,7 +118,9 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
         balance={balance}
         onRefund={attempts.startAttempt}
       />
-      {balance !== undefined && <RequestsPanel session={session} />}
+      {balance !== undefined && (
+        <RequestsPanel session={session} newestEntries={state.newestEntries} />
+      )}
       {canPay && <BatchPanel session={session} ledgerCount={ledgers.length} fee={fee} />}
       {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}
     </div>

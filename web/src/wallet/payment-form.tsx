@@ -15,6 +15,7 @@ interface Props {
   ledgers: LedgerSummary[];
   fee: bigint;
   balance?: bigint;
+  ledgerTimeMs: number;
   initialRecipient: string;
   attempts: Attempts;
 }
@@ -26,13 +27,15 @@ function isPaymentUri(text: string): boolean {
 function parseRequest(text: string, ledgerCount: number): PaymentRequest {
   let request: PaymentRequest;
   try {
-    request = parsePaymentUri(text.trim());
+    request = parsePaymentUri(text);
   } catch {
+    if (/[?&]id=/i.test(text) && !/[?&]nonce=/i.test(text))
+      throw new InputError(
+        "This request is from an earlier release, and cannot be paid. Ask for a new one.",
+      );
     throw new InputError("This payment request is incomplete or mistyped. Copy it again.");
   }
   parseRecipient(request.to, ledgerCount);
-  if (request.expiresAt && request.expiresAt.getTime() <= Date.now())
-    throw new InputError(`This request expired on ${formatDate(request.expiresAt.getTime())}.`);
   return request;
 }
 
@@ -49,6 +52,7 @@ export function PaymentForm({
   ledgers,
   fee,
   balance,
+  ledgerTimeMs,
   initialRecipient,
   attempts,
 }: Props) {
@@ -121,11 +125,18 @@ export function PaymentForm({
       </div>
       {draft && (
         <Review
-          details={{ To: <code>{draft.to}</code>, Memo: <bdi>{draft.memo || "none"}</bdi> }}
+          details={{
+            To: <code>{draft.to}</code>,
+            Memo: <bdi>{draft.memo || "none"}</bdi>,
+            ...(draft.request && { "Valid until": formatDate(draft.request.expiresAt.getTime()) }),
+          }}
           amounts={[draft.amount]}
           fee={fee}
           balance={balance}
           warnings={[
+            draft.request &&
+              draft.request.expiresAt.getTime() <= ledgerTimeMs &&
+              "This request has expired, so the ledger will accept no new payment of it.",
             !draft.request && describeEqualAttempt(attempts.items, draft),
             ledgers[parseAddress(draft.to).ledger]?.health === "stalled" &&
               "The recipient's ledger is stalled, so this payment will wait.",

@@ -1,18 +1,22 @@
 import {
   createPaymentRequest,
+  createRequestId,
   formatPaymentUri,
   type PaymentRequest,
   parsePaymentUri,
   type RequestResult,
+  type WalletEntry,
 } from "@tarnwell/sdk";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { Form } from "../form.js";
 import { formatDate, formatExact } from "../formatting.js";
 import { describeError } from "../messages.js";
 import { AMOUNT_FIELD, parseMemo } from "./inputs.js";
+import { describeRefunds, useRefunds } from "./refunds.js";
 import { downloadResultReceipt } from "./results.js";
-import type { Session } from "./session.js";
+import { FORM_TIMEOUT_MS, type Session } from "./session.js";
 import { Shareable } from "./shareable.js";
+import { useStorageVersion } from "./wallet-storage.js";
 
 const LIFETIMES_IN_MINUTES: [string, string][] = [
   ["60", "1 hour"],
@@ -29,15 +33,18 @@ function describeRequest(result: RequestResult | undefined): [color: string, tex
     : ["idle", "Expired without a payment"];
 }
 
-function RequestItem({
-  session,
-  request,
-  onRemove,
-}: {
+interface Props {
   session: Session;
-  request: PaymentRequest;
-  onRemove(): void;
-}) {
+  newestEntries: WalletEntry[];
+}
+
+/** Returns undefined for a URI from before release 0.3.0, which no ledger enforces. */
+function parseStoredUri(uri: string): PaymentRequest | undefined {
+  return uri.includes("&nonce=") ? parsePaymentUri(uri) : undefined;
+}
+
+function RequestItem(props: Props & { request: PaymentRequest; onRemove(): void }) {
+  const { session, request, onRemove } = props;
   const [result, setResult] = useState<RequestResult>();
   useEffect(() => {
     const controller = new AbortController();
@@ -46,13 +53,16 @@ function RequestItem({
       .waitForPayment(request, { timeoutMs: Number.POSITIVE_INFINITY, signal })
       .then(setResult, (cause) => setResult({ id: request.id, status: "unknown", cause }));
     return () => controller.abort();
-  }, [request]);
-  const [color, text] = describeRequest(result);
+  }, [request.id]);
+  const credit = result?.status === "completed" ? result.credit : undefined;
+  const refundList = useRefunds(props, credit);
+  const refundText = credit && describeRefunds(credit, refundList);
+  const [color, text] = refundText ? ["idle", `Paid. ${refundText}`] : describeRequest(result);
   const receipt = result?.status === "completed" && result.receipt;
   return (
     <li>
       <b>{formatExact(request.amount)}</b> <bdi class="memo">{request.reference}</bdi>{" "}
-      <small>until {formatDate(request.expiresAt?.getTime())}</small>
+      <small>until {formatDate(request.expiresAt.getTime())}</small>
       <div class={`status ${color}`} role="status">
         {text}
       </div>
@@ -71,14 +81,17 @@ function RequestItem({
   );
 }
 
-export function RequestsPanel({ session }: { session: Session }) {
-  const { wallet, storage } = session;
-  const [requests, setRequests] = useState(() =>
-    storage
-      .listRecords("request")
-      .map(([, uri]) => parsePaymentUri(uri))
-      .filter(({ to }) => to === wallet.address)
-      .sort((left, right) => right.id.localeCompare(left.id)),
+export function RequestsPanel(props: Props) {
+  const { wallet, storage, signal } = props.session;
+  const storageVersion = useStorageVersion(storage);
+  const records = useMemo(
+    () =>
+      storage
+        .listRecords("request")
+        .filter(([, uri]) => uri.startsWith(`tarnwell:${wallet.address}?`))
+        .sort(([left], [right]) => right.localeCompare(left))
+        .map(([key, uri]) => ({ key, uri, request: parseStoredUri(uri) })),
+    [storageVersion],
   );
   return (
     <section id="requests">
@@ -94,30 +107,41 @@ export function RequestsPanel({ session }: { session: Session }) {
           minutes: { label: "Valid for", options: LIFETIMES_IN_MINUTES, parse: Number },
         }}
         submitLabel="Create request"
-        onSubmit={({ amount, reference, minutes }) => {
-          const expiresAt = new Date(Date.now() + minutes * 60_000);
+        onSubmit={async ({ amount, reference, minutes }) => {
+          // The ledger's clock decides the expiry, and this device's may be wrong.
+          const options = { limit: 0, signal, timeoutMs: FORM_TIMEOUT_MS };
+          const { timeMillis } = await wallet.getHistory(options);
+          const expiresAt = new Date(Number(timeMillis) + minutes * 60_000);
           const request = createPaymentRequest({
             to: wallet.address,
             amount,
             reference,
             expiresAt,
           });
-          storage.saveRecord("request", request.id, formatPaymentUri(request));
-          setRequests([request, ...requests]);
+          // A version 7 UUID sorts the records by their creation.
+          storage.saveRecord("request", createRequestId(), formatPaymentUri(request));
         }}
       />
       <ul class="list">
-        {requests.map((request) => (
-          <RequestItem
-            key={request.id}
-            session={session}
-            request={request}
-            onRemove={() => {
-              storage.removeRecord("request", request.id);
-              setRequests(requests.filter((other) => other !== request));
-            }}
-          />
-        ))}
+        {records.map(({ key, uri, request }) => {
+          const onRemove = () => storage.removeRecord("request", key);
+          return request ? (
+            <RequestItem key={key} {...props} {...{ request, onRemove }} />
+          ) : (
+            <li key={key}>
+              <code>{uri}</code>
+              <div class="status degraded">
+                This request is from an earlier release, and can no longer be paid. If the history
+                does not have its payment, create a new one.
+              </div>
+              <p class="controls">
+                <button type="button" onClick={onRemove}>
+                  Dismiss
+                </button>
+              </p>
+            </li>
+          );
+        })}
       </ul>
     </section>
   );

@@ -13,7 +13,10 @@ const REASONS: Partial<Record<Reason, string>> = {
   no_headroom: "The recipient's ledger cannot take this much right now.",
   amount_overflow: "The amount is too large.",
   not_permitted: "This key is not allowed to do that.",
-  ledger_full: "The ledger has no room for another wallet.",
+  ledger_full: "The ledger has no room for this right now.",
+  request_expired: "The request has expired.",
+  already_paid: "Another wallet has already paid this request.",
+  expiry_too_far: "The request's expiry is more than 90 days away.",
 };
 
 export function describeReason(reason: Reason): string {

@@ -10,6 +10,8 @@ interface WalletState {
   balance?: bigint;
   /** The Date.now() at which the balance was last proven. */
   verifiedAtMs?: number;
+  /** The time of the newest verified header. */
+  ledgerTimeMs?: number;
   keys?: WalletKeys;
   /** Oldest first */
   newestEntries: WalletEntry[];
@@ -27,7 +29,8 @@ export function useWalletState({ wallet, signal }: Session): WalletState {
         verifiedAtMs: Date.now(),
         error: undefined,
       }));
-    const recordPage = ({ balance, keys }: HistoryPage) => recordVerified({ balance, keys });
+    const recordPage = ({ balance, keys, timeMillis }: HistoryPage) =>
+      recordVerified({ balance, keys, ledgerTimeMs: Number(timeMillis) });
     async function followWallet() {
       try {
         const options = { limit: PAGE_ENTRIES, signal };
@@ -37,14 +40,19 @@ export function useWalletState({ wallet, signal }: Session): WalletState {
           return wallet.getHistory(options);
         });
         let newestEntries = page.entries;
-        recordVerified({ balance: page.balance, keys: page.keys, newestEntries });
+        recordPage(page);
+        recordVerified({ newestEntries });
         for await (const entry of wallet.followHistory({
           after: page.sequence,
           signal,
           onCurrent: recordPage,
         })) {
           newestEntries = [...newestEntries, entry].slice(-PAGE_ENTRIES);
-          recordVerified({ balance: entry.balance, newestEntries });
+          recordVerified({
+            balance: entry.balance,
+            ledgerTimeMs: Number(entry.timeMillis),
+            newestEntries,
+          });
           if (entry.type.includes("key"))
             recordVerified({ keys: (await wallet.getHistory(options)).keys });
         }

@@ -1,0 +1,94 @@
+// Pays requests and refunds. Both use a sequence of derived ids, so a repeat needs no stored state.
+import { NIL } from "uuid";
+import { ConflictError, ExcessiveRefundError, FormatError, ProblemError } from "./errors.js";
+import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
+import { createTransfer } from "./payment-fields.js";
+import {
+  getAttemptId,
+  getRequestTerms,
+  isLastAttempt,
+  MAX_ATTEMPT_COUNT,
+  type PaymentRequest,
+} from "./payment-request.js";
+import { formatRefundMemo, RefundSlots } from "./refunds.js";
+import type { RequestSender, Submission } from "./request-sender.js";
+import { checkContent, type Posting } from "./verification.js";
+
+export interface CheckoutContext extends Pick<Submission, "onSigned"> {
+  address: string;
+  outcomes: OutcomeReader;
+  sender: RequestSender;
+  fee: bigint;
+  maxFee?: bigint;
+  signal: AbortSignal;
+}
+
+/** After a timeout the status is open, because an earlier call may have sent the id. */
+function convertToUnknown(id: string, cause: unknown, signal: AbortSignal): RequestResult {
+  if (!signal.aborted) throw cause;
+  return { id, status: "unknown", cause };
+}
+
+/** The result has the id of the request, and not that of its attempt. */
+export async function sendRequestPayment(
+  { address, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
+  request: PaymentRequest,
+): Promise<RequestResult> {
+  const { to, amount, reference: memo } = request;
+  const transfer = createTransfer({ to, amount, memo, maxFee }, fee);
+  const action = { ...transfer, terms: getRequestTerms(request) };
+  for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    const id = getAttemptId(request.id, attempt);
+    try {
+      const saved = await outcomes.findResult(id, signal);
+      if (saved && isLastAttempt(saved.result))
+        checkContent({ wallet: address, id, action }, saved.outcome);
+      const result =
+        saved?.result ??
+        (await sender.submitOnce({ id, action, isNewId: false, onSigned }, signal));
+      if (!result.isRepeat || isLastAttempt(result)) return { ...result, id: request.id };
+    } catch (cause) {
+      return convertToUnknown(request.id, cause, signal);
+    }
+  }
+  throw new ProblemError("conflict", `request id=${request.id} failed ${MAX_ATTEMPT_COUNT} times`);
+}
+
+/** An unknown result has the nil id, because its slot could still become another refund's. */
+export async function sendRefund(
+  { address, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
+  credit: Posting,
+  { amount = credit.amount, refundId }: { amount?: bigint; refundId?: string },
+): Promise<RequestResult> {
+  const slots = new RefundSlots(outcomes, address, credit);
+  const memo = formatRefundMemo(credit.id, refundId);
+  const action = createTransfer({ to: slots.payer, amount, memo, maxFee }, fee);
+  if (refundId === undefined && amount < credit.amount)
+    throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
+  for (;;) {
+    try {
+      await slots.readSlots(signal, memo);
+    } catch (cause) {
+      return convertToUnknown(NIL, cause, signal);
+    }
+    const last = slots.refunds.at(-1);
+    if (last?.memo === memo) {
+      if (last.amount === amount) return last.result;
+      throw new ConflictError(`${memo} was already made with amount=${last.amount}`);
+    }
+    if (last?.result.status === "unknown")
+      return { id: NIL, status: "unknown", cause: last.result.cause };
+    const remainingAmount = credit.amount - slots.refundedAmount;
+    if (amount > remainingAmount) throw new ExcessiveRefundError(amount, remainingAmount);
+    slots.requireFreeSlot();
+    try {
+      const submission = { id: slots.nextId, action, isNewId: false, onSigned };
+      const result = await sender.submitOnce(submission, signal);
+      if (result.status === "unknown") return { ...result, id: NIL };
+      if (!result.isRepeat) return result;
+    } catch (error) {
+      // A concurrent refund has taken the slot.
+      if (!(error instanceof ConflictError)) throw error;
+    }
+  }
+}
