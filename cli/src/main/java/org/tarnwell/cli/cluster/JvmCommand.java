@@ -69,7 +69,7 @@ final class JvmCommand {
       flags.addAll(NodeJvmOptions.listOptions());
     } else {
       flags.addAll(createHeapFlags(addresses, hostedWalletCount, largestLedgerWalletCount));
-      flags.addAll(isDense(addresses) ? DENSE_FLAGS : List.of());
+      flags.addAll(isDense(addresses) ? DENSE_FLAGS : NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
     }
     return flags;
   }

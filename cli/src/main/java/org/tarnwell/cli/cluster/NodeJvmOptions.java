@@ -9,6 +9,17 @@ import java.util.List;
 public final class NodeJvmOptions {
   private static final int MAX_SMALL_MACHINE_CORES = 2;
 
+  /** The optimizing compiler then ends far sooner, and its code is nearly as fast. */
+  static final List<String> LIGHT_COMPILER_OPTIONS =
+      List.of(
+          "-XX:MaxInlineLevel=3",
+          "-XX:FreqInlineSize=40",
+          "-XX:InlineSmallCode=400",
+          "-XX:LoopUnrollLimit=0",
+          "-XX:LoopOptsCount=5",
+          "-XX:-UseSuperWord",
+          "-XX:-DoEscapeAnalysis");
+
   private NodeJvmOptions() {}
 
   /** Prints the options for bin/tarnwell. */
@@ -44,12 +55,16 @@ public final class NodeJvmOptions {
                 // Growth of the code cache or the metaspace would trigger full collections.
                 "-XX:-UseCodeCacheFlushing",
                 "-XX:MetaspaceSize=128m"));
-    options.addAll(
-        isSmall
-            // The optimizing compiler would take a fifth of a core from the node for minutes.
-            ? List.of("-XX:TieredStopAtLevel=1")
-            // A pause of one replica delays all transfers of its ledgers, so all cores collect.
-            : List.of("-XX:-UseSerialGC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy"));
+    if (coreCount == 1) {
+      // The optimizing compiler would save a twentieth of the core, and slow the first minute.
+      options.add("-XX:TieredStopAtLevel=1");
+    } else if (isSmall) {
+      options.addAll(LIGHT_COMPILER_OPTIONS);
+    } else {
+      // A pause of one replica delays all transfers of its ledgers, so all cores collect.
+      options.addAll(
+          List.of("-XX:-UseSerialGC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy"));
+    }
     return options;
   }
 }
