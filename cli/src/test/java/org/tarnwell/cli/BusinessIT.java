@@ -199,7 +199,7 @@ class BusinessIT {
   }
 
   @Test
-  void checkoutIsPaidOnceAndRefundedOnce() throws Exception {
+  void checkoutIsPaidOnceAndRefundedInParts() throws Exception {
     Path viewKey = directory.resolve("till.key");
     Path image = directory.resolve("request.png");
     Path receipt = directory.resolve("receipt.json");
@@ -215,8 +215,12 @@ class BusinessIT {
         .isEqualTo(4);
 
     String id = cluster.runWallet("pay", payer, "--request", uri).requireSuccess().getString("id");
-    assertThat(cluster.runWallet("pay", payer, "--request", uri).requireSuccess().getString("id"))
-        .isEqualTo(id);
+    CommandRun repeat = cluster.runWallet("pay", payer, "--request", uri).requireSuccess();
+    assertThat(repeat.getString("id")).isEqualTo(id);
+    assertThat(repeat.getValue("repeat")).isEqualTo(true);
+    cluster.runWallet("pay", payee, "--request", uri).requireFailure("already_paid");
+    cluster.runWallet("status", payer, "--id", id).requireSuccess();
+    cluster.runWallet("status", viewKey, "--id", id).requireSuccess();
     assertThat(
             cluster
                 .runWallet("wait", viewKey, "--request", uri, "--receipt", receipt)
@@ -227,11 +231,28 @@ class BusinessIT {
 
     cluster.runWallet("refund", viewKey, "--id", id).requireFailure("view key");
     cluster.runWallet("refund", payee, "--id", id, "--amount", 451).requireFailure("451");
-    cluster.runWallet("refund", payee, "--id", id, "--receipt", receipt).requireSuccess();
-    cluster.runWallet("refund", payee, "--id", id).requireSuccess();
-    assertThat(cluster.verifyReceipt(receipt).getString("memo")).contains(id);
+    cluster.runWallet("refund", payee, "--id", id, "--amount", 225).requireFailure("--refund-id");
+    for (String refundId : List.of("item-1", "item-2", "item-1")) {
+      repeat =
+          cluster
+              .runWallet(
+                  "refund",
+                  payee,
+                  "--id",
+                  id,
+                  "--amount",
+                  225,
+                  "--refund-id",
+                  refundId,
+                  "--receipt",
+                  receipt)
+              .requireSuccess();
+    }
+    assertThat(repeat.getValue("repeat")).isEqualTo(true);
+    cluster.runWallet("refund", payee, "--id", id).requireFailure("remaining 0");
+    assertThat(cluster.verifyReceipt(receipt).getString("memo")).endsWith(" item-1");
     assertThat(cluster.getBalance(payer)).isEqualTo(Long.toString(OPENING_BALANCE - 1));
-    assertThat(cluster.getBalance(payee)).isEqualTo("9");
+    assertThat(cluster.getBalance(payee)).isEqualTo("8");
 
     String expired =
         cluster.runWallet("request", payee, "--amount", 1, "--expires-in", "1ms").getString("uri");

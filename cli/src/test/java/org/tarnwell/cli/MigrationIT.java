@@ -150,13 +150,16 @@ class MigrationIT {
   /** The request and the batch are paid, and repeating either moves no money. */
   private void requireOldBusinessPayments() throws Exception {
     String uri = Files.readString(directory.resolve("paid-request.uri"));
+    cluster.runWallet("wait", getKey("erin-view"), "--request", uri).requireFailure("predates");
+    String id = uri.replaceAll("(?s).*[?&]id=([^&]+).*", "$1");
+    String payer = cluster.runWallet("address", getKey("frank")).getString("address");
     assertThat(
             cluster
-                .runWallet("wait", getKey("erin-view"), "--request", uri)
+                .runWallet("status", getKey("erin-view"), "--id", id, "--from", payer)
                 .requireSuccess()
                 .getString("status"))
         .isEqualTo("completed");
-    cluster.runWallet("pay", getKey("frank"), "--request", uri);
+    cluster.runWallet("pay", getKey("frank"), "--request", uri).requireFailure("predates");
     cluster.runWallet("pay-batch", getKey("frank"), directory.resolve("payroll.csv"));
     assertThat(cluster.getBalance(getKey("erin"))).isEqualTo("500");
     assertThat(cluster.getBalance(getKey("frank"))).isEqualTo("4497");

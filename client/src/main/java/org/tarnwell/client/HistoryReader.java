@@ -59,30 +59,6 @@ final class HistoryReader {
   }
 
   /**
-   * Returns the first entry of latest's history that has at least timeMillis and matches, or null.
-   */
-  Result.@Nullable WalletEntry findEarliest(
-      WalletReader wallet,
-      WalletView latest,
-      long timeMillis,
-      long deadlineNs,
-      Predicate<Result.WalletEntry> matcher)
-      throws InterruptedException {
-    long cursor = findCursor(wallet, latest, deadlineNs, entry -> entry.timeMillis() >= timeMillis);
-    while (cursor < latest.state().sequence()) {
-      List<Result.WalletEntry> entries =
-          readEntries(wallet, latest, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlineNs);
-      for (Result.WalletEntry entry : entries) {
-        if (entry.timeMillis() >= timeMillis && matcher.test(entry)) {
-          return entry;
-        }
-      }
-      cursor += entries.size();
-    }
-    return null;
-  }
-
-  /**
    * Implements {@link Wallet#readHistory}. Each page gets a new deadline, since consumer may block.
    */
   long readRange(

@@ -274,10 +274,7 @@ public final class NetworkClient implements AutoCloseable {
         getReader(request.request().wallet()), request, computeDeadlineNs());
   }
 
-  /**
-   * Returns the status of wallet's request with id, or else of a payment to it; UNKNOWN if neither
-   * exists.
-   */
+  /** Returns the status of wallet's own request with id; UNKNOWN if it has no outcome. */
   public CompletableFuture<RequestResult> getStatus(Address wallet, UUID id) {
     return requests.getStatus(getReader(wallet), id, computeDeadlineNs());
   }
@@ -440,6 +437,10 @@ public final class NetworkClient implements AutoCloseable {
 
   RequestTracker getRequestTracker() {
     return requests;
+  }
+
+  IncomingPayments createIncomingPayments(WalletReader wallet) {
+    return new IncomingPayments(caller, requests, wallet);
   }
 
   HistoryReader getHistoryReader() {

@@ -33,6 +33,7 @@ final class OutcomeFinder {
   private record Query(
       UUID id,
       long minChainHeight,
+      AnswerHandler<Answer.Outcome> handler,
       long deadlineNs,
       CompletableFuture<Optional<Answer.Outcome>> result,
       AtomicInteger omissionCount,
@@ -48,6 +49,13 @@ final class OutcomeFinder {
   /** Returns the saved outcome, or nothing if no update below minChainHeight has one. */
   CompletableFuture<Optional<Answer.Outcome>> findOutcome(
       UUID id, long minChainHeight, long deadlineNs) {
+    return findOutcome(
+        id, minChainHeight, answer -> caller.verifyOutcome(wallet, id, answer), deadlineNs);
+  }
+
+  /** As {@link #findOutcome(UUID, long, long)}, for a result that handler verifies. */
+  CompletableFuture<Optional<Answer.Outcome>> findOutcome(
+      UUID id, long minChainHeight, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
     CompletableFuture<Optional<Answer.Outcome>> result = caller.getScheduler().createFuture();
     CoarseTimers.Timer timer =
         caller
@@ -66,7 +74,13 @@ final class OutcomeFinder {
     result.whenComplete((_, _) -> timer.cancelTimer());
     queries.addItem(
         new Query(
-            id, minChainHeight, deadlineNs, result, new AtomicInteger(), new AtomicBoolean()));
+            id,
+            minChainHeight,
+            handler,
+            deadlineNs,
+            result,
+            new AtomicInteger(),
+            new AtomicBoolean()));
     return result;
   }
 
@@ -145,7 +159,7 @@ final class OutcomeFinder {
               new Call.GetOutcome(wallet.key(), query.id),
               credentials,
               query.deadlineNs,
-              answer -> caller.verifyOutcome(wallet, query.id, answer));
+              query.handler);
       fetch.thenAccept(outcome -> query.result.complete(Optional.of(outcome)));
       query.result.whenComplete((_, _) -> Scheduler.abandonFuture(fetch));
     }

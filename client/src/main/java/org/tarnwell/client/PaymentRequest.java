@@ -3,45 +3,47 @@ package org.tarnwell.client;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
 
 /**
- * A merchant's request for one payment (docs/client.md).
+ * A merchant's request for one payment, which its ledger enforces (docs/client.md).
  *
- * @param id a UUID whose last byte is 0; a payment's id has the number of its attempt there
  * @param reference the payment's memo
- * @param expiry in whole seconds; null if the request does not expire
+ * @param expiry in whole seconds; compared only with the ledger's time
+ * @param nonce random; distinguishes requests with equal terms
  */
 public record PaymentRequest(
-    UUID id, Address recipient, long amount, String reference, @Nullable Instant expiry) {
-  static final int MAX_ATTEMPTS = 256;
-
-  private static final String SCHEME = "tarnwell:";
-  private static final long MAX_EXPIRY_SECONDS = 253_402_300_799L;
+    Address recipient, long amount, String reference, Instant expiry, UUID nonce) {
+  private static final Duration DEFAULT_LIFETIME = Duration.ofDays(30);
+  private static final int MAX_URI_LENGTH = 1024;
+  private static final Pattern URI_FORM =
+      Pattern.compile("tarnwell:(?://)?([^?]*)\\?(.*)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
   private static final Pattern DECIMAL = Pattern.compile("0|[1-9][0-9]{0,18}");
+  private static final Pattern UUID_FORM =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Map<String, Pattern> PARAMETERS =
       Map.of(
-          "id",
-          Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
-          "amount",
-          DECIMAL,
-          "expires",
-          DECIMAL,
-          "reference",
-          Pattern.compile("[!-~&&[^#]]*"));
+          "amount", DECIMAL,
+          "expires", DECIMAL,
+          "nonce", UUID_FORM,
+          "reference", Pattern.compile("[!-~&&[^#]]*"),
+          "id", UUID_FORM);
 
   public PaymentRequest {
-    if ((id.getLeastSignificantBits() & 0xff) != 0) {
-      throw new IllegalArgumentException("id=" + id + " of a payment request must end in 00");
-    }
     if (amount < 1) {
       throw new IllegalArgumentException("amount=" + amount + " must be at least 1");
     }
@@ -52,60 +54,95 @@ public record PaymentRequest(
       throw new IllegalArgumentException(
           "reference must be at most " + Limits.MAX_MEMO_BYTES + " bytes of valid UTF-8");
     }
-    if (expiry != null) {
-      if (expiry.getEpochSecond() < 0 || expiry.getEpochSecond() > MAX_EXPIRY_SECONDS) {
-        throw new IllegalArgumentException(
-            "expiry=" + expiry + " must be within the years 1970..9999");
-      }
-      expiry = expiry.truncatedTo(ChronoUnit.SECONDS);
-    }
+    expiry = Instant.ofEpochSecond(new RequestTerms(expiry.getEpochSecond(), nonce).expires());
   }
 
-  /** Creates a request with a new id. Store its URI to wait for it after a restart. */
+  /**
+   * Creates a new request. Store its URI to wait for it after a restart.
+   *
+   * @param expiry at most 90 days from now; null for 30 days
+   */
   public static PaymentRequest createRequest(
       Address recipient, long amount, String reference, @Nullable Instant expiry) {
+    Instant now = Instant.now();
+    if (expiry != null
+        && ChronoUnit.SECONDS.between(now, expiry) > Limits.MAX_REQUEST_LIFETIME_SECONDS) {
+      throw new IllegalArgumentException("expiry=" + expiry + " must be at most 90 days from now");
+    }
     return new PaymentRequest(
-        setLastByte(RequestIds.createId(), 0), recipient, amount, reference, expiry);
+        recipient,
+        amount,
+        reference,
+        Objects.requireNonNullElse(expiry, now.plus(DEFAULT_LIFETIME)),
+        UUID.randomUUID());
   }
 
   /** Inverts {@link #toUri}, or throws {@link IllegalArgumentException} with the reason. */
   public static PaymentRequest parseUri(String uri) {
-    int queryIndex = uri.indexOf('?');
-    if (!uri.regionMatches(true, 0, SCHEME, 0, SCHEME.length()) || queryIndex < 0) {
+    Matcher parts = URI_FORM.matcher(uri.strip());
+    if (uri.length() > MAX_URI_LENGTH || !parts.matches()) {
       throw new IllegalArgumentException(
-          "a payment request has the form tarnwell:ADDRESS?id=UUID&amount=N");
+          "a payment request has the form tarnwell:ADDRESS?amount=N&...&id=UUID, with at most "
+              + MAX_URI_LENGTH
+              + " characters");
     }
+    Map<String, String> values = parseParameters(parts.group(2));
+    if (values.containsKey("id") && !values.containsKey("nonce")) {
+      throw new IllegalArgumentException(
+          "the payment request has no nonce, so it predates release 0.3.0 and no ledger enforces it;"
+              + " look for its payment in the wallet's history, and otherwise create a new request");
+    }
+    Function<String, String> getValue =
+        name -> {
+          String value = values.get(name);
+          if (value == null) {
+            throw new IllegalArgumentException(
+                "the payment request lacks the parameter " + name + "; copy the whole URI");
+          }
+          return value;
+        };
+    PaymentRequest request =
+        new PaymentRequest(
+            Address.parseAddress(parts.group(1)),
+            Long.parseLong(getValue.apply("amount")),
+            URLDecoder.decode(
+                values.getOrDefault("reference", "").replace("+", "%2B"), StandardCharsets.UTF_8),
+            Instant.ofEpochSecond(
+                Math.min(Long.parseLong(getValue.apply("expires")), RequestTerms.MAX_EXPIRES + 1)),
+            UUID.fromString(getValue.apply("nonce")));
+    if (!request.id().equals(UUID.fromString(getValue.apply("id")))) {
+      throw new IllegalArgumentException(
+          "the payment request's checksum does not match: the URI was altered, for example in its"
+              + " amount or in the letter case of its reference; copy the original URI");
+    }
+    return request;
+  }
+
+  private static Map<String, String> parseParameters(String query) {
     Map<String, String> values = new HashMap<>();
-    for (String parameter : uri.substring(queryIndex + 1).split("&", -1)) {
+    for (String parameter : query.split("&", -1)) {
       String[] parts = parameter.split("=", 2);
-      Pattern form = PARAMETERS.get(parts[0]);
+      String name = parts[0].toLowerCase(Locale.ROOT);
+      Pattern form = PARAMETERS.get(name);
       if (form == null
           || parts.length < 2
           || !form.matcher(parts[1]).matches()
-          || values.put(parts[0], parts[1]) != null) {
+          || values.put(name, parts[1]) != null) {
         throw new IllegalArgumentException(
             "payment request parameter \""
                 + Texts.escapeControls(parameter)
-                + "\" is unknown, invalid or repeated");
+                + "\" is truncated, unknown, invalid or repeated");
       }
     }
-    String id = values.get("id");
-    String amount = values.get("amount");
-    String expires = values.get("expires");
-    if (id == null || amount == null) {
-      throw new IllegalArgumentException("a payment request needs the parameters id and amount");
-    }
-    return new PaymentRequest(
-        UUID.fromString(id),
-        Address.parseAddress(uri.substring(SCHEME.length(), queryIndex)),
-        Long.parseLong(amount),
-        URLDecoder.decode(
-            values.getOrDefault("reference", "").replace("+", "%2B"), StandardCharsets.UTF_8),
-        expires == null
-            ? null
-            : Instant.ofEpochSecond(Math.min(Long.parseLong(expires), MAX_EXPIRY_SECONDS + 1)));
+    return values;
   }
 
+  /** Returns the hash of all the request's terms. */
+  public UUID id() {
+    return getTerms().computeRequestId(recipient, amount, reference);
+  }
+
+  /** The id comes last, so that a truncated URI lacks it. */
   public String toUri() {
     // URLEncoder follows HTML forms, which differ from RFC 3986 in three characters.
     String encoded =
@@ -113,27 +150,16 @@ public record PaymentRequest(
             .replace("+", "%20")
             .replace("*", "%2A")
             .replace("%7E", "~");
-    return SCHEME
+    return "tarnwell:"
         + recipient
-        + "?id="
-        + id
-        + "&amount="
-        + amount
+        + ("?amount=" + amount)
+        + ("&expires=" + expiry.getEpochSecond())
+        + ("&nonce=" + nonce)
         + (reference.isEmpty() ? "" : "&reference=" + encoded)
-        + (expiry == null ? "" : "&expires=" + expiry.getEpochSecond());
+        + ("&id=" + id());
   }
 
-  /** Returns whether a credit to the recipient with this id and amount pays the request. */
-  public boolean isPaidBy(UUID paymentId, long paymentAmount) {
-    return paymentAmount == amount && setLastByte(paymentId, 0).equals(id);
-  }
-
-  /** A rejection uses up an id, so each attempt has its own. */
-  UUID getPaymentId(int attempt) {
-    return setLastByte(id, attempt);
-  }
-
-  static UUID setLastByte(UUID id, int value) {
-    return new UUID(id.getMostSignificantBits(), (id.getLeastSignificantBits() & ~0xffL) | value);
+  RequestTerms getTerms() {
+    return new RequestTerms(expiry.getEpochSecond(), nonce);
   }
 }

@@ -1,6 +1,5 @@
 package org.tarnwell.client;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,37 +7,68 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.wallet.EntryType;
 
 /**
- * Waits for the payments of one wallet's requests. Each waiter searches the history since its
- * request was created, and all of them share one follower of new entries. Thread-safe.
+ * Waits for the payments of one wallet's requests. Only the ledger's results and times decide. All
+ * waiters share one follower of new entries, which tells them when to look again. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class PaymentWatcher {
-  private static final long GRACE_BLOCKS = 3;
-
-  /** The clocks of two leaders can differ by this much. */
-  private static final long CLOCK_MARGIN_MS = 2 * Limits.MAX_CLOCK_SKEW_MILLIS;
+  private static final long MIN_WAIT_MS = 100;
 
   private final NetworkClient client;
   private final HistoryReader history;
+  private final IncomingPayments incoming;
   private final WalletReader wallet;
 
   // Guarded by this.
   private @Nullable Follower follower;
 
-  PaymentWatcher(NetworkClient client, WalletReader wallet) {
+  PaymentWatcher(NetworkClient client, IncomingPayments incoming, WalletReader wallet) {
     this.client = client;
     this.history = client.getHistoryReader();
+    this.incoming = incoming;
     this.wallet = wallet;
+  }
+
+  /** Returns COMPLETED or EXPIRED, or UNKNOWN if request can still be paid. Blocks. */
+  RequestResult getStatus(PaymentRequest request, long deadlineNs) throws InterruptedException {
+    return getStatus(request, readHeader(deadlineNs), deadlineNs);
+  }
+
+  private RequestResult getStatus(PaymentRequest request, Header header, long deadlineNs)
+      throws InterruptedException {
+    boolean isExpired = request.getTerms().isExpiredAt(header.timeMillis());
+    // Every update at a later chain height follows header, and refuses the payment.
+    Result.Posting credit =
+        incoming.findRequestCredit(
+            request.id(), isExpired ? header.chainHeight() + 1 : 0, deadlineNs);
+    if (credit != null) {
+      return incoming.proveCredit(
+          request.id(), credit, Math.max(deadlineNs, client.computeDeadlineNs()));
+    }
+    return new RequestResult(
+        request.id(),
+        isExpired ? Status.EXPIRED : Status.UNKNOWN,
+        null,
+        null,
+        (isExpired ? "no payment arrived before expiry=" : "no payment has arrived yet; expiry=")
+            + request.expiry(),
+        true,
+        false);
+  }
+
+  private Header readHeader(long deadlineNs) throws InterruptedException {
+    return Scheduler.awaitResult(history.readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs))
+        .header();
   }
 
   CompletableFuture<RequestResult> waitForPayment(PaymentRequest request, long deadlineNs) {
@@ -46,10 +76,10 @@ final class PaymentWatcher {
         .getScheduler()
         .runBlocking(
             () -> {
-              Waiter waiter = new Waiter(request, new CompletableFuture<>());
+              Waiter waiter = new Waiter(computeKey(request.id()), new Semaphore(0));
               Follower current = addWaiter(waiter);
               try {
-                return awaitPayment(current, waiter, deadlineNs);
+                return awaitPayment(request, current, waiter, deadlineNs);
               } finally {
                 removeWaiter(current, waiter);
               }
@@ -57,67 +87,50 @@ final class PaymentWatcher {
         .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
   }
 
-  private RequestResult awaitPayment(Follower current, Waiter waiter, long deadlineNs)
+  private RequestResult awaitPayment(
+      PaymentRequest request, Follower current, Waiter waiter, long deadlineNs)
       throws InterruptedException {
-    PaymentRequest request = waiter.request;
-    Instant expiry = request.expiry();
-    // A payment debited just before the expiry can take GRACE_BLOCKS to be credited.
-    long endMs =
-        expiry == null
-            ? Long.MAX_VALUE
-            : expiry.toEpochMilli() + GRACE_BLOCKS * client.getNetwork().blockIntervalMs();
-    // The follower's start precedes the read below, so no entry falls between the two.
-    boolean isFollowing = awaitValue(current.start, deadlineNs) != null;
-    while (isFollowing) {
-      WalletView latest = history.readLatest(wallet, deadlineNs);
-      Result.WalletEntry credit =
-          history.findEarliest(
-              wallet,
-              latest,
-              computeStartMs(request, latest),
-              deadlineNs,
-              entry -> isPayment(request, entry));
-      long remainingMs = endMs - latest.header().timeMillis();
-      if (credit == null && remainingMs < 0) {
-        return new RequestResult(
-            request.id(),
-            Status.EXPIRED,
-            null,
-            null,
-            "no payment arrived before expiry=" + expiry,
-            true);
-      }
-      if (credit == null) {
-        long waitNs =
-            Math.min(
-                deadlineNs - System.nanoTime(),
-                TimeUnit.MILLISECONDS.toNanos(Math.max(100, remainingMs)));
-        credit = awaitValue(waiter.credit, System.nanoTime() + waitNs);
-      }
-      if (credit != null) {
-        return Scheduler.awaitResult(
-            client
-                .getRequestTracker()
-                .proveCredit(wallet, credit, Math.max(deadlineNs, client.computeDeadlineNs())));
-      }
-      isFollowing = System.nanoTime() - deadlineNs < 0;
+    RequestResult result =
+        new RequestResult(
+            request.id(), Status.UNKNOWN, null, null, "the ledger did not answer", true, false);
+    // The follower's start precedes the first lookup, so no entry falls between the two.
+    if (awaitValue(current.start, deadlineNs) == null) {
+      return result;
     }
-    return new RequestResult(
-        request.id(), Status.UNKNOWN, null, null, "no payment was seen before the timeout", true);
+    Header header = readHeader(deadlineNs);
+    long expiryNs = estimateExpiryNs(request, header);
+    while (true) {
+      result = getStatus(request, header, deadlineNs);
+      if (result.status() != Status.UNKNOWN) {
+        return result;
+      }
+      // A payment under an id that is not derived from the request's gives no signal.
+      long nowNs = System.nanoTime();
+      long waitNs =
+          Math.min(client.getTiming().blockNs(), Math.min(expiryNs - nowNs, deadlineNs - nowNs));
+      var _ = waiter.signal.tryAcquire(waitNs, TimeUnit.NANOSECONDS);
+      waiter.signal.drainPermits();
+      if (System.nanoTime() - deadlineNs >= 0) {
+        return result;
+      }
+      if (System.nanoTime() - expiryNs >= 0) {
+        header = readHeader(deadlineNs);
+        expiryNs = estimateExpiryNs(request, header);
+      }
+    }
   }
 
-  /** Returns a ledger time before the request's creation, even if this machine's clock is wrong. */
-  private static long computeStartMs(PaymentRequest request, WalletView latest) {
-    if (request.id().version() != 7) {
-      return 0;
-    }
-    long createdMs = request.id().getMostSignificantBits() >>> 16;
-    long ledgerLagMs = Math.max(0, System.currentTimeMillis() - latest.header().timeMillis());
-    return Math.min(createdMs, System.currentTimeMillis()) - ledgerLagMs - CLOCK_MARGIN_MS;
+  /** Returns when to read the ledger's time again. */
+  private static long estimateExpiryNs(PaymentRequest request, Header header) {
+    long remainingMs = request.expiry().toEpochMilli() - header.timeMillis();
+    return System.nanoTime()
+        + TimeUnit.MILLISECONDS.toNanos(
+            Math.clamp(remainingMs, MIN_WAIT_MS, TimeUnit.HOURS.toMillis(1)));
   }
 
-  private static boolean isPayment(PaymentRequest request, Result.WalletEntry entry) {
-    return entry.type() == EntryType.CREDIT && request.isPaidBy(entry.id(), entry.amount());
+  /** Returns the part of id that a request shares with its attempts. */
+  private static UUID computeKey(UUID id) {
+    return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits() >>> Byte.SIZE);
   }
 
   /** Returns null at deadlineNs. */
@@ -138,7 +151,7 @@ final class PaymentWatcher {
     }
     Follower current = follower;
     current.waiters.compute(
-        waiter.request.id(),
+        waiter.key,
         (_, existing) -> {
           List<Waiter> waiters = existing == null ? new ArrayList<>() : new ArrayList<>(existing);
           waiters.add(waiter);
@@ -149,7 +162,7 @@ final class PaymentWatcher {
 
   private synchronized void removeWaiter(Follower current, Waiter waiter) {
     current.waiters.computeIfPresent(
-        waiter.request.id(),
+        waiter.key,
         (_, existing) -> {
           List<Waiter> waiters = existing.stream().filter(other -> !other.equals(waiter)).toList();
           return waiters.isEmpty() ? null : waiters;
@@ -159,7 +172,7 @@ final class PaymentWatcher {
     }
   }
 
-  private record Waiter(PaymentRequest request, CompletableFuture<Result.WalletEntry> credit) {}
+  private record Waiter(UUID key, Semaphore signal) {}
 
   private final class Follower {
     final Map<UUID, List<Waiter>> waiters = new ConcurrentHashMap<>();
@@ -171,11 +184,7 @@ final class PaymentWatcher {
           (_, failure) -> {
             synchronized (PaymentWatcher.this) {
               start.completeExceptionally(failure);
-              waiters
-                  .values()
-                  .forEach(
-                      group ->
-                          group.forEach(waiter -> waiter.credit.completeExceptionally(failure)));
+              waiters.values().forEach(group -> group.forEach(waiter -> waiter.signal.release()));
             }
           });
     }
@@ -191,12 +200,9 @@ final class PaymentWatcher {
           cursor,
           deadlineNs,
           entry -> {
-            for (Waiter waiter :
-                waiters.getOrDefault(PaymentRequest.setLastByte(entry.id(), 0), List.of())) {
-              if (isPayment(waiter.request, entry)) {
-                waiter.credit.complete(entry);
-              }
-            }
+            waiters
+                .getOrDefault(computeKey(entry.id()), List.of())
+                .forEach(waiter -> waiter.signal.release());
             return false;
           });
     }

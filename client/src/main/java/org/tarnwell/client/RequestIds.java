@@ -9,6 +9,8 @@ import org.tarnwell.protocol.wallet.Address;
 
 /** Creates request ids. */
 public final class RequestIds {
+  static final int MAX_ATTEMPTS = 255;
+
   private RequestIds() {}
 
   /**
@@ -27,9 +29,21 @@ public final class RequestIds {
     return deriveId(batchUuid, "row:" + recipient + ":" + slotIndex);
   }
 
-  /** Returns the id of a refund of payer's payment, after attempt earlier ones have failed. */
-  public static UUID deriveRefundId(UUID paymentId, Address payer, int attempt) {
-    return deriveId(paymentId, "refund:" + payer + (attempt == 0 ? "" : ":" + attempt));
+  /**
+   * Returns the id of a refund of payer's payment that follows slot earlier ones, failed or not.
+   */
+  public static UUID deriveRefundId(UUID paymentId, Address payer, int slot) {
+    return deriveId(paymentId, "refund:" + payer + (slot == 0 ? "" : ":" + slot));
+  }
+
+  /** Returns the id of the payment of a payment request, after attempt earlier ones have failed. */
+  static UUID deriveAttemptId(UUID requestId, int attempt) {
+    return new UUID(
+        requestId.getMostSignificantBits(), requestId.getLeastSignificantBits() ^ (attempt + 1));
+  }
+
+  static boolean canBeRequestId(UUID id) {
+    return id.version() == 8;
   }
 
   /** Keeps the first 48 bits of parent, which are the time of a version 7 UUID. */

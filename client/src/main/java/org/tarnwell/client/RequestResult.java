@@ -14,6 +14,8 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param decision the result on the recipient's ledger: the CREDIT entry or a Refusal
  * @param detail why the status is UNKNOWN or EXPIRED; otherwise empty
  * @param incoming whether the wallet that asked received this payment, and did not send it
+ * @param isRepeat whether an earlier call sent this refund or this payment of a payment request, so
+ *     that this call sent nothing
  */
 public record RequestResult(
     UUID id,
@@ -21,7 +23,8 @@ public record RequestResult(
     @Nullable ResultProof outcome,
     @Nullable ResultProof decision,
     String detail,
-    boolean incoming) {
+    boolean incoming,
+    boolean isRepeat) {
   /** Every status but UNKNOWN is final. */
   public enum Status {
     /** The request applied; a transfer is credited, and a withdrawal is paid. */
@@ -41,7 +44,15 @@ public record RequestResult(
       @Nullable ResultProof outcome,
       @Nullable ResultProof decision,
       String detail) {
-    this(id, status, outcome, decision, detail, false);
+    this(id, status, outcome, decision, detail, false, false);
+  }
+
+  RequestResult withId(UUID newId) {
+    return new RequestResult(newId, status, outcome, decision, detail, incoming, isRepeat);
+  }
+
+  RequestResult markAsRepeat() {
+    return new RequestResult(id, status, outcome, decision, detail, incoming, true);
   }
 
   /** Returns the receipt of a completed transfer. */

@@ -1,12 +1,9 @@
 package org.tarnwell.client;
 
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
@@ -106,25 +103,18 @@ final class RequestSender {
   }
 
   /** Returns the outcome of id, which is that of action if id has none yet. */
-  CompletableFuture<RequestResult> sendOnce(
-      UUID id, Action action, long maxLifetimeBlocks, long deadlineNs) {
+  CompletableFuture<RequestResult> sendOnce(UUID id, Action action, long deadlineNs) {
     PendingRequests store = pending;
     CompletableFuture<RequestResult> result =
         store == null
-            ? signIfAbsent(
-                id, action, maxLifetimeBlocks, deadlineNs, signed -> sendSigned(signed, deadlineNs))
+            ? sendIfAbsent(id, action, deadlineNs)
             : client
                 .getScheduler()
                 .runBlocking(
                     () -> {
                       try {
                         return sendStored(
-                            store,
-                            storedSendCount.getAndIncrement() == 0,
-                            id,
-                            action,
-                            maxLifetimeBlocks,
-                            deadlineNs);
+                            store, storedSendCount.getAndIncrement() == 0, id, action, deadlineNs);
                       } finally {
                         storedSendCount.decrementAndGet();
                       }
@@ -132,44 +122,10 @@ final class RequestSender {
     return result.exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
-  /**
-   * Sends action under the first of ids that has not finally failed, so that it applies once and a
-   * failure can be repeated.
-   *
-   * @param maxLifetimeBlocks is asked before anything is signed, and may throw
-   */
-  CompletableFuture<RequestResult> sendNextAttempt(
-      IntFunction<UUID> ids, Action action, LongSupplier maxLifetimeBlocks, long deadlineNs) {
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              for (int attempt = 0; attempt < PaymentRequest.MAX_ATTEMPTS; attempt++) {
-                UUID id = ids.apply(attempt);
-                Optional<Answer.Outcome> outcome =
-                    Scheduler.awaitResult(wallet.outcomes().findOutcome(id, 0, deadlineNs));
-                if (outcome.isEmpty()) {
-                  return Scheduler.awaitResult(
-                      sendOnce(id, action, maxLifetimeBlocks.getAsLong(), deadlineNs));
-                }
-                RequestResult result =
-                    Scheduler.awaitResult(
-                        tracker.finishOutcome(wallet, id, outcome.get(), deadlineNs));
-                if (result.status() == Status.COMPLETED || result.status() == Status.UNKNOWN) {
-                  RequestTracker.requireSameContent(
-                      createRequest(id, 0, action), outcome.get().proof());
-                  return result;
-                }
-              }
-              throw new ClientException(
-                  ProblemCode.CONFLICT,
-                  "all "
-                      + PaymentRequest.MAX_ATTEMPTS
-                      + " attempts of id="
-                      + ids.apply(0)
-                      + " have failed");
-            })
-        .exceptionally(failure -> RequestTracker.createUnknown(ids.apply(0), null, failure));
+  /** As {@link #sendOnce}, without storing the request. */
+  CompletableFuture<RequestResult> sendIfAbsent(UUID id, Action action, long deadlineNs) {
+    return signIfAbsent(id, action, deadlineNs, signed -> sendSigned(signed, deadlineNs))
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
   CompletableFuture<RequestResult> getStatus(UUID id, long deadlineNs) {
@@ -206,12 +162,7 @@ final class RequestSender {
    *     rest of a payment, so concurrent requests are stored only if they end without an outcome.
    */
   private RequestResult sendStored(
-      PendingRequests store,
-      boolean isAlone,
-      UUID id,
-      Action action,
-      long maxLifetimeBlocks,
-      long deadlineNs)
+      PendingRequests store, boolean isAlone, UUID id, Action action, long deadlineNs)
       throws InterruptedException {
     SignedRequest signed = store.findRequest(id);
     if (signed == null) {
@@ -219,7 +170,6 @@ final class RequestSender {
           signIfAbsent(
               id,
               action,
-              maxLifetimeBlocks,
               deadlineNs,
               created ->
                   client
@@ -295,7 +245,6 @@ final class RequestSender {
     return signIfAbsent(
             request.id(),
             new Action.Cancel(),
-            Long.MAX_VALUE,
             deadlineNs,
             cancel -> tracker.sendRequest(wallet, cancel, false, deadlineNs))
         .thenCompose(
@@ -330,15 +279,13 @@ final class RequestSender {
   private CompletableFuture<RequestResult> signIfAbsent(
       UUID id,
       Action action,
-      long maxLifetimeBlocks,
       long deadlineNs,
       Function<SignedRequest, CompletableFuture<RequestResult>> send) {
-    long excessBlocks = Math.max(0, client.getOptions().expiryBlocks() - maxLifetimeBlocks);
     return client
         .chooseExpiry(wallet.address().ledger(), deadlineNs)
         .thenCompose(
             expiry -> {
-              Request request = createRequest(id, expiry - excessBlocks, action);
+              Request request = createRequest(id, expiry, action);
               return tracker.runIfAbsent(
                   wallet, request, deadlineNs, () -> signer.signRequest(request).thenCompose(send));
             });

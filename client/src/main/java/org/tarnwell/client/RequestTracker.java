@@ -1,6 +1,5 @@
 package org.tarnwell.client;
 
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
-import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -136,32 +134,52 @@ final class RequestTracker {
         .exceptionally(failure -> createUnknown(request.id(), null, failure));
   }
 
-  /** Looks up the wallet's own request with id, and failing that a payment to the wallet. */
+  /** Looks up the wallet's own request with id. */
   CompletableFuture<RequestResult> getStatus(WalletReader wallet, UUID id, long deadlineNs) {
     return scheduler
         .runBlocking(
             () -> {
-              Optional<Answer.Outcome> outcome =
-                  Scheduler.awaitResult(askLeader(wallet, id, deadlineNs));
-              if (outcome.isEmpty()) {
-                outcome = Scheduler.awaitResult(wallet.outcomes().findOutcome(id, 0, deadlineNs));
-              }
-              if (outcome.isPresent()) {
-                return Scheduler.awaitResult(finishOutcome(wallet, id, outcome.get(), deadlineNs));
-              }
-              Result.Posting credit = findCredit(wallet, id, deadlineNs);
-              return credit == null
+              Optional<Answer.Outcome> outcome = findCurrentOutcome(wallet, id, deadlineNs);
+              return outcome.isEmpty()
                   ? createAbsent(id)
-                  : Scheduler.awaitResult(proveCredit(wallet, credit, deadlineNs));
+                  : Scheduler.awaitResult(finishOutcome(wallet, id, outcome.get(), deadlineNs));
             })
         .exceptionally(failure -> createUnknown(id, null, failure));
+  }
+
+  /** Returns the verified outcome, or nothing if neither the leader nor a majority knows one. */
+  Optional<Answer.Outcome> findCurrentOutcome(WalletReader wallet, UUID id, long deadlineNs)
+      throws InterruptedException {
+    return findCurrentOutcome(
+        wallet, id, 0, answer -> caller.verifyOutcome(wallet.address(), id, answer), deadlineNs);
+  }
+
+  /** Asks the leader first, because the members learn of a commit after its client does. */
+  Optional<Answer.Outcome> findCurrentOutcome(
+      WalletReader wallet,
+      UUID id,
+      long minChainHeight,
+      AnswerHandler<Answer.Outcome> handler,
+      long deadlineNs)
+      throws InterruptedException {
+    Optional<Answer.Outcome> outcome =
+        Scheduler.awaitResult(askLeader(wallet, id, handler, deadlineNs));
+    return outcome.isPresent()
+        ? outcome
+        : Scheduler.awaitResult(
+            wallet.outcomes().findOutcome(id, minChainHeight, handler, deadlineNs));
   }
 
   /** Returns the verified outcome, or nothing on one node's word. */
   CompletableFuture<Optional<Answer.Outcome>> askLeader(
       WalletReader wallet, UUID id, long deadlineNs) {
+    return askLeader(
+        wallet, id, answer -> caller.verifyOutcome(wallet.address(), id, answer), deadlineNs);
+  }
+
+  private CompletableFuture<Optional<Answer.Outcome>> askLeader(
+      WalletReader wallet, UUID id, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
     Address address = wallet.address();
-    AnswerHandler<Answer.Outcome> handler = answer -> caller.verifyOutcome(address, id, answer);
     return mapNotFound(
         caller.startCall(
             address.ledger(),
@@ -171,57 +189,6 @@ final class RequestTracker {
             handler
                 .withDisposition(Disposition.FAIL, ProblemCode.NOT_FOUND)
                 .withDisposition(Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAUTHORIZED)));
-  }
-
-  /** Returns the wallet's earliest CREDIT with id, or null if a majority of members knows none. */
-  Result.@Nullable Posting findCredit(WalletReader wallet, UUID id, long deadlineNs)
-      throws InterruptedException {
-    Call.GetIncoming call =
-        new Call.GetIncoming(wallet.address().key(), id, EntryType.CREDIT, null);
-    return Scheduler.awaitResult(
-            mapNotFound(
-                fetchIncoming(
-                    wallet, call, deadlineNs, ProblemCode.NOT_FOUND, ProblemCode.UNAUTHORIZED)))
-        .orElse(null);
-  }
-
-  /** Fetches the receipt of a verified CREDIT of wallet. */
-  CompletableFuture<RequestResult> proveCredit(
-      WalletReader wallet, Result.Posting credit, long deadlineNs) {
-    Address payer = Objects.requireNonNull(credit.counterparty());
-    Credential token = Credential.Payment.findCredential(wallet.address().ledger(), credit);
-    return caller
-        .startCall(
-            payer.ledger(),
-            new Call.GetOutcome(payer.key(), credit.id()),
-            (_, _) -> token,
-            deadlineNs,
-            answer -> {
-              Answer.Outcome outcome = caller.verifyOutcome(payer, credit.id(), answer);
-              if (!Objects.equals(
-                  token,
-                  Credential.Payment.findCredential(payer.ledger(), outcome.proof().result()))) {
-                throw new VerificationException("the debit does not match the credit");
-              }
-              return outcome;
-            })
-        .thenCompose(
-            debit ->
-                finishOutcome(
-                    new WalletReader(caller, payer, CredentialSource.NONE),
-                    credit.id(),
-                    debit,
-                    deadlineNs))
-        .exceptionally(failure -> createUnknown(credit.id(), null, failure))
-        .thenApply(
-            result ->
-                new RequestResult(
-                    result.id(),
-                    result.status(),
-                    result.outcome(),
-                    result.decision(),
-                    result.detail(),
-                    true));
   }
 
   /** As {@link #finishOutcome}; throws {@link ConflictException} if request has other content. */
@@ -303,7 +270,7 @@ final class RequestTracker {
     return mapFailure(refund, ProblemCode.UNAUTHORIZED);
   }
 
-  private CompletableFuture<Result.Posting> fetchIncoming(
+  CompletableFuture<Result.Posting> fetchIncoming(
       WalletReader wallet, Call.GetIncoming call, long deadlineNs, ProblemCode... finalCodes) {
     int ledger = wallet.address().ledger();
     AnswerHandler<Result.Posting> handler =
@@ -336,7 +303,7 @@ final class RequestTracker {
     throw new CompletionException(cause);
   }
 
-  private static <T> CompletableFuture<Optional<T>> mapNotFound(CompletableFuture<T> future) {
+  static <T> CompletableFuture<Optional<T>> mapNotFound(CompletableFuture<T> future) {
     return mapFailure(future, ProblemCode.NOT_FOUND);
   }
 
@@ -351,7 +318,7 @@ final class RequestTracker {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static RequestResult createAbsent(UUID id) {
+  static RequestResult createAbsent(UUID id) {
     return new RequestResult(id, Status.UNKNOWN, null, null, "the ledger has no entry for the id");
   }
 

@@ -5,10 +5,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -31,10 +33,14 @@ public final class Wallet {
   /** Without {@link #withMaxFee}, a fee may be this much or a hundredth of the amount. */
   private static final long USUAL_FEE_LIMIT = 100;
 
+  private static final Pattern REFUND_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
+
   private final NetworkClient client;
   private final WalletReader reader;
   private final Signer signer;
   private final RequestSender sender;
+  private final AttemptSender attempts;
+  private final IncomingPayments incoming;
   private final PaymentWatcher watcher;
   private final @Nullable Long maxFee;
 
@@ -44,7 +50,9 @@ public final class Wallet {
     this.reader = reader;
     this.signer = signer;
     this.sender = new RequestSender(client, reader, signer, pending);
-    this.watcher = new PaymentWatcher(client, reader);
+    this.attempts = new AttemptSender(client.getRequestTracker(), sender, reader);
+    this.incoming = client.createIncomingPayments(reader);
+    this.watcher = new PaymentWatcher(client, incoming, reader);
     this.maxFee = null;
   }
 
@@ -53,6 +61,8 @@ public final class Wallet {
     this.reader = original.reader;
     this.signer = original.signer;
     this.sender = original.sender;
+    this.attempts = original.attempts;
+    this.incoming = original.incoming;
     this.watcher = original.watcher;
     this.maxFee = maxFee;
   }
@@ -119,7 +129,7 @@ public final class Wallet {
    * outcome, or fails with CONFLICT if it has other content.
    */
   public CompletableFuture<RequestResult> submitOnce(UUID id, Action action) {
-    return sender.sendOnce(id, action, Long.MAX_VALUE, client.computeDeadlineNs());
+    return sender.sendOnce(id, action, client.computeDeadlineNs());
   }
 
   /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
@@ -144,7 +154,7 @@ public final class Wallet {
     return sendTransfer(
         id,
         new Payment(recipient, amount, memo),
-        transfer -> sender.sendOnce(id, transfer, Long.MAX_VALUE, deadlineNs));
+        transfer -> sender.sendOnce(id, transfer, deadlineNs));
   }
 
   /**
@@ -187,17 +197,27 @@ public final class Wallet {
   }
 
   /**
-   * Pays request at most once from this wallet. A repeat returns the completed payment, or tries
-   * again after a failed one. Fails with EXPIRED if the request is unpaid and past its expiry.
+   * Pays request. A repeat returns the earlier payment with {@link RequestResult#isRepeat}, or
+   * tries again after a failed one. If the request has expired or another wallet has paid it, the
+   * result is REJECTED or REFUNDED with the reason REQUEST_EXPIRED or ALREADY_PAID.
    */
   public CompletableFuture<RequestResult> payRequest(PaymentRequest request) {
     long deadlineNs = client.computeDeadlineNs();
     return sendTransfer(
         request.id(),
         new Payment(request.recipient(), request.amount(), request.reference()),
-        transfer ->
-            sender.sendNextAttempt(
-                request::getPaymentId, transfer, () -> countRemainingBlocks(request), deadlineNs));
+        plain -> {
+          Action.Transfer transfer =
+              new Action.Transfer(
+                  plain.recipient(),
+                  plain.amount(),
+                  plain.maxFee(),
+                  plain.memo(),
+                  request.getTerms());
+          return client
+              .getScheduler()
+              .runBlocking(() -> attempts.payRequest(request.id(), transfer, deadlineNs));
+        });
   }
 
   /** As {@link #waitForPayment(PaymentRequest, Duration)}, with the client's timeout. */
@@ -207,7 +227,7 @@ public final class Wallet {
 
   /**
    * Returns COMPLETED with the receipt once request is paid, even if that was before this call;
-   * EXPIRED if it is unpaid 3 blocks after its expiry; or UNKNOWN after timeout.
+   * EXPIRED once its ledger proves that it never will be; or UNKNOWN after timeout.
    */
   public CompletableFuture<RequestResult> waitForPayment(PaymentRequest request, Duration timeout) {
     if (!request.recipient().equals(getAddress())) {
@@ -218,39 +238,59 @@ public final class Wallet {
   }
 
   /**
-   * Refunds in full the earliest payment to this wallet with paymentId, or fails with NOT_FOUND.
+   * Returns the verified CREDIT that paid this wallet's payment request with id, or else the one
+   * that payer sent with id. Fails with NOT_FOUND if there is none.
+   *
+   * @param payer may be null for a payment request; otherwise anyone could have chosen the id
    */
-  public CompletableFuture<RequestResult> refundPayment(UUID paymentId) {
-    return findCredit(paymentId).thenCompose(credit -> refundPayment(credit, credit.amount()));
-  }
-
-  /** As {@link #refundPayment(UUID)}, for a part of the payment. */
-  public CompletableFuture<RequestResult> refundPayment(UUID paymentId, long amount) {
-    return findCredit(paymentId).thenCompose(credit -> refundPayment(credit, amount));
-  }
-
-  private CompletableFuture<Result.Posting> findCredit(UUID paymentId) {
+  public CompletableFuture<Result.Posting> findCredit(UUID id, @Nullable Address payer) {
     long deadlineNs = client.computeDeadlineNs();
     return client
         .getScheduler()
         .runBlocking(
             () -> {
-              Result.Posting credit =
-                  client.getRequestTracker().findCredit(reader, paymentId, deadlineNs);
+              Result.Posting credit = incoming.findCredit(id, payer, deadlineNs);
               if (credit == null) {
-                throw new ClientException(
-                    ProblemCode.NOT_FOUND,
-                    "wallet=" + getAddress() + " has received no payment with id=" + paymentId);
+                throw new ClientException(ProblemCode.NOT_FOUND, describeMissingCredit(id, payer));
               }
               return credit;
             });
   }
 
-  /**
-   * Pays amount of a verified credit back, once per credit: a repeat returns the completed refund,
-   * or tries again after a failed one. Its memo is "refund " and the credit's id.
-   */
+  /** Refunds in full the payment of this wallet's payment request with requestId. */
+  public CompletableFuture<RequestResult> refundPayment(UUID requestId) {
+    return findCredit(requestId, null)
+        .thenCompose(credit -> refundPayment(credit, credit.amount()));
+  }
+
+  /** As {@link #refundPayment(Result.Posting, long, String)}, for the credit's whole amount. */
   public CompletableFuture<RequestResult> refundPayment(Result.Posting credit, long amount) {
+    if (amount < credit.amount()) {
+      throw new IllegalArgumentException(
+          "a refund of amount=%d from a payment of %d needs a refund id, which tells a repeat from another refund"
+              .formatted(amount, credit.amount()));
+    }
+    return sendRefund(credit, amount, "refund " + credit.id());
+  }
+
+  /**
+   * Pays amount of a verified credit back, once per credit and refundId. A repeat returns the
+   * earlier refund with {@link RequestResult#isRepeat}, or tries again after a failed one. Fails
+   * with CONFLICT if the credit's refunds, from any process, would exceed it.
+   *
+   * @param refundId up to 64 letters, digits and ._:- such as a return's number; the payer sees it
+   */
+  public CompletableFuture<RequestResult> refundPayment(
+      Result.Posting credit, long amount, String refundId) {
+    if (!REFUND_ID.matcher(refundId).matches()) {
+      throw new IllegalArgumentException(
+          "a refund id must be 1 to 64 ASCII letters, digits or the characters ._:-");
+    }
+    return sendRefund(credit, amount, "refund " + credit.id() + " " + refundId);
+  }
+
+  private CompletableFuture<RequestResult> sendRefund(
+      Result.Posting credit, long amount, String memo) {
     if (credit.type() != EntryType.CREDIT || !credit.wallet().equals(getAddress().key())) {
       throw new IllegalArgumentException("the entry must be a CREDIT of wallet=" + getAddress());
     }
@@ -258,26 +298,14 @@ public final class Wallet {
       throw new IllegalArgumentException(
           "amount=" + amount + " exceeds the payment's amount=" + credit.amount());
     }
-    Address payer = Objects.requireNonNull(credit.counterparty());
     long deadlineNs = client.computeDeadlineNs();
     return sendTransfer(
-            RequestIds.deriveRefundId(credit.id(), payer, 0),
-            new Payment(payer, amount, "refund " + credit.id()),
-            transfer ->
-                sender.sendNextAttempt(
-                    attempt -> RequestIds.deriveRefundId(credit.id(), payer, attempt),
-                    transfer,
-                    () -> Long.MAX_VALUE,
-                    deadlineNs))
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    failure.getCause() instanceof ConflictException conflict
-                        ? new ConflictException(
-                            "payment id=%s was already refunded with an amount other than %d, and is refunded at most once"
-                                .formatted(credit.id(), amount),
-                            conflict.getProof())
-                        : failure));
+        AttemptSender.NO_ID,
+        new Payment(Objects.requireNonNull(credit.counterparty()), amount, memo),
+        refund ->
+            client
+                .getScheduler()
+                .runBlocking(() -> attempts.refundCredit(credit, refund, deadlineNs)));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */
@@ -305,11 +333,78 @@ public final class Wallet {
   }
 
   /**
-   * Returns the status of this wallet's request with id, or else of a payment to it, which is
-   * marked {@link RequestResult#incoming}. A wallet from a key file also proves an expiry.
+   * Returns the status of this wallet's request with id, or of the payment request with id that
+   * this wallet pays or that was paid to it. A wallet from a key file also proves a request's
+   * expiry.
    */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
-    return sender.getStatus(id, client.computeDeadlineNs());
+    long deadlineNs = client.computeDeadlineNs();
+    return queryStatus(
+        id,
+        () -> {
+          RequestResult own = Scheduler.awaitResult(sender.getStatus(id, deadlineNs));
+          if (!own.equals(RequestTracker.createAbsent(id)) || !RequestIds.canBeRequestId(id)) {
+            return own;
+          }
+          Result.Posting credit = incoming.findRequestCredit(id, 0, deadlineNs);
+          return credit != null
+              ? incoming.proveCredit(id, credit, deadlineNs)
+              : getPayerStatus(id, deadlineNs);
+        });
+  }
+
+  /**
+   * Returns the status of a payment request: for its recipient that of {@link #waitForPayment},
+   * without waiting for a payment; for any other wallet that of its own payment.
+   */
+  public CompletableFuture<RequestResult> getStatus(PaymentRequest request) {
+    long deadlineNs = client.computeDeadlineNs();
+    return queryStatus(
+        request.id(),
+        () ->
+            request.recipient().equals(getAddress())
+                ? watcher.getStatus(request, deadlineNs)
+                : getPayerStatus(request.id(), deadlineNs));
+  }
+
+  /** Returns COMPLETED with the receipt of payer's payment to this wallet with id, or UNKNOWN. */
+  public CompletableFuture<RequestResult> getIncomingStatus(UUID id, Address payer) {
+    long deadlineNs = client.computeDeadlineNs();
+    return queryStatus(
+        id,
+        () -> {
+          Result.Posting credit = incoming.findCredit(id, payer, deadlineNs);
+          return credit != null
+              ? incoming.proveCredit(id, credit, deadlineNs)
+              : new RequestResult(
+                  id,
+                  RequestResult.Status.UNKNOWN,
+                  null,
+                  null,
+                  describeMissingCredit(id, payer),
+                  true,
+                  false);
+        });
+  }
+
+  private RequestResult getPayerStatus(UUID requestId, long deadlineNs)
+      throws InterruptedException {
+    return Objects.requireNonNullElse(
+        attempts.findPaymentStatus(requestId, deadlineNs), RequestTracker.createAbsent(requestId));
+  }
+
+  private CompletableFuture<RequestResult> queryStatus(UUID id, Callable<RequestResult> query) {
+    return client
+        .getScheduler()
+        .runBlocking(query)
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  private String describeMissingCredit(UUID id, @Nullable Address payer) {
+    return payer == null
+        ? "wallet=%s has no paid payment request with id=%s; name the payer of any other payment"
+            .formatted(getAddress(), id)
+        : "wallet=%s has received no payment with id=%s from %s".formatted(getAddress(), id, payer);
   }
 
   /** See {@link NetworkClient#getBalance}. */
@@ -412,7 +507,8 @@ public final class Wallet {
 
   /** As {@link #getStatus}, but fails with CONFLICT if id is that of another kind of entry. */
   public CompletableFuture<RequestResult> resumeWithdrawal(UUID id) {
-    return getStatus(id)
+    return sender
+        .getStatus(id, client.computeDeadlineNs())
         .thenApply(
             result -> {
               Result.Posting entry = result.getEntry();
@@ -428,7 +524,7 @@ public final class Wallet {
   }
 
   private CompletableFuture<RequestResult> sendTransfer(
-      UUID id, Payment payment, Function<Action, CompletableFuture<RequestResult>> send) {
+      UUID id, Payment payment, Function<Action.Transfer, CompletableFuture<RequestResult>> send) {
     return getFee()
         .thenCompose(
             fee ->
@@ -444,17 +540,5 @@ public final class Wallet {
       throw new UnusualFeeException(fee, limit, amount);
     }
     return transfer;
-  }
-
-  private long countRemainingBlocks(PaymentRequest request) {
-    Instant expiry = request.expiry();
-    if (expiry == null) {
-      return Long.MAX_VALUE;
-    }
-    long remainingMs = expiry.toEpochMilli() - System.currentTimeMillis();
-    if (remainingMs < 0) {
-      throw new ClientException(ProblemCode.EXPIRED, "the payment request expired at " + expiry);
-    }
-    return remainingMs / client.getNetwork().blockIntervalMs() + 1;
   }
 }

@@ -1,7 +1,6 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -10,55 +9,61 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.wallet.Reason;
 
 class CheckoutTest extends NetworkFixture {
-  private final PaymentRequest request =
-      PaymentRequest.createRequest(RECIPIENT, 500, "order 17", null);
+  private PaymentRequest request;
   private FakeLedger destination;
   private Wallet merchant;
 
   @BeforeEach
   void openMerchant() {
     destination = network.ledgers.get(1);
-    destination.timeMillis = System.currentTimeMillis();
+    request = network.createRequest(RECIPIENT, 500);
     merchant = client.getWallet(1, RECIPIENT_KEY);
   }
 
   @Test
   void merchantGetsTheReceiptOfExactlyItsRequest() {
-    wallet.sendPayment(RECIPIENT, 500, "order 17").join();
+    wallet.sendPayment(request.id(), RECIPIENT, 500, "order 17").join();
     client
         .getWallet(0, FakeLedger.createSigner(12))
-        .sendPayment(request.getPaymentId(7), RECIPIENT, 499, "order 17")
+        .sendPayment(RequestIds.deriveAttemptId(request.id(), 7), RECIPIENT, 500, "order 17")
         .join();
     assertThat(merchant.waitForPayment(request, Duration.ofMillis(500)).join().status())
         .isEqualTo(Status.UNKNOWN);
 
     CompletableFuture<RequestResult> waiting = merchant.waitForPayment(request);
     RequestResult paid = wallet.payRequest(PaymentRequest.parseUri(request.toUri())).join();
+    assertThat(paid.isRepeat()).isFalse();
     assertThat(waiting.join().getReceipt()).isNotNull().isEqualTo(paid.getReceipt());
-    assertThat(wallet.payRequest(request).join()).isEqualTo(paid);
+    assertThat(wallet.payRequest(request).join()).isEqualTo(paid.markAsRepeat());
 
-    destination.appendCredits(RECIPIENT.key(), 200);
+    destination.timeMillis += Duration.ofDays(400).toMillis();
     assertThat(merchant.waitForPayment(request).join().getReceipt()).isEqualTo(paid.getReceipt());
   }
 
-  @Test
-  void paymentIsFoundAlthoughTheLedgersClockIsFarBehind() {
-    destination.timeMillis -= Duration.ofHours(5).toMillis();
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000_000_000L, 4_000_000_000_000L})
+  void statusDoesNotDependOnTheHostsClock(long ledgerTimeMillis) {
+    destination.timeMillis = ledgerTimeMillis;
+    request = network.createRequest(RECIPIENT, 500);
+    assertThat(merchant.getStatus(request).join().status()).isEqualTo(Status.UNKNOWN);
     RequestResult paid = wallet.payRequest(request).join();
-    assertThat(merchant.waitForPayment(request).join().getReceipt()).isEqualTo(paid.getReceipt());
+    assertThat(merchant.waitForPayment(request).join().getReceipt())
+        .isNotNull()
+        .isEqualTo(paid.getReceipt());
   }
 
   @Test
   void concurrentWaitersShareOneWatch() {
     List<PaymentRequest> requests =
-        IntStream.range(0, 30)
-            .mapToObj(_ -> PaymentRequest.createRequest(RECIPIENT, 5, "", null))
-            .toList();
+        IntStream.range(0, 30).mapToObj(_ -> network.createRequest(RECIPIENT, 5)).toList();
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
     merchant = client.getWallet(1, RECIPIENT_KEY);
     network.behaviors.put(
@@ -80,55 +85,88 @@ class CheckoutTest extends NetworkFixture {
   void requestCanBePaidAfterAFailedAttempt() {
     destination.isRefusing = true;
     assertThat(wallet.payRequest(request).join().status()).isEqualTo(Status.REFUNDED);
+    assertThat(wallet.getStatus(request).join().status()).isEqualTo(Status.UNKNOWN);
     destination.isRefusing = false;
     RequestResult paid = wallet.payRequest(request).join();
-    assertThat(paid.id()).isEqualTo(request.getPaymentId(1));
-    assertThat(wallet.payRequest(request).join()).isEqualTo(paid);
+    assertThat(paid.getEntry().id()).isEqualTo(RequestIds.deriveAttemptId(request.id(), 1));
+    assertThat(wallet.payRequest(request).join()).isEqualTo(paid.markAsRepeat());
+    assertThat(wallet.getStatus(request.id()).join()).isEqualTo(paid);
+    assertThat(merchant.getStatus(request.id()).join())
+        .isEqualTo(merchant.waitForPayment(request).join())
+        .extracting(RequestResult::getReceipt)
+        .isEqualTo(paid.getReceipt());
+  }
+
+  @Test
+  void expiryNeedsTheLedgersTimeAndAMajorityPastIt() {
+    destination.timeMillis = request.expiry().toEpochMilli() - 1;
+    for (int node : List.of(2, 3)) {
+      network.behaviors.put(
+          node,
+          call ->
+              call.call() instanceof Call.GetAbsence get && call.ledger() == 1
+                  ? destination.signAbsence(node, get, 101)
+                  : network.answerByRole(node, call));
+    }
+    assertThat(merchant.getStatus(request).join().status()).isEqualTo(Status.UNKNOWN);
+    destination.timeMillis++;
+    assertThat(merchant.waitForPayment(request).join().status()).isEqualTo(Status.EXPIRED);
+
+    // Members at the header's own chain height may lack an earlier update that holds the payment.
+    network.behaviors.remove(3);
+    assertThat(merchant.waitForPayment(request, Duration.ofMillis(500)).join().status())
+        .isEqualTo(Status.UNKNOWN);
+
+    RequestResult late = wallet.payRequest(request).join();
+    assertThat(late.getReason()).isEqualTo(Reason.REQUEST_EXPIRED);
+    assertThat(wallet.payRequest(request).join()).isEqualTo(late.markAsRepeat());
+    assertThat(source.getState(SENDER.getPublicKey()).balance())
+        .isEqualTo(FakeLedger.OPENING_BALANCE);
+  }
+
+  @Test
+  void leaderCannotHideAPaymentPastTheExpiry() {
+    RequestResult paid = wallet.payRequest(request).join();
+    destination.timeMillis = request.expiry().toEpochMilli();
+    network.behaviors.put(
+        1,
+        call ->
+            call.call() instanceof Call.GetOutcome
+                ? FakeNetwork.createProblem(ProblemCode.NOT_FOUND)
+                : network.answerHonestly(call));
     assertThat(merchant.waitForPayment(request).join().getReceipt()).isEqualTo(paid.getReceipt());
   }
 
   @Test
-  void expiredRequestIsNeitherPaidNorAwaited() {
+  void paymentWithoutAnOutcomeStaysUnknownPastTheExpiry() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(1)));
+    withholdSubmissions();
     PaymentRequest expired =
-        PaymentRequest.createRequest(RECIPIENT, 5, "", Instant.now().minusSeconds(10));
-    assertFailsWith(wallet.payRequest(expired), ProblemCode.EXPIRED);
-    assertThat(listSubmissions()).isEmpty();
-    assertThat(merchant.waitForPayment(expired).join().status()).isEqualTo(Status.EXPIRED);
+        new PaymentRequest(RECIPIENT, 500, "", Instant.ofEpochSecond(1000), ID);
+    assertThat(wallet.payRequest(expired).join().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(wallet.payRequest(expired).join().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(listSubmissions().map(sent -> sent.request().id()).distinct()).hasSize(1);
   }
 
   @Test
-  void merchantWaitsThreeBlocksPastTheExpiry() {
-    Instant expiry = Instant.ofEpochSecond(destination.timeMillis / 1000);
-    PaymentRequest expiring = PaymentRequest.createRequest(RECIPIENT, 5, "", expiry);
-    long blockMs = client.getNetwork().blockIntervalMs();
-    destination.timeMillis = expiry.toEpochMilli() + 3 * blockMs;
-    assertThat(merchant.waitForPayment(expiring, Duration.ofMillis(500)).join().status())
-        .isEqualTo(Status.UNKNOWN);
-    destination.timeMillis++;
-    assertThat(merchant.waitForPayment(expiring).join().status()).isEqualTo(Status.EXPIRED);
-  }
+  void strangersCreditIsNotTheStatusOfAnUnappliedPayment() {
+    Wallet stranger = client.getWallet(1, FakeLedger.createSigner(12));
+    RequestResult sent = stranger.sendPayment(ID, wallet.getAddress(), 1, "").join();
+    assertThat(wallet.getStatus(ID).join().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(client.getStatus(wallet.getAddress(), ID).join().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(wallet.getIncomingStatus(ID, RECIPIENT).join().status()).isEqualTo(Status.UNKNOWN);
 
-  @Test
-  void payeeGetsTheStatusAndRefundsOnce() {
-    RequestResult paid = wallet.sendPayment(ID, RECIPIENT, 500, "").join();
-    RequestResult received = merchant.getStatus(ID).join();
+    RequestResult received = wallet.getIncomingStatus(ID, stranger.getAddress()).join();
     assertThat(received.incoming()).isTrue();
-    assertThat(received.getReceipt()).isEqualTo(paid.getReceipt());
+    assertThat(received.getReceipt()).isEqualTo(sent.getReceipt());
+  }
 
-    source.isRefusing = true;
-    assertThat(merchant.refundPayment(ID).join().status()).isEqualTo(Status.REFUNDED);
-    source.isRefusing = false;
-    RequestResult refund = merchant.refundPayment(ID).join();
-    assertThat(refund.getCredit().memo()).isEqualTo("refund " + ID);
-    assertThat(merchant.refundPayment(ID).join()).isEqualTo(refund);
-    assertFailsWith(merchant.refundPayment(received.getCredit(), 100), ProblemCode.CONFLICT);
-    assertThatThrownBy(merchant.refundPayment(received.getCredit(), 100)::join)
-        .hasMessageContaining("payment id=" + ID + " was already refunded");
-    assertThatThrownBy(() -> merchant.refundPayment(received.getCredit(), 1_000_000))
-        .hasMessage("amount=1000000 exceeds the payment's amount=" + received.getCredit().amount());
-    assertFailsWith(merchant.refundPayment(request.id()), ProblemCode.NOT_FOUND);
-    assertThat(source.getState(SENDER.getPublicKey()).balance())
-        .isEqualTo(FakeLedger.OPENING_BALANCE - 1);
+  private void withholdSubmissions() {
+    for (int node : List.of(0, 2, 3, 4)) {
+      network.behaviors.put(
+          node,
+          call -> call.call() instanceof Call.Submit ? null : network.answerByRole(node, call));
+    }
   }
 
   private long countWatches() {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -44,15 +43,10 @@ class ClientFormatsTest {
       String accountAddress,
       List<DerivedId> rowIds,
       List<DerivedId> refundIds,
-      List<UriCase> paymentRequests,
       List<SignedRequest> signedBatch) {}
 
-  /** number is a row's slot or a refund's attempt. */
+  /** number is a row's or a refund's slot. */
   record DerivedId(UUID parent, String address, int number, UUID id) {}
-
-  /** expires is 0 for none. */
-  record UriCase(
-      String uri, UUID id, String recipient, long amount, String reference, long expires) {}
 
   @Test
   void fileMatchesTheImplementation(@TempDir Path directory) throws IOException {
@@ -101,7 +95,6 @@ class ClientFormatsTest {
                         index,
                         RequestIds.deriveRefundId(parents.get(index), WALLET, index)))
             .toList(),
-        List.of(createUriCase("", 0), createUriCase("a+b &é=*~!'()", 1_800_000_000)),
         SignedRequest.signRequests(
             KEY.createSigner(FakeLedger.NETWORK_ID),
             IntStream.range(0, 3)
@@ -110,16 +103,5 @@ class ClientFormatsTest {
                         new Request(
                             WALLET, new UUID(1, index), 130, new Action.Transfer(WALLET, 1, 1, "")))
                 .toList()));
-  }
-
-  private static UriCase createUriCase(String reference, long expires) {
-    PaymentRequest request =
-        new PaymentRequest(
-            TIME_ORDERED_ID,
-            WALLET,
-            1500,
-            reference,
-            expires == 0 ? null : Instant.ofEpochSecond(expires));
-    return new UriCase(request.toUri(), request.id(), WALLET.toString(), 1500, reference, expires);
   }
 }

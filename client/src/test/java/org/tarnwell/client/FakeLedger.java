@@ -34,6 +34,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /** A deterministic ledger that certifies whatever a test appends, with real keys and proofs. */
@@ -152,9 +153,12 @@ final class FakeLedger {
             ? saveResults(new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS))
             : destination == this ? saveResults(debit, credit) : saveResults(debit);
     if (destination != this && amount <= OPENING_BALANCE) {
-      boolean isRefused = transfer.memo().equals("refuse") || destination.isRefusing;
-      Result decision =
-          isRefused ? new Result.Refusal(id, sequence, Reason.UNKNOWN_RECIPIENT) : credit;
+      Reason reason =
+          transfer.memo().equals("refuse") || destination.isRefusing
+              ? Reason.UNKNOWN_RECIPIENT
+              : destination.applyTerms(request, transfer);
+      boolean isRefused = reason != null;
+      Result decision = isRefused ? new Result.Refusal(id, sequence, reason) : credit;
       destination.decisions.put(
           sequence,
           new Answer.Outcome(destination.saveResults(decision).getFirst().redact(), null));
@@ -175,6 +179,28 @@ final class FakeLedger {
         new Answer.Outcome(
             saved.getFirst().redact(), saved.size() > 1 ? saved.getLast().redact() : null));
     return outcomes.get(request.id());
+  }
+
+  /** Returns why transfer cannot pay its payment request, or saves its payment and returns null. */
+  private Reason applyTerms(Request request, Action.Transfer transfer) {
+    RequestTerms terms = transfer.terms();
+    if (terms == null) {
+      return null;
+    }
+    if (terms.isExpiredAt(timeMillis)) {
+      return Reason.REQUEST_EXPIRED;
+    }
+    UUID requestId =
+        terms.computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
+    UUID lookupId = RequestTerms.computeLookupId(requestId);
+    if (outcomes.containsKey(lookupId)) {
+      return Reason.ALREADY_PAID;
+    }
+    saveOutcome(
+        lookupId,
+        new Result.RequestPayment(
+            transfer.recipient().key(), requestId, request.wallet(), request.id()));
+    return null;
   }
 
   synchronized void appendCredits(PublicKey wallet, int count) {
@@ -230,7 +256,8 @@ final class FakeLedger {
             proof ->
                 proof.result() instanceof Result.WalletEntry entry
                     && entry.type() == call.type()
-                    && entry.id().equals(call.id()))
+                    && entry.id().equals(call.id())
+                    && entry.counterparty().equals(call.counterparty()))
         .map(proof -> new Answer.Outcome(proof.redact(), null))
         .findFirst()
         .orElse(null);

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,12 @@ final class FakeNetwork implements AutoCloseable {
 
   String getNodeUrl(int node) {
     return "http://127.0.0.1:" + nodeServers.get(node).getAddress().getPort();
+  }
+
+  /** Returns a payment request that expires an hour after its ledger's time. */
+  PaymentRequest createRequest(Address recipient, long amount) {
+    Instant expiry = Instant.ofEpochMilli(ledgers.get(recipient.ledger()).timeMillis + 3_600_000);
+    return new PaymentRequest(recipient, amount, "order 17", expiry, UUID.randomUUID());
   }
 
   Answer createRedirect(int leader) {

@@ -15,6 +15,7 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param memo of a received payment
  * @param reason why it was rejected or refunded
  * @param detail why its status is unknown or expired
+ * @param repeat true if an earlier run sent this refund or payment, and this run sent nothing
  */
 public record RequestReport(
     UUID id,
@@ -24,7 +25,8 @@ public record RequestReport(
     @Nullable Address from,
     @Nullable String memo,
     @Nullable Reason reason,
-    @Nullable String detail) {
+    @Nullable String detail,
+    @Nullable Boolean repeat) {
   private static final int EXIT_NOT_APPLIED = 3;
   private static final int EXIT_UNKNOWN = 4;
 
@@ -39,7 +41,8 @@ public record RequestReport(
         credit == null ? null : credit.counterparty(),
         credit == null ? null : credit.memo(),
         result.getReason(),
-        result.detail().isEmpty() ? null : result.detail());
+        result.detail().isEmpty() ? null : result.detail(),
+        result.isRepeat() ? true : null);
   }
 
   public static int getExitCode(RequestResult.Status status) {
@@ -57,14 +60,19 @@ public record RequestReport(
     }
     return from != null
         ? summary + ": received " + amount + " from " + from
-        : summary + ": amount " + amount + ", fee " + fee;
+        : summary
+            + ": amount "
+            + amount
+            + ", fee "
+            + fee
+            + (repeat == null ? "" : " (paid earlier; nothing was paid now)");
   }
 
   /** Returns the cause and the fix, for any status but COMPLETED. */
   public String explainFailure() {
     if (reason == null) {
       return status == RequestResult.Status.EXPIRED
-          ? "expired: it has no effect and never will. A new attempt needs a new id."
+          ? "expired: it has no effect and never will. A new attempt needs a new id or payment request."
           : "the request may still apply (" + detail + ")";
     }
     String explanation =

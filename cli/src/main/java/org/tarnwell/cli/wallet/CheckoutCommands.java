@@ -14,6 +14,8 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +24,11 @@ import picocli.CommandLine.Option;
 /** The commands of a merchant: request a payment, wait for it, and refund it. */
 final class CheckoutCommands {
   private CheckoutCommands() {}
+
+  /** Fails if the wallet is not open. */
+  private static Instant readLedgerTime(Wallet wallet) {
+    return Instant.ofEpochMilli(wallet.getBalance().join().header().timeMillis());
+  }
 
   @Command(
       name = "request",
@@ -40,7 +47,8 @@ final class CheckoutCommands {
         names = "--expires-in",
         paramLabel = "DURATION",
         defaultValue = "1h",
-        description = "How long the request can be paid. Default: ${DEFAULT-VALUE}.")
+        description =
+            "How long the request can be paid, at most 90 days. Default: ${DEFAULT-VALUE}.")
     private Duration lifetime;
 
     @Option(
@@ -54,11 +62,18 @@ final class CheckoutCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      if (lifetime.toSeconds() > Limits.MAX_REQUEST_LIFETIME_SECONDS) {
+        throw createUsageError("--expires-in must be at most 90 days");
+      }
       // A customer's payment to a wallet that is not open would be refunded.
-      wallet.getBalance().join();
+      Instant ledgerTime = readLedgerTime(wallet);
       PaymentRequest request =
-          PaymentRequest.createRequest(
-              wallet.getAddress(), amount.getAmount(), reference, Instant.now().plus(lifetime));
+          new PaymentRequest(
+              wallet.getAddress(),
+              amount.getAmount(),
+              reference,
+              ledgerTime.plus(lifetime),
+              UUID.randomUUID());
       String uri = request.toUri();
       if (imageFile != null) {
         new QrCode(uri).writePng(imageFile);
@@ -96,27 +111,39 @@ final class CheckoutCommands {
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       receipt.checkPath();
       Duration timeout = network.getTimeout();
-      Instant expiry = request.expiry();
-      if (!hasOption("--timeout") && expiry != null && expiry.isAfter(Instant.now())) {
-        timeout = timeout.plus(Duration.between(Instant.now(), expiry));
+      if (!hasOption("--timeout")) {
+        Duration remaining = Duration.between(readLedgerTime(wallet), request.expiry());
+        timeout = remaining.isNegative() ? timeout : timeout.plus(remaining);
       }
       RequestResult result = wallet.waitForPayment(request, timeout).join();
       receipt.saveReceipt(result);
       return printReport(
           RequestReport.createReport(result),
-          "the request may still be paid (%s). Repeat the command to keep waiting."
+          "the request has no final status (%s). Repeat the command to keep waiting."
               .formatted(result.detail()));
     }
   }
 
-  @Command(name = "refund", description = "Pay a received payment back to its payer, at most once.")
+  @Command(
+      name = "refund",
+      description = "Pay a received payment back to its payer, in full or in parts.")
   static final class RefundCommand extends WalletSubcommand {
     @Option(
         names = "--id",
         required = true,
         paramLabel = "ID",
-        description = "The id of the received payment.")
+        description = "The id of the paid payment request, or with --from of any received payment.")
     private UUID paymentId;
+
+    @Option(names = "--from", paramLabel = "ADDRESS", description = "The payment's payer.")
+    private @Nullable Address payer;
+
+    @Option(
+        names = "--refund-id",
+        paramLabel = "TEXT",
+        description =
+            "Names this refund among those of the payment, such as a return's number. Required for a part.")
+    private @Nullable String refundId;
 
     @Option(
         names = "--amount",
@@ -132,10 +159,16 @@ final class CheckoutCommands {
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
       receipt.checkPath();
       Wallet wallet = feeLimit.applyLimit(unlimited);
+      Result.Posting credit = wallet.findCredit(paymentId, payer).join();
+      long refundAmount = amount == null ? credit.amount() : amount;
+      if (refundId == null && refundAmount < credit.amount()) {
+        throw createUsageError(
+            "a partial refund needs --refund-id, which tells a repeat of the command from another refund");
+      }
       RequestResult result =
-          (amount == null
-                  ? wallet.refundPayment(paymentId)
-                  : wallet.refundPayment(paymentId, amount))
+          (refundId == null
+                  ? wallet.refundPayment(credit, refundAmount)
+                  : wallet.refundPayment(credit, refundAmount, refundId))
               .join();
       receipt.saveReceipt(result);
       return printRepeatableResult(result);

@@ -2,8 +2,10 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.Arguments;
+import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.NetworkClient;
@@ -98,6 +100,12 @@ final class PaymentCommands {
       String terms =
           payment.amount() + " to " + payment.recipient() + ", plus a fee of " + fee + ".";
       if (dryRun) {
+        long balance = wallet.getBalance().join().getBalance();
+        if (payment.amount() > balance - fee) {
+          throw new CommandException(
+              "balance=%d does not cover amount=%d and fee=%d"
+                  .formatted(balance, payment.amount(), fee));
+        }
         return printResult(
             new Preview(payment.recipient(), payment.amount(), fee, payment.memo()),
             "Would pay " + terms);
@@ -125,22 +133,52 @@ final class PaymentCommands {
 
   @Command(
       name = "status",
-      description = "Look up a request or a received payment by its id. Sends no payment.")
+      description =
+          "Look up a sent payment, a payment request or a received payment. Sends no payment.")
   static final class StatusCommand extends ReadSubcommand {
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The payment's UUID.")
-    private UUID id;
+    @Option(
+        names = "--id",
+        paramLabel = "ID",
+        description =
+            "The UUID of a sent payment or a payment request, or with --from of a received payment.")
+    private @Nullable UUID id;
+
+    @Option(
+        names = "--from",
+        paramLabel = "ADDRESS",
+        description = "The payer of a received payment.")
+    private @Nullable Address payer;
+
+    @Option(
+        names = "--request",
+        paramLabel = "URI",
+        description =
+            "A payment request, in place of --id. Its recipient also learns of its expiry.")
+    private @Nullable PaymentRequest request;
 
     @Mixin private ReceiptOption receipt;
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       receipt.checkPath();
-      RequestResult result = wallet.getStatus(id).join();
+      RequestResult result = getStatus(wallet).join();
       receipt.saveReceipt(result);
       return printReport(
           RequestReport.createReport(result),
-          "no final status yet (%s). Ask again later. Only the payer may repeat the request, with the same id."
-              .formatted(result.detail()));
+          "no final status yet (%s). Ask again later. Only the payer may repeat the request, with the same id.%s"
+              .formatted(
+                  result.detail(),
+                  id != null && payer == null ? " For a received payment, add --from PAYER." : ""));
+    }
+
+    private CompletableFuture<RequestResult> getStatus(Wallet wallet) {
+      if (id != null && request == null) {
+        return payer == null ? wallet.getStatus(id) : wallet.getIncomingStatus(id, payer);
+      }
+      if (request != null && id == null && payer == null) {
+        return wallet.getStatus(request);
+      }
+      throw createUsageError("give either --id, or --request without --id and --from");
     }
   }
 }

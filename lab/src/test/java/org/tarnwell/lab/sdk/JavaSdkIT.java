@@ -205,8 +205,10 @@ class JavaSdkIT {
       assertThat(Json.writeString(paid.getReceipt())).doesNotContain("\"balance\"");
       assertThat(merchant.getStatus(paid.id()).join().getCredit()).isEqualTo(paid.getCredit());
 
+      assertThat(merchant.payRequest(request).join().getReason()).isEqualTo(Reason.ALREADY_PAID);
+
       assertCompleted(merchant.refundPayment(paid.id()));
-      assertCompleted(merchant.refundPayment(paid.id()));
+      assertThat(merchant.refundPayment(paid.id()).join().isRepeat()).isTrue();
       assertThat(payer.getBalance().join().getBalance()).isEqualTo(1000 - payer.getFee().join());
       assertThat(
               merchant

@@ -1,0 +1,165 @@
+package org.tarnwell.client;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+
+/**
+ * Pays payment requests and refunds credits. Each uses a fixed sequence of ids, of which the next
+ * is signed only once the earlier ones are final, so that any process can resume it
+ * (docs/client.md). Its methods block a virtual thread.
+ */
+final class AttemptSender {
+  /** The id of a refund that has no slot yet. That of a slot could become another refund's. */
+  static final UUID NO_ID = new UUID(0, 0);
+
+  private static final int MAX_REFUND_SLOTS = 256;
+
+  private final RequestTracker tracker;
+  private final RequestSender sender;
+  private final WalletReader wallet;
+
+  AttemptSender(RequestTracker tracker, RequestSender sender, WalletReader wallet) {
+    this.tracker = tracker;
+    this.sender = sender;
+    this.wallet = wallet;
+  }
+
+  /** Returns the result under requestId, and not under the id of its attempt. */
+  RequestResult payRequest(UUID requestId, Action.Transfer transfer, long deadlineNs)
+      throws InterruptedException {
+    for (int attempt = 0; attempt < RequestIds.MAX_ATTEMPTS; attempt++) {
+      UUID id = RequestIds.deriveAttemptId(requestId, attempt);
+      RequestResult earlier = findResult(id, deadlineNs);
+      if (earlier == null) {
+        return Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs))
+            .withId(requestId);
+      }
+      if (!allowsNextAttempt(earlier)) {
+        RequestTracker.requireSameContent(
+            new Request(wallet.address(), id, 0, transfer),
+            Objects.requireNonNull(earlier.outcome()));
+        return earlier.withId(requestId).markAsRepeat();
+      }
+    }
+    throw new ClientException(
+        ProblemCode.CONFLICT,
+        "all %d attempts to pay id=%s have failed".formatted(RequestIds.MAX_ATTEMPTS, requestId));
+  }
+
+  /**
+   * Returns the status of this wallet's attempts to pay requestId, or null if none has an outcome.
+   */
+  @Nullable RequestResult findPaymentStatus(UUID requestId, long deadlineNs)
+      throws InterruptedException {
+    RequestResult failed = null;
+    for (int attempt = 0; attempt < RequestIds.MAX_ATTEMPTS; attempt++) {
+      RequestResult result = findResult(RequestIds.deriveAttemptId(requestId, attempt), deadlineNs);
+      if (result == null) {
+        break;
+      }
+      if (!allowsNextAttempt(result)) {
+        return result.withId(requestId);
+      }
+      failed = result;
+    }
+    // A later attempt may be signed and still apply, so the failure is not the final status.
+    return failed == null
+        ? null
+        : new RequestResult(
+            requestId,
+            Status.UNKNOWN,
+            null,
+            null,
+            "the last attempt ended with %s, and no later one has an outcome"
+                .formatted(Objects.requireNonNullElse(failed.getReason(), failed.status())));
+  }
+
+  private static boolean allowsNextAttempt(RequestResult result) {
+    return hasFailed(result)
+        && result.getReason() != Reason.REQUEST_EXPIRED
+        && result.getReason() != Reason.ALREADY_PAID;
+  }
+
+  /** Sends refund, whose memo identifies it among the refunds of credit. */
+  RequestResult refundCredit(Result.Posting credit, Action.Transfer refund, long deadlineNs)
+      throws InterruptedException {
+    Address payer = refund.recipient();
+    long remainingAmount = credit.amount();
+    int slot = 0;
+    while (slot < MAX_REFUND_SLOTS) {
+      UUID id = RequestIds.deriveRefundId(credit.id(), payer, slot);
+      RequestResult earlier = findResult(id, deadlineNs);
+      if (earlier == null) {
+        if (refund.amount() > remainingAmount) {
+          throw new ClientException(
+              ProblemCode.CONFLICT,
+              "amount=%d exceeds the remaining %d of a payment of %d; nothing was sent"
+                  .formatted(refund.amount(), remainingAmount, credit.amount()));
+        }
+        try {
+          RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, refund, deadlineNs));
+          return result.outcome() == null ? result.withId(NO_ID) : result;
+        } catch (ConflictException _) {
+          continue; // A concurrent refund has taken the slot.
+        }
+      }
+      Result.Posting debit = earlier.getEntry();
+      if (debit != null
+          && debit.type() == EntryType.DEBIT
+          && payer.equals(debit.counterparty())
+          && !hasFailed(earlier)) {
+        if (debit.memo().equals(refund.memo())) {
+          return describeRepeat(earlier, debit, refund);
+        }
+        if (earlier.status() == Status.UNKNOWN) {
+          return new RequestResult(
+              NO_ID,
+              Status.UNKNOWN,
+              null,
+              null,
+              "an earlier refund of the payment has no final status: " + earlier.detail());
+        }
+        remainingAmount -= debit.amount();
+      }
+      slot++;
+    }
+    throw new ClientException(
+        ProblemCode.CONFLICT,
+        "payment id=%s has reached the limit of %d refunds, counting failed ones"
+            .formatted(credit.id(), MAX_REFUND_SLOTS));
+  }
+
+  private static RequestResult describeRepeat(
+      RequestResult earlier, Result.Posting debit, Action.Transfer refund) {
+    if (debit.amount() != refund.amount()) {
+      throw new ConflictException(
+          "\"%s\" was already sent with amount=%d, not %d; another refund needs another refund id"
+              .formatted(refund.memo(), debit.amount(), refund.amount()),
+          Objects.requireNonNull(earlier.outcome()));
+    }
+    return earlier.markAsRepeat();
+  }
+
+  private static boolean hasFailed(RequestResult result) {
+    return result.status() != Status.COMPLETED && result.status() != Status.UNKNOWN;
+  }
+
+  /** Follows the outcome of id, or returns null if a majority of the members knows none. */
+  private @Nullable RequestResult findResult(UUID id, long deadlineNs) throws InterruptedException {
+    Optional<Answer.Outcome> outcome = tracker.findCurrentOutcome(wallet, id, deadlineNs);
+    return outcome.isEmpty()
+        ? null
+        : Scheduler.awaitResult(tracker.finishOutcome(wallet, id, outcome.get(), deadlineNs));
+  }
+}

@@ -1,0 +1,116 @@
+package org.tarnwell.client;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.RequestTerms;
+
+/**
+ * Finds and proves the payments to one wallet. Anyone can send a credit with any id, so a payment
+ * is named by its payer and id, or by the payment request that it paid. Its methods block a virtual
+ * thread.
+ */
+final class IncomingPayments {
+  private final LedgerCaller caller;
+  private final RequestTracker tracker;
+  private final WalletReader wallet;
+
+  IncomingPayments(LedgerCaller caller, RequestTracker tracker, WalletReader wallet) {
+    this.caller = caller;
+    this.tracker = tracker;
+    this.wallet = wallet;
+  }
+
+  /**
+   * Returns the CREDIT that paid the payment request with id, or else payer's CREDIT with id, or
+   * null if a majority of the members knows neither.
+   */
+  Result.@Nullable Posting findCredit(UUID id, @Nullable Address payer, long deadlineNs)
+      throws InterruptedException {
+    Result.Posting credit =
+        RequestIds.canBeRequestId(id) ? findRequestCredit(id, 0, deadlineNs) : null;
+    if (payer == null || (credit != null && payer.equals(credit.counterparty()))) {
+      return credit;
+    }
+    return Scheduler.awaitResult(
+            RequestTracker.mapNotFound(
+                fetchCredit(
+                    id, payer, deadlineNs, ProblemCode.NOT_FOUND, ProblemCode.UNAUTHORIZED)))
+        .orElse(null);
+  }
+
+  /** Returns the CREDIT that paid requestId, or null if no update below minChainHeight has it. */
+  Result.@Nullable Posting findRequestCredit(UUID requestId, long minChainHeight, long deadlineNs)
+      throws InterruptedException {
+    Address address = wallet.address();
+    AnswerHandler<Answer.Outcome> handler =
+        answer -> {
+          Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
+          OutcomeChecks.verifyRequestPayment(
+              caller.getProofs(), address, requestId, outcome.proof());
+          return outcome;
+        };
+    Optional<Answer.Outcome> outcome =
+        tracker.findCurrentOutcome(
+            wallet, RequestTerms.computeLookupId(requestId), minChainHeight, handler, deadlineNs);
+    if (outcome.isEmpty()) {
+      return null;
+    }
+    Result.RequestPayment payment = (Result.RequestPayment) outcome.get().proof().result();
+    return Scheduler.awaitResult(
+        fetchCredit(payment.paymentId(), payment.payer(), deadlineNs, ProblemCode.UNAUTHORIZED));
+  }
+
+  /** Fetches the receipt of a verified CREDIT, and returns it under id. */
+  RequestResult proveCredit(UUID id, Result.Posting credit, long deadlineNs)
+      throws InterruptedException {
+    Address payer = Objects.requireNonNull(credit.counterparty());
+    Credential token = Credential.Payment.findCredential(wallet.address().ledger(), credit);
+    RequestResult result =
+        Scheduler.awaitResult(
+            caller
+                .startCall(
+                    payer.ledger(),
+                    new Call.GetOutcome(payer.key(), credit.id()),
+                    (_, _) -> token,
+                    deadlineNs,
+                    answer -> {
+                      Answer.Outcome outcome = caller.verifyOutcome(payer, credit.id(), answer);
+                      if (!Objects.equals(
+                          token,
+                          Credential.Payment.findCredential(
+                              payer.ledger(), outcome.proof().result()))) {
+                        throw new VerificationException("the debit does not match the credit");
+                      }
+                      return outcome;
+                    })
+                .thenCompose(
+                    debit ->
+                        tracker.finishOutcome(
+                            new WalletReader(caller, payer, CredentialSource.NONE),
+                            credit.id(),
+                            debit,
+                            deadlineNs))
+                .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure)));
+    return new RequestResult(
+        id, result.status(), result.outcome(), result.decision(), result.detail(), true, false);
+  }
+
+  private CompletableFuture<Result.Posting> fetchCredit(
+      UUID id, Address payer, long deadlineNs, ProblemCode... finalCodes) {
+    Call.GetIncoming call =
+        new Call.GetIncoming(wallet.address().key(), id, EntryType.CREDIT, payer);
+    return tracker.fetchIncoming(wallet, call, deadlineNs, finalCodes);
+  }
+}

@@ -1,0 +1,112 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Result;
+
+class RefundTest extends NetworkFixture {
+  private Wallet merchant;
+  private Result.Posting credit;
+
+  @BeforeEach
+  void receivePayment() {
+    merchant = client.getWallet(1, RECIPIENT_KEY);
+    wallet.sendPayment(ID, RECIPIENT, 500, "").join();
+    credit = merchant.findCredit(ID, wallet.getAddress()).join();
+  }
+
+  @Test
+  void fullRefundAppliesOnceAndCanFollowAFailure() {
+    source.isRefusing = true;
+    assertThat(merchant.refundPayment(credit, 500).join().status()).isEqualTo(Status.REFUNDED);
+    source.isRefusing = false;
+    RequestResult refund = merchant.refundPayment(credit, 500).join();
+    assertThat(refund.isRepeat()).isFalse();
+    assertThat(refund.getCredit().memo()).isEqualTo("refund " + ID);
+    assertThat(merchant.refundPayment(credit, 500).join()).isEqualTo(refund.markAsRepeat());
+    assertFailsWith(merchant.refundPayment(credit, 1, "extra"), ProblemCode.CONFLICT);
+    assertThatThrownBy(() -> merchant.refundPayment(credit, 501))
+        .hasMessage("amount=501 exceeds the payment's amount=500");
+    assertThat(getRefundedAmount()).isEqualTo(500);
+  }
+
+  @Test
+  void partialRefundsAddUpToThePayment() {
+    RequestResult first = merchant.refundPayment(credit, 200, "item-1").join();
+    assertThat(merchant.refundPayment(credit, 200, "item-2").join().isRepeat()).isFalse();
+    assertThat(merchant.refundPayment(credit, 200, "item-1").join())
+        .isEqualTo(first.markAsRepeat());
+    assertFailsWith(merchant.refundPayment(credit, 100, "item-1"), ProblemCode.CONFLICT);
+    assertThatThrownBy(merchant.refundPayment(credit, 101, "item-3")::join)
+        .hasMessageContaining("remaining 100");
+    assertFailsWith(merchant.refundPayment(credit, 500), ProblemCode.CONFLICT);
+    assertThatThrownBy(() -> merchant.refundPayment(credit, 100)).hasMessageContaining("refund id");
+    assertThatThrownBy(() -> merchant.refundPayment(credit, 100, "a b"))
+        .hasMessageContaining("ASCII");
+    assertThat(getRefundedAmount()).isEqualTo(400);
+
+    merchant.refundPayment(credit, 100, "item-3").join();
+    assertThat(getRefundedAmount()).isEqualTo(500);
+  }
+
+  @Test
+  void concurrentRefundsNeverExceedThePayment() {
+    List<CompletableFuture<Boolean>> completions =
+        IntStream.range(0, 8)
+            .mapToObj(
+                index ->
+                    client
+                        .getWallet(1, RECIPIENT_KEY)
+                        .refundPayment(credit, 150, "item-" + index)
+                        .handle(
+                            (result, _) -> result != null && result.status() == Status.COMPLETED))
+            .toList();
+    assertThat(completions.stream().filter(CompletableFuture::join)).hasSize(3);
+    assertThat(getRefundedAmount()).isEqualTo(450);
+  }
+
+  @Test
+  void refundWithoutAFinalStatusBlocksTheNext() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(1)));
+    merchant = client.getWallet(1, RECIPIENT_KEY);
+    network.behaviors.put(
+        0, call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(0, call));
+    assertThat(merchant.refundPayment(credit, 400, "item-1").join().status())
+        .isEqualTo(Status.UNKNOWN);
+    assertThat(merchant.refundPayment(credit, 400, "item-2").join().status())
+        .isEqualTo(Status.UNKNOWN);
+    assertThat(listSubmissions()).noneMatch(sent -> sent.request().toString().contains("item-2"));
+  }
+
+  @Test
+  void strangersCreditWithTheRequestsIdIsNotRefunded() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 300);
+    Wallet stranger = client.getWallet(1, FakeLedger.createSigner(12));
+    stranger.sendPayment(request.id(), RECIPIENT, 1, "").join();
+    assertFailsWith(merchant.refundPayment(request.id()), ProblemCode.NOT_FOUND);
+    wallet.payRequest(request).join();
+
+    RequestResult refund =
+        merchant.refundPayment(merchant.waitForPayment(request).join().id()).join();
+
+    assertThat(refund.getCredit().wallet()).isEqualTo(SENDER.getPublicKey());
+    assertThat(refund.getCredit().amount()).isEqualTo(300);
+    assertThat(merchant.findCredit(request.id(), stranger.getAddress()).join().amount())
+        .isEqualTo(1);
+    assertFailsWith(merchant.refundPayment(ID), ProblemCode.NOT_FOUND);
+  }
+
+  private long getRefundedAmount() {
+    return source.getState(SENDER.getPublicKey()).balance() - (FakeLedger.OPENING_BALANCE - 501);
+  }
+}
