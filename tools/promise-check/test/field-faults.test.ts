@@ -4,11 +4,11 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
 import {
-  appendFileSync,
   existsSync,
   readdirSync,
   readFileSync,
   renameSync,
+  statSync,
   writeFileSync,
 } from "node:fs";
 import { after, before, test } from "node:test";
@@ -50,10 +50,16 @@ async function restartProcess(name: ProcessName, environment: object = {}): Prom
   return server;
 }
 
+const LOG_HEADER_BYTES = 24;
+const RECORD_OVERHEAD_BYTES = 8;
+
 function findNewestLog(name: ProcessName): string {
   const store = `${cluster.getDirectory(name)}/data/store`;
-  const logs = readdirSync(store).filter((file) => file.endsWith(".log"));
-  return `${store}/${requireValue(logs.sort().at(-1), "write-ahead log")}`;
+  const logs = readdirSync(store)
+    .filter((file) => file.endsWith(".wal"))
+    .map((file) => `${store}/${file}`)
+    .sort((left, right) => statSync(left).mtimeMs - statSync(right).mtimeMs);
+  return requireValue(logs.at(-1), "write-ahead log");
 }
 
 test("wall clocks jump four hours forward and back", {
@@ -124,11 +130,14 @@ test("a paused chain makes no catch-up blocks", OPTIONS, async () => {
 test("a torn final log record needs no repair", OPTIONS, async () => {
   for (const name of [getOperator(3), "chain"] as const) {
     await cluster.getProcess(name).killProcess();
-    // A RocksDB record header that announces 1,000 bytes, followed by only 100.
-    appendFileSync(
-      findNewestLog(name),
-      Buffer.concat([Buffer.from("deadbeefe80301", "hex"), Buffer.alloc(100, 7)]),
-    );
+    const log = findNewestLog(name);
+    const bytes = readFileSync(log);
+    let endOffset = LOG_HEADER_BYTES;
+    while (endOffset < bytes.length && bytes.readUInt32BE(endOffset) > 0)
+      endOffset += RECORD_OVERHEAD_BYTES + bytes.readUInt32BE(endOffset);
+    // A record that announces 1,000 bytes, followed by only 100.
+    const tornRecord = Buffer.concat([Buffer.from("000003e8", "hex"), Buffer.alloc(100, 7)]);
+    writeFileSync(log, Buffer.concat([bytes.subarray(0, endOffset), tornRecord]));
     assert.doesNotMatch((await restartProcess(name)).log, /store_corrupt|amnesia/);
   }
 });
@@ -198,9 +207,10 @@ test("a damaged earlier log record is reported and repaired from peers", OPTIONS
   await cluster.getProcess(operator).killProcess();
   const log = findNewestLog(operator);
   const bytes = readFileSync(log);
-  const offset = Math.floor(bytes.findLastIndex((byte) => byte !== 0) / 2);
+  // In the first record, because the end of a recycled file holds old ones.
+  const offset = LOG_HEADER_BYTES + RECORD_OVERHEAD_BYTES;
   writeFileSync(log, bytes.fill(0xa5, offset, offset + 16));
-  assert.match((await restartProcess(operator)).log, /store_corrupt.*\.log/);
+  assert.match((await restartProcess(operator)).log, /store_corrupt.*\.wal/);
 });
 
 test(

@@ -43,6 +43,7 @@ import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.TlsConfig;
+import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
 
@@ -116,7 +117,7 @@ class NodeServerTest {
   @Test
   void startsEmptyAfterLogCorruption() throws Exception {
     fixture.startNode().close();
-    flipByte(findStoreFile(".log"), 50);
+    flipByte(findStoreFile(".wal"), 50);
     GenesisFiles.writeUpdates(data, 7, GENESIS);
     fixture.startNode();
     assertThat(fixture.node.hadState).isFalse();
@@ -126,16 +127,21 @@ class NodeServerTest {
 
   @Test
   void restartsEmptyWhenReadFindsCorruption() throws Exception {
-    byte[] key = {9};
+    byte[] key = {3};
     try (LoopThread thread = fixture.startNode()) {
       thread.runOnLoop(
           () -> {
             fixture.node.store.putValue(new byte[] {2}, new byte[20_000]);
             fixture.node.store.putValue(key, new byte[20_000]);
           });
+      // A checkpoint moves the log into a table file.
+      CompletableFuture<IOException> failure = new CompletableFuture<>();
+      thread.runOnLoop(
+          () ->
+              ((RocksStore) fixture.node.store)
+                  .createCheckpoint(data.resolveSibling("copy"), failure::complete));
+      assertThat((Throwable) failure.get()).isNull();
     }
-    // Recovery moves the log into a table file.
-    fixture.startNode().close();
     flipByte(findStoreFile(".sst"), 30_000);
     LoopThread thread = fixture.startNode();
     StubNode damaged = fixture.node;

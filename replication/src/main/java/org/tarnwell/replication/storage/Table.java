@@ -36,9 +36,16 @@ public enum Table {
   /** The length of the ordinal and the id, with which every key starts. */
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
-  /** Returns whether key is in a table of large values that only a rollback ever deletes. */
+  /**
+   * Returns whether key is in a table that only a rollback ever deletes from, and whose keys
+   * continue with a ledger and a height.
+   */
   public static boolean isArchiveKey(byte[] key) {
-    return key.length > 0 && (key[0] == BODY.ordinal() || key[0] == RESULT_BLOCK.ordinal());
+    return key.length > 0
+        && (key[0] == HEADER.ordinal()
+            || key[0] == BODY.ordinal()
+            || key[0] == CERTIFICATE.ordinal()
+            || key[0] == RESULT_BLOCK.ordinal());
   }
 
   /** Returns a buffer for a key of this table with columnBytes bytes after the id. */

@@ -2,15 +2,18 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.*;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -22,14 +25,26 @@ import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.DescriptorBudget;
 
 /**
- * One RocksDB instance. Update bodies and results have a column family of their own, whose large
- * values go to blob files that no compaction rewrites. Reads are thread-safe; one thread writes at
- * a time.
+ * The flushed part of a store: one RocksDB instance, and the {@link ArchiveFiles} to which its
+ * second column family points. Reads are thread-safe; one thread writes at a time.
  */
 final class Database implements AutoCloseable {
+  /** Puts the rows of one update next to each other, which the archive compresses best. */
+  static final Comparator<byte[]> ARCHIVE_ORDER = Database::compareUpdates;
+
   private static final long MIB = 1024 * 1024;
-  private static final byte[] ARCHIVE_FAMILY = "archive".getBytes(StandardCharsets.US_ASCII);
-  private static final int MIN_BLOB_BYTES = 1024;
+  private static final byte[] POINTER_FAMILY = "pointers".getBytes(StandardCharsets.US_ASCII);
+
+  /** The bodies and results of formats 1 and 2. */
+  private static final byte[] OLD_FAMILY = "archive".getBytes(StandardCharsets.US_ASCII);
+
+  /** Keys of the pointer family whose first byte is that of no archived table. */
+  private static final byte[] APPLIED_SEQUENCE_KEY = {0};
+
+  private static final byte FILE_SIZE_PREFIX = 1;
+
+  private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
+  private static final long MIGRATION_BATCH_BYTES = 16 * MIB;
   private static final int MAX_LOG_FILES = 4;
 
   /** Marks a deletion in a map of writes, by identity. */
@@ -38,7 +53,7 @@ final class Database implements AutoCloseable {
   static {
     RocksDB.loadLibrary();
     // On a small machine a compaction must not take half the core from the commit path. Flushes
-    // keep their priority, because writes stop while both spare write buffers wait for one.
+    // keep their priority, because the lowest one can starve them, and then the log fills.
     org.rocksdb.Env.getDefault().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
   }
 
@@ -48,11 +63,11 @@ final class Database implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final DBOptions options = new DBOptions();
   private final ColumnFamilyOptions indexOptions;
-  private final ColumnFamilyOptions archiveOptions;
+  private final ColumnFamilyOptions pointerOptions;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
-  private final WriteOptions unsyncedWrite = new WriteOptions();
   private final RocksDB rocks;
+  private final ArchiveFiles archive;
 
   Database(Path directory, ResourceLimits limits) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -65,38 +80,133 @@ final class Database implements AutoCloseable {
         createFamilyOptions(memtableBytes)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true);
-    archiveOptions =
-        createFamilyOptions(memtableBytes).setEnableBlobFiles(true).setMinBlobSize(MIN_BLOB_BYTES);
-    List<String> logFiles = listLogFiles();
+    pointerOptions =
+        createFamilyOptions(memtableBytes / 4).setCompressionType(CompressionType.LZ4_COMPRESSION);
     if (marker.getSequence() > 0 && !Files.exists(directory.resolve("CURRENT"))) {
       throw new CorruptStoreException(directory, "file=CURRENT is missing", null);
     }
     try {
-      rocks =
-          RocksDB.open(
-              options,
-              directory.toString(),
-              List.of(
-                  new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, indexOptions),
-                  new ColumnFamilyDescriptor(ARCHIVE_FAMILY, archiveOptions)),
-              families);
+      rocks = RocksDB.open(options, directory.toString(), listFamilies(), families);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
+    try {
+      if (marker.isOldVersion()) {
+        upgradeMarker();
+      }
+      archive = new ArchiveFiles(directory, readFileSizes());
+      if (families.size() > 2) {
+        migrateOldRows(families.getLast());
+      }
+    } catch (IOException | RuntimeException exception) {
+      closeRocks();
+      throw exception;
+    }
+  }
+
+  private List<ColumnFamilyDescriptor> listFamilies() throws RocksDBException {
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, indexOptions));
+    descriptors.add(new ColumnFamilyDescriptor(POINTER_FAMILY, pointerOptions));
+    try (Options defaults = new Options()) {
+      if (RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
+          .anyMatch(name -> Arrays.equals(name, OLD_FAMILY))) {
+        descriptors.add(new ColumnFamilyDescriptor(OLD_FAMILY, indexOptions));
+      }
+    }
+    return descriptors;
+  }
+
+  private void upgradeMarker() {
     long recovered = rocks.getLatestSequenceNumber();
     if (recovered < marker.getSequence()) {
-      close();
       throw new CorruptStoreException(
           directory,
-          "log files="
-              + logFiles
-              + " are readable up to sequence="
-              + recovered
-              + ", but sequence="
-              + marker.getSequence()
-              + " was synced",
+          "the log files are readable up to sequence=%d, but sequence=%d was synced"
+              .formatted(recovered, marker.getSequence()),
           null);
     }
+    marker.upgradeVersion();
+  }
+
+  /** Moves the updates of formats 1 and 2 into the archive. It resumes after a crash. */
+  private void migrateOldRows(ColumnFamilyHandle oldFamily) throws IOException {
+    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      for (Table table : Table.values()) {
+        byte[] prefix = {(byte) table.ordinal()};
+        if (Table.isArchiveKey(prefix)) {
+          migrateTable(families.getFirst(), prefix[0]);
+          migrateTable(oldFamily, prefix[0]);
+        }
+      }
+      // No sequence number of the log covers these writes, so they must not rely on RocksDB's.
+      rocks.flush(flushOptions, families);
+      rocks.dropColumnFamily(oldFamily);
+      families.removeLast().close();
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  private void migrateTable(ColumnFamilyHandle family, byte table)
+      throws IOException, RocksDBException {
+    try (RocksIterator iterator = rocks.newIterator(family)) {
+      iterator.seek(new byte[] {table});
+      BooleanSupplier hasRow = () -> iterator.isValid() && iterator.key()[0] == table;
+      while (hasRow.getAsBoolean()) {
+        try (Batch batch = createBatch()) {
+          for (long byteCount = 0;
+              byteCount < MIGRATION_BATCH_BYTES && hasRow.getAsBoolean();
+              iterator.next()) {
+            byte[] value = iterator.value();
+            batch.putValue(iterator.key(), value);
+            batch.writes.delete(family, iterator.key());
+            byteCount += value.length;
+          }
+          batch.commitWrites(0);
+        }
+      }
+      iterator.status();
+    }
+  }
+
+  private static int compareUpdates(byte[] left, byte[] right) {
+    boolean isLeftUpdate = Table.isArchiveKey(left) && left.length >= UPDATE_KEY_BYTES;
+    boolean isRightUpdate = Table.isArchiveKey(right) && right.length >= UPDATE_KEY_BYTES;
+    return isLeftUpdate && isRightUpdate
+        ? Arrays.compareUnsigned(left, 1, UPDATE_KEY_BYTES, right, 1, UPDATE_KEY_BYTES)
+        : Boolean.compare(isLeftUpdate, isRightUpdate);
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  SyncMarker getMarker() {
+    return marker;
+  }
+
+  /** Returns the sequence number of the last log record that the database holds. */
+  long readAppliedSequence() {
+    try {
+      byte[] value = rocks.get(families.get(1), APPLIED_SEQUENCE_KEY);
+      return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  private Map<Integer, Integer> readFileSizes() {
+    Map<Integer, Integer> sizes = new TreeMap<>();
+    visitFamilyRows(
+        families.get(1),
+        new byte[] {FILE_SIZE_PREFIX},
+        new byte[] {FILE_SIZE_PREFIX + 1},
+        (key, value) -> {
+          sizes.put(ByteBuffer.wrap(key).getInt(1), ByteBuffer.wrap(value).getInt());
+          return true;
+        });
+    return sizes;
   }
 
   private void configureOptions(long memtableBytes) {
@@ -122,7 +232,7 @@ final class Database implements AutoCloseable {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(3)
-        // Keys, hashes and signatures do not compress. Universal compaction rewrites history least.
+        // Keys, hashes and index pages do not compress. Universal compaction rewrites least.
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(8)
@@ -139,16 +249,6 @@ final class Database implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true)
                 .setBlockSize(8 * 1024));
-  }
-
-  private List<String> listLogFiles() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.endsWith(".log"))
-          .sorted()
-          .toList();
-    }
   }
 
   private ColumnFamilyHandle getFamily(byte[] key) {
@@ -187,33 +287,49 @@ final class Database implements AutoCloseable {
 
   byte @Nullable [] readValue(byte[] key) {
     try {
-      return rocks.get(getFamily(key), key);
+      byte[] stored = rocks.get(getFamily(key), key);
+      return stored == null ? null : resolveValue(key, stored);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
   }
 
-  /** Visits the rows with fromKey <= key < toKey in order, until visitor returns false. */
-  void visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+  private byte[] resolveValue(byte[] key, byte[] stored) {
+    try {
+      return Table.isArchiveKey(key) ? archive.readValue(stored) : stored;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Visits the rows with fromKey <= key < toKey in order, until visitor returns false. Returns
+   * whether it visited the whole range.
+   */
+  boolean visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    BiPredicate<byte[], byte[]> resolver =
+        (key, stored) -> visitor.test(key, resolveValue(key, stored));
     // A key's first byte selects its column family.
     byte[] startKey = fromKey;
     int firstByte = fromKey.length == 0 ? -1 : Byte.toUnsignedInt(fromKey[0]);
     for (int next = firstByte + 1; next <= Byte.toUnsignedInt(toKey[0]); next++) {
       byte[] endKey = {(byte) next};
-      if (!visitFamilyRows(startKey, endKey, visitor)) {
-        return;
+      if (!visitFamilyRows(getFamily(startKey), startKey, endKey, resolver)) {
+        return false;
       }
       startKey = endKey;
     }
-    visitFamilyRows(startKey, toKey, visitor);
+    return visitFamilyRows(getFamily(startKey), startKey, toKey, resolver);
   }
 
-  /** Returns whether it visited the whole range. */
   private boolean visitFamilyRows(
-      byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+      ColumnFamilyHandle family,
+      byte[] fromKey,
+      byte[] toKey,
+      BiPredicate<byte[], byte[]> visitor) {
     try (Slice upperBound = new Slice(toKey);
         ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
-        RocksIterator iterator = rocks.newIterator(getFamily(fromKey), readOptions)) {
+        RocksIterator iterator = rocks.newIterator(family, readOptions)) {
       iterator.seek(fromKey);
       while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
         iterator.next();
@@ -225,37 +341,82 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Applies writes atomically. With sync, they and all earlier writes are durable on return. */
-  void writeBatch(NavigableMap<byte[], byte[]> writes, boolean sync) {
-    try (WriteBatch batch = new WriteBatch()) {
-      for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
-        if (isTombstone(write.getValue())) {
-          batch.delete(getFamily(write.getKey()), write.getKey());
-        } else {
-          batch.put(getFamily(write.getKey()), write.getKey(), write.getValue());
-        }
+  Batch createBatch() {
+    return new Batch();
+  }
+
+  /** Writes that apply atomically. */
+  final class Batch implements AutoCloseable {
+    private final WriteBatch writes = new WriteBatch();
+
+    void putValue(byte[] key, byte[] value) throws IOException {
+      if (Table.isArchiveKey(key)) {
+        archive.addValue(key, value, this::putPointer);
+      } else {
+        putRow(families.getFirst(), key, value);
       }
-      if (!writes.isEmpty()) {
-        rocks.write(sync ? syncedWrite : unsyncedWrite, batch);
-      } else if (sync) {
-        rocks.syncWal();
+    }
+
+    private void putPointer(byte[] key, byte[] pointer) {
+      putRow(families.get(1), key, pointer);
+    }
+
+    private void putRow(ColumnFamilyHandle family, byte[] key, byte[] value) {
+      try {
+        writes.put(family, key, value);
+      } catch (RocksDBException exception) {
+        throw translateException(exception);
       }
-      if (sync) {
-        marker.setSequence(rocks.getLatestSequenceNumber());
+    }
+
+    void deleteKey(byte[] key) {
+      try {
+        writes.delete(getFamily(key), key);
+      } catch (RocksDBException exception) {
+        throw translateException(exception);
       }
-    } catch (RocksDBException exception) {
-      throw translateException(exception);
+    }
+
+    /** Makes the writes durable, as the effect of the log's records through appliedSequence. */
+    void commitWrites(long appliedSequence) throws IOException {
+      archive
+          .syncValues(this::putPointer)
+          .forEach(
+              (number, size) ->
+                  putPointer(
+                      ByteBuffer.allocate(1 + Integer.BYTES)
+                          .put(FILE_SIZE_PREFIX)
+                          .putInt(number)
+                          .array(),
+                      ByteBuffer.allocate(Integer.BYTES).putInt(size).array()));
+      putPointer(
+          APPLIED_SEQUENCE_KEY, ByteBuffer.allocate(Long.BYTES).putLong(appliedSequence).array());
+      try {
+        rocks.write(syncedWrite, writes);
+      } catch (RocksDBException exception) {
+        throw translateException(exception);
+      }
+    }
+
+    @Override
+    public void close() {
+      writes.close();
     }
   }
 
-  /** Writes a consistent copy that opens as a store. Table files are hard links. */
+  /** Writes a copy that opens as a store, between two batches. Large files are hard links. */
   void createCheckpoint(Path target) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
     } catch (RocksDBException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
-    SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME));
+    archive.close();
+    for (int number : readFileSizes().keySet()) {
+      Path file = archive.getPath(number);
+      Files.createLink(target.resolve(file.getFileName()), file);
+    }
+    SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME), readAppliedSequence());
   }
 
   @SuppressWarnings({"ArrayEquals", "ReferenceEquality"})
@@ -274,14 +435,18 @@ final class Database implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    closeRocks();
+    archive.close();
+  }
+
+  private void closeRocks() {
     families.forEach(ColumnFamilyHandle::close);
     rocks.close();
     syncedWrite.close();
-    unsyncedWrite.close();
     options.close();
     indexOptions.close();
-    archiveOptions.close();
+    pointerOptions.close();
     filter.close();
     cache.close();
   }

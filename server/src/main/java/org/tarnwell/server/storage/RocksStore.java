@@ -10,8 +10,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +21,10 @@ import org.tarnwell.server.runtime.LatencyHistogram;
 import org.tarnwell.server.runtime.Log;
 
 /**
- * A {@link Store} with group commit. Writes collect in memory. Between events they go to the writer
- * thread as one atomic batch; while it is in flight the next batch collects. Reads consult both
- * batches, then the database. Any storage error stops the core loop, and no callback runs after it.
+ * One loop's {@link Store}: a write buffer over a {@link StorageEngine}. Between events the buffer
+ * goes to the engine as one atomic batch; while that is in flight the next batch collects. Reads
+ * consult both batches, then the engine. Any storage error stops the loop, and no callback runs
+ * after it.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /** Writes that nobody syncs are handed over at this size or age. */
@@ -47,16 +46,8 @@ public final class RocksStore implements Store, AutoCloseable {
       CompletableFuture<Void> written) {}
 
   private final CoreLoop loop;
-  private final Database database;
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("store-writer").factory());
-
-  /** A checkpoint links every file, which takes seconds in a large store and must delay no sync. */
-  private final ExecutorService checkpointer =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("store-checkpointer").factory());
-
+  private final StorageEngine engine;
+  private final boolean ownsEngine;
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
   private List<Runnable> callbacks = new ArrayList<>();
@@ -66,13 +57,30 @@ public final class RocksStore implements Store, AutoCloseable {
   private boolean timerArmed;
   private boolean writesOverdue;
 
-  /** True at first, because records recovered from the page cache may not be durable. */
-  private boolean unsyncedInDatabase = true;
+  private boolean unsyncedInEngine;
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
+    this(new StorageEngine(directory, limits, loop::reportFailure), loop, true);
+  }
+
+  private RocksStore(StorageEngine engine, CoreLoop loop, boolean ownsEngine) {
+    this.engine = engine;
     this.loop = loop;
-    this.database = new Database(directory, limits);
+    this.ownsEngine = ownsEngine;
+  }
+
+  /**
+   * Returns a store for another loop, with the same content and shared syncs. Each store is sure to
+   * see another's writes only after that one's sync, and no two may write one key meanwhile.
+   */
+  public RocksStore createShardStore(CoreLoop shardLoop) {
+    return new RocksStore(engine, shardLoop, false);
+  }
+
+  /** Returns a read-only view for any thread. It sees every write that a sync has covered. */
+  public Store getSyncedReader() {
+    return new SyncedReader(engine);
   }
 
   private static NavigableMap<byte[], byte[]> createWriteMap() {
@@ -81,22 +89,22 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Returns whether nothing has ever been written. */
   public boolean isEmpty() {
-    return writes.isEmpty() && inFlight == null && database.isEmpty();
+    return writes.isEmpty() && inFlight == null && engine.isEmpty();
   }
 
   /** Returns a value that stays the same across restarts, and differs in any copy of the store. */
   public byte[] describeFiles() throws IOException {
-    return database.describeFiles();
+    return engine.getDatabase().describeFiles();
   }
 
   /** Returns the size of the table files, which a compaction may need once more. */
   public long getTableBytes() {
-    return database.sumProperty("rocksdb.live-sst-files-size");
+    return engine.getDatabase().sumProperty("rocksdb.live-sst-files-size");
   }
 
   /** Returns the native memory of the write buffers and the cache. */
   public long getMemoryBytes() {
-    return database.getMemoryBytes();
+    return engine.getDatabase().getMemoryBytes();
   }
 
   public LatencyHistogram getSyncLatency() {
@@ -113,7 +121,7 @@ public final class RocksStore implements Store, AutoCloseable {
       return Database.isTombstone(value) ? null : value;
     }
     try {
-      return database.readValue(key);
+      return engine.readValue(key);
     } catch (RuntimeException exception) {
       throw stopLoop(exception);
     }
@@ -156,7 +164,7 @@ public final class RocksStore implements Store, AutoCloseable {
     }
     overlay.putAll(writes.subMap(fromKey, toKey));
     try {
-      database.visitRows(
+      engine.visitRows(
           fromKey,
           toKey,
           (key, value) -> {
@@ -215,15 +223,20 @@ public final class RocksStore implements Store, AutoCloseable {
   public void createCheckpoint(Path target, Consumer<@Nullable IOException> callback) {
     syncWrites(
         () ->
-            checkpointer.execute(
-                () -> {
-                  try {
-                    database.createCheckpoint(target);
-                    loop.postEvent(() -> callback.accept(null));
-                  } catch (IOException exception) {
-                    loop.postEvent(() -> callback.accept(exception));
-                  }
-                }));
+            runOnCompletion(
+                engine.createCheckpoint(target),
+                error ->
+                    callback.accept(
+                        error == null ? null : new IOException(error.getMessage(), error))));
+  }
+
+  /** Runs listener on the loop, with the failure of future or null. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void runOnCompletion(
+      CompletableFuture<Void> future, Consumer<@Nullable Throwable> listener) {
+    future.whenComplete(
+        (_, error) ->
+            loop.postEvent(() -> listener.accept(error == null ? null : error.getCause())));
   }
 
   private void requestCommit() {
@@ -237,6 +250,7 @@ public final class RocksStore implements Store, AutoCloseable {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void commitWrites() {
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       finishBatch();
@@ -245,38 +259,25 @@ public final class RocksStore implements Store, AutoCloseable {
     if (inFlight != null || !(sync || writesOverdue || bufferedBytes >= WRITE_THRESHOLD_BYTES)) {
       return;
     }
-    if (writes.isEmpty() && !unsyncedInDatabase) {
+    if (writes.isEmpty() && !unsyncedInEngine) {
       callbacks.forEach(loop::deferEvent);
       callbacks.clear();
       return;
     }
-    Batch batch = new Batch(writes, callbacks, System.nanoTime(), new CompletableFuture<>());
+    Batch batch = new Batch(writes, callbacks, System.nanoTime(), engine.writeBatch(writes, sync));
     inFlight = batch;
     writes = createWriteMap();
     callbacks = new ArrayList<>();
     bufferedBytes = 0;
     writesOverdue = false;
-    unsyncedInDatabase = !sync;
-    writer.execute(() -> writeBatch(batch, sync));
-  }
-
-  /** Runs on the writer thread. */
-  @SuppressWarnings("ReferenceEquality")
-  private void writeBatch(Batch batch, boolean sync) {
-    try {
-      database.writeBatch(batch.writes(), sync);
-      batch.written().complete(null);
-      loop.postEvent(
-          () -> {
-            if (inFlight == batch) {
-              finishBatch();
-            }
-          });
-    } catch (Throwable error) {
-      // A retried sync can succeed although the kernel has discarded the data.
-      loop.reportFailure(error);
-      batch.written().completeExceptionally(error);
-    }
+    unsyncedInEngine = !sync;
+    runOnCompletion(
+        batch.written(),
+        _ -> {
+          if (inFlight == batch) {
+            finishBatch();
+          }
+        });
   }
 
   /** Waits for the batch in flight, if any, and queues its callbacks. */
@@ -304,9 +305,9 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Discards buffered writes, which may be part of an event that failed. */
   @Override
-  public void close() {
-    writer.close();
-    checkpointer.close();
-    database.close();
+  public void close() throws IOException {
+    if (ownsEngine) {
+      engine.close();
+    }
   }
 }

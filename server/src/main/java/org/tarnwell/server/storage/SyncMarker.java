@@ -18,7 +18,11 @@ import java.util.zip.CRC32C;
  */
 final class SyncMarker {
   static final String FILE_NAME = "SYNCED";
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 3;
+
+  /** Formats 1 and 2 both wrote this version, and a sequence number of RocksDB's own log. */
+  private static final int OLD_VERSION = 1;
+
   private static final int SEQUENCE_OFFSET = Long.BYTES;
   private static final int SIZE_BYTES = 2 * Long.BYTES;
 
@@ -30,7 +34,7 @@ final class SyncMarker {
       if (Files.exists(directory.resolve("CURRENT"))) {
         throw new CorruptStoreException(directory, "file=" + FILE_NAME + " is missing", null);
       }
-      createFile(file);
+      createFile(file, 0);
     }
     if (Files.size(file) != SIZE_BYTES) {
       throw new CorruptStoreException(
@@ -49,7 +53,7 @@ final class SyncMarker {
       throw new CorruptStoreException(
           directory, "file=" + FILE_NAME + " has a damaged version", null);
     }
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != OLD_VERSION) {
       throw new IOException(
           "file="
               + file
@@ -67,20 +71,34 @@ final class SyncMarker {
   static int computeCheckValue(int version) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(version).array());
-    return version == 1 ? ~version : (int) checksum.getValue();
+    return version == OLD_VERSION ? ~version : (int) checksum.getValue();
   }
 
-  static void createFile(Path file) throws IOException {
+  static void createFile(Path file, long sequence) throws IOException {
     Path temporary = file.resolveSibling(FILE_NAME + ".tmp");
     Files.write(
         temporary,
         ByteBuffer.allocate(SIZE_BYTES)
             .putInt(FORMAT_VERSION)
             .putInt(computeCheckValue(FORMAT_VERSION))
+            .putLong(sequence)
             .array());
     DurableFiles.syncPath(temporary);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncParent(file);
+  }
+
+  boolean isOldVersion() {
+    return content.getInt(0) == OLD_VERSION;
+  }
+
+  /** Makes earlier releases refuse the store. The inode stays, because the chain records it. */
+  void upgradeVersion() {
+    setSequence(0);
+    content.putLong(
+        0,
+        ((long) FORMAT_VERSION << 32) | Integer.toUnsignedLong(computeCheckValue(FORMAT_VERSION)));
+    content.force();
   }
 
   long getSequence() {

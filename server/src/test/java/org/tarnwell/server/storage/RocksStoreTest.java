@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -70,11 +69,11 @@ class RocksStoreTest {
     }
   }
 
-  private Path findNewestLog() throws IOException {
+  private Path findFirstLog() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
-          .filter(file -> file.toString().endsWith(".log"))
-          .max(Comparator.naturalOrder())
+          .filter(file -> file.toString().endsWith(WriteAheadLog.FILE_SUFFIX))
+          .min(Comparator.naturalOrder())
           .orElseThrow();
     }
   }
@@ -133,6 +132,33 @@ class RocksStoreTest {
   }
 
   @Test
+  void shardsShareTheContentButNotTheirBuffers() throws Exception {
+    try (LoopThread thread = openStore(directory)) {
+      CompletableFuture<RocksStore> opened = new CompletableFuture<>();
+      try (LoopThread shardThread =
+          new LoopThread(
+              runLoop -> {
+                try (CoreLoop loop = new CoreLoop()) {
+                  opened.complete(store.createShardStore(loop));
+                  LoopThread.rethrowFailure(runLoop.apply(loop));
+                }
+              })) {
+        RocksStore shard = opened.get();
+        CompletableFuture<Void> synced = new CompletableFuture<>();
+        shardThread.runOnLoop(
+            () -> {
+              shard.putValue(createKey(1), new byte[1]);
+              assertThat(store.getSyncedReader().getValue(createKey(1))).isNull();
+              shard.syncWrites(() -> synced.complete(null));
+            });
+        synced.get();
+      }
+      assertThat(thread.callOnLoop(() -> store.getValue(createKey(1)))).hasSize(1);
+      assertThat(store.getSyncedReader().scanRange(createKey(0), createKey(2), 5)).hasSize(1);
+    }
+  }
+
+  @Test
   void keepsEveryRowWhenLogFilesAreRecycled() throws Exception {
     writeSyncedRows(330, 20_000);
     assertThat(countRows(directory)).isEqualTo(330);
@@ -141,15 +167,19 @@ class RocksStoreTest {
   @Test
   void ignoresTornFinalRecord() throws Exception {
     writeSyncedRows(20, 500);
-    Path log = findNewestLog();
-    Files.write(log, Arrays.copyOf(Files.readAllBytes(log), 200), StandardOpenOption.APPEND);
+    Path log = findFirstLog();
+    byte[] content = Files.readAllBytes(log);
+    int recordBytes = 4 * Integer.BYTES + createKey(0).length + 500;
+    int start = WriteAheadLog.HEADER_BYTES;
+    System.arraycopy(content, start, content, start + 20 * recordBytes, 200);
+    Files.write(log, content);
     assertThat(countRows(directory)).isEqualTo(20);
   }
 
   @Test
   void detectsDamagedEarlierRecordAtEveryStart() throws Exception {
     writeSyncedRows(20, 500);
-    Path log = findNewestLog();
+    Path log = findFirstLog();
     byte[] content = Files.readAllBytes(log);
     content[3000] ^= 1;
     Files.write(log, content);
@@ -162,7 +192,7 @@ class RocksStoreTest {
   @Test
   void detectsDeletedLog() throws Exception {
     writeSyncedRows(3, 10);
-    Files.delete(findNewestLog());
+    Files.delete(findFirstLog());
     assertThatThrownBy(() -> openStore(directory)).hasCauseInstanceOf(CorruptStoreException.class);
   }
 

@@ -1,0 +1,330 @@
+package org.tarnwell.server.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.server.config.ResourceLimits;
+
+/**
+ * The durable part of a store (journal/storage.md). The writer thread appends all waiting batches
+ * to the log, with one write and one sync. The flusher thread moves each full segment of the log
+ * into the database. Reads consult the segments, then the database. Thread-safe.
+ */
+final class StorageEngine implements AutoCloseable {
+  /** With this many segments unflushed, the writer waits for the flusher. */
+  private static final int MAX_SEALED_SEGMENTS = 16;
+
+  private record Batch(Map<byte[], byte[]> writes, boolean sync, CompletableFuture<Void> written) {}
+
+  private interface IoTask {
+    void runTask() throws IOException;
+  }
+
+  private final Database database;
+  private final WriteAheadLog log;
+  private final long segmentBytes;
+  private final Consumer<Throwable> failureListener;
+  private final Queue<Batch> waitingBatches = new ConcurrentLinkedQueue<>();
+
+  /** Newest first. A segment leaves only once the database holds its writes. */
+  private final List<LogSegment> segments = new CopyOnWriteArrayList<>();
+
+  private final ExecutorService writer = createExecutor("store-writer");
+  private final ExecutorService flusher = createExecutor("store-flusher");
+
+  /**
+   * A retried sync can succeed although the kernel has discarded the data, so a failure is final.
+   */
+  private volatile @Nullable Throwable failure;
+
+  private volatile boolean isClosed;
+
+  // The writer thread owns these.
+  private final ArrayDeque<CompletableFuture<Void>> flushes = new ArrayDeque<>();
+  private @Nullable LogSegment openSegment;
+  private long nextSequence;
+  private boolean hasUnsyncedRecords;
+
+  /** Opens or creates the files; throws {@link CorruptStoreException} if synced data is damaged. */
+  StorageEngine(Path directory, ResourceLimits limits, Consumer<Throwable> failureListener)
+      throws IOException {
+    this.failureListener = failureListener;
+    segmentBytes = limits.getMemtableMib() * (1L << 20) / 2;
+    database = new Database(directory, limits);
+    log = new WriteAheadLog(directory);
+    try {
+      long appliedSequence = database.readAppliedSequence();
+      nextSequence = appliedSequence + 1;
+      for (LogSegment segment :
+          log.recoverSegments(appliedSequence, database.getMarker().getSequence())) {
+        segments.addFirst(segment);
+        nextSequence = segment.nextSequence;
+      }
+      log.prepareFiles(segmentBytes);
+    } catch (IOException | RuntimeException exception) {
+      close();
+      throw exception;
+    }
+    // The caller may rely on what it reads, although the last process never synced it.
+    database.getMarker().setSequence(nextSequence - 1);
+    flusher.execute(ThreadPriority::lowerPriority);
+    List.copyOf(segments).reversed().forEach(this::scheduleFlush);
+  }
+
+  private static ExecutorService createExecutor(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name).factory());
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  boolean isEmpty() {
+    return segments.isEmpty() && database.isEmpty();
+  }
+
+  byte @Nullable [] readValue(byte[] key) {
+    try {
+      for (LogSegment segment : segments) {
+        LogSegment.Extent extent = segment.extents.get(key);
+        if (extent != null) {
+          if (extent.isTombstone()) {
+            return null;
+          }
+          byte[] value = segment.readBytes(extent);
+          if (segment.isRetired) {
+            break;
+          }
+          return segment.requireIntact(extent, value);
+        }
+      }
+      return database.readValue(key);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Visits the rows with fromKey <= key < toKey in order, until visitor returns false. */
+  void visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    // The database's iterator may be older than a flush, so the segments are listed first.
+    RecentRows recent = new RecentRows(List.copyOf(segments), fromKey, visitor);
+    if (database.visitRows(fromKey, toKey, recent::visitThrough)) {
+      recent.visitBefore(toKey);
+    }
+  }
+
+  /** Merges the segments' rows into a scan of the database. */
+  private final class RecentRows {
+    private final List<LogSegment> sources;
+    private final BiPredicate<byte[], byte[]> visitor;
+    private byte @Nullable [] nextKey;
+
+    RecentRows(List<LogSegment> sources, byte[] fromKey, BiPredicate<byte[], byte[]> visitor) {
+      this.sources = sources;
+      this.visitor = visitor;
+      seekKey(fromKey);
+    }
+
+    private void seekKey(byte[] fromKey) {
+      nextKey = null;
+      for (LogSegment segment : sources) {
+        byte[] key = segment.extents.ceilingKey(fromKey);
+        if (key != null && (nextKey == null || Arrays.compareUnsigned(key, nextKey) < 0)) {
+          nextKey = key;
+        }
+      }
+    }
+
+    /** Returns whether the scan continues, as do the other methods. */
+    boolean visitBefore(byte[] toKey) {
+      while (nextKey != null && Arrays.compareUnsigned(nextKey, toKey) < 0) {
+        if (!visitKey(nextKey)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    boolean visitThrough(byte[] key, byte[] storedValue) {
+      return visitBefore(key)
+          && (Arrays.equals(key, nextKey) ? visitKey(key) : visitor.test(key, storedValue));
+    }
+
+    private boolean visitKey(byte[] key) {
+      byte[] value = readValue(key);
+      seekKey(Arrays.copyOf(key, key.length + 1));
+      return value == null || visitor.test(key, value);
+    }
+  }
+
+  /**
+   * Applies writes atomically. The result completes once reads see them; with sync, once they and
+   * all earlier batches are durable.
+   */
+  CompletableFuture<Void> writeBatch(Map<byte[], byte[]> writes, boolean sync) {
+    Batch batch = new Batch(writes, sync, new CompletableFuture<>());
+    waitingBatches.add(batch);
+    writer.execute(this::writeWaitingBatches);
+    return batch.written();
+  }
+
+  private void writeWaitingBatches() {
+    List<Batch> batches = new ArrayList<>();
+    while (!waitingBatches.isEmpty()) {
+      batches.add(waitingBatches.remove());
+    }
+    try {
+      runOrFail(() -> appendBatches(batches));
+      batches.forEach(batch -> batch.written().complete(null));
+      if (openSegment != null && openSegment.endOffset >= segmentBytes) {
+        runOrFail(this::sealSegment);
+      }
+    } catch (CompletionException exception) {
+      batches.forEach(batch -> batch.written().completeExceptionally(exception));
+    }
+  }
+
+  private void appendBatches(List<Batch> batches) throws IOException {
+    boolean sync = false;
+    for (Batch batch : batches) {
+      sync |= batch.sync();
+      if (!batch.writes().isEmpty()) {
+        if (openSegment == null) {
+          openSegment = log.createSegment(nextSequence);
+          segments.addFirst(openSegment);
+        }
+        log.appendRecord(openSegment, batch.writes());
+        nextSequence++;
+        hasUnsyncedRecords = true;
+      }
+    }
+    if (openSegment != null) {
+      log.writeRecords(openSegment);
+      if (sync) {
+        syncSegment(openSegment);
+      }
+    }
+  }
+
+  private void syncSegment(LogSegment segment) throws IOException {
+    if (hasUnsyncedRecords) {
+      segment.file.channel().force(false);
+      database.getMarker().setSequence(nextSequence - 1);
+      hasUnsyncedRecords = false;
+    }
+  }
+
+  private void sealSegment() throws IOException {
+    if (openSegment != null) {
+      syncSegment(openSegment);
+      scheduleFlush(openSegment);
+      openSegment = null;
+    }
+    while (flushes.size() > MAX_SEALED_SEGMENTS) {
+      flushes.removeFirst().join();
+    }
+  }
+
+  private void scheduleFlush(LogSegment segment) {
+    flushes.add(CompletableFuture.runAsync(() -> runOrFail(() -> flushSegment(segment)), flusher));
+  }
+
+  private void flushSegment(LogSegment segment) throws IOException {
+    if (isClosed) {
+      return;
+    }
+    List<Map.Entry<byte[], LogSegment.Extent>> writes = new ArrayList<>();
+    segment.extents.forEach((key, extent) -> writes.add(Map.entry(key, extent)));
+    writes.sort(Map.Entry.comparingByKey(Database.ARCHIVE_ORDER));
+    try (Arena arena = Arena.ofConfined();
+        Database.Batch batch = database.createBatch()) {
+      ByteBuffer content =
+          segment
+              .file
+              .channel()
+              .map(FileChannel.MapMode.READ_ONLY, 0, segment.endOffset, arena)
+              .asByteBuffer();
+      for (Map.Entry<byte[], LogSegment.Extent> write : writes) {
+        LogSegment.Extent extent = write.getValue();
+        if (extent.isTombstone()) {
+          batch.deleteKey(write.getKey());
+        } else {
+          byte[] value = new byte[extent.length()];
+          content.get(Math.toIntExact(extent.offset()), value);
+          batch.putValue(write.getKey(), segment.requireIntact(extent, value));
+        }
+      }
+      batch.commitWrites(segment.nextSequence - 1);
+    }
+    segments.remove(segment);
+    log.retireSegment(segment);
+  }
+
+  /** Copies the store, with all earlier batches, to a new directory. */
+  CompletableFuture<Void> createCheckpoint(Path target) {
+    return CompletableFuture.runAsync(() -> runOrFail(this::sealSegment), writer)
+        .thenRunAsync(
+            () -> {
+              runOrFail(() -> {});
+              try {
+                if (isClosed) {
+                  throw new IOException("the store is closed");
+                }
+                database.createCheckpoint(target);
+              } catch (IOException exception) {
+                throw new CompletionException(exception);
+              }
+            },
+            flusher);
+  }
+
+  /** Runs task unless one has failed. Throws the first failure in a CompletionException. */
+  private void runOrFail(IoTask task) {
+    if (failure == null) {
+      try {
+        task.runTask();
+        return;
+      } catch (Throwable error) {
+        Throwable cause =
+            error instanceof IOException exception
+                ? new UncheckedIOException(
+                    "store=" + database.getDirectory() + " failed: " + exception.getMessage(),
+                    exception)
+                : error;
+        if (failure == null) {
+          failure = cause;
+          failureListener.accept(cause);
+        }
+      }
+    }
+    throw new CompletionException(failure);
+  }
+
+  /** Leaves the unflushed segments to the next start. */
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    writer.close();
+    flusher.close();
+    log.close();
+    database.close();
+  }
+}

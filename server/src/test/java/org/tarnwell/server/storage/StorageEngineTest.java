@@ -1,0 +1,168 @@
+package org.tarnwell.server.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Table;
+import org.tarnwell.server.config.ResourceLimits;
+
+/** Reads through the log, the database and the archive while segments are flushed and recycled. */
+class StorageEngineTest {
+  private static final List<Table> TABLES =
+      List.of(Table.LOG_STATE, Table.HEADER, Table.BODY, Table.SNAPSHOT_CHUNK);
+
+  @TempDir Path root;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  private StorageEngine openEngine() throws IOException {
+    ResourceLimits limits =
+        Json.readValue(ResourceLimits.class, "{\"memtable_mib\":1}".getBytes(UTF_8));
+    return new StorageEngine(root.resolve("store"), limits, failure::complete);
+  }
+
+  private byte[] createKey() {
+    return TABLES
+        .get(random.nextInt(TABLES.size()))
+        .createKey(random.nextInt(2), random.nextInt(40));
+  }
+
+  private byte[] createValue(int length) {
+    byte[] value = new byte[length];
+    random.nextBytes(value);
+    return value;
+  }
+
+  @Test
+  void matchesSortedMapAcrossFlushesAndRestarts() throws IOException {
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    for (int start = 0; start < 6; start++) {
+      try (StorageEngine engine = openEngine()) {
+        for (int round = 0; round < 150; round++) {
+          checkRange(engine, model);
+          Map<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+          for (int count = random.nextInt(6); count > 0; count--) {
+            int length = random.nextInt(random.nextInt(6) == 0 ? 100_000 : 4);
+            writes.put(
+                createKey(), random.nextInt(4) == 0 ? Database.TOMBSTONE : createValue(length));
+          }
+          engine.writeBatch(writes, random.nextInt(20) == 0).join();
+          model.putAll(writes);
+          model.values().removeIf(Database::isTombstone);
+        }
+        model.forEach((key, value) -> assertThat(engine.readValue(key)).isEqualTo(value));
+      }
+    }
+    assertThat(listFiles(ArchiveFiles.FILE_SUFFIX)).isNotEmpty();
+    assertThat(failure).isNotDone();
+  }
+
+  private void checkRange(StorageEngine engine, NavigableMap<byte[], byte[]> model) {
+    byte[] fromKey = createKey();
+    byte[] toKey = {(byte) (fromKey[0] + random.nextInt(1, 9))};
+    int limit = random.nextInt(1, 60);
+    List<Store.Row> rows = new ArrayList<>();
+    engine.visitRows(
+        fromKey, toKey, (key, value) -> rows.add(createRow(key, value)) && rows.size() < limit);
+    assertThat(rows)
+        .isEqualTo(
+            model.subMap(fromKey, toKey).entrySet().stream()
+                .limit(limit)
+                .map(row -> createRow(row.getKey(), row.getValue()))
+                .toList());
+    assertThat(engine.readValue(fromKey)).isEqualTo(model.get(fromKey));
+  }
+
+  private static Store.Row createRow(byte[] key, byte[] value) {
+    return new Store.Row(Bytes.wrapArray(key), Bytes.wrapArray(value));
+  }
+
+  @Test
+  void readsOnAnotherThreadWhileFilesAreRecycled() throws IOException {
+    int rowCount = 600;
+    AtomicInteger writtenCount = new AtomicInteger();
+    byte[] content = createValue(40_000 + rowCount);
+    try (StorageEngine engine = openEngine()) {
+      CompletableFuture<Void> reader =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int count = 0; count < rowCount; count = writtenCount.get()) {
+                  for (int height = Math.max(0, count - 30); height < count; height++) {
+                    assertThat(engine.readValue(Table.BODY.createKey(0, height)))
+                        .isEqualTo(Arrays.copyOfRange(content, height, height + 40_000));
+                  }
+                }
+              });
+      for (int height = 0; height < rowCount; height++) {
+        byte[] value = Arrays.copyOfRange(content, height, height + 40_000);
+        engine.writeBatch(Map.of(Table.BODY.createKey(0, height), value), false).join();
+        writtenCount.incrementAndGet();
+      }
+      reader.join();
+    }
+    assertThat(listFiles(WriteAheadLog.FILE_SUFFIX)).hasSizeBetween(2, 19);
+  }
+
+  @Test
+  void detectsDamagedAndMissingArchiveFiles() throws IOException {
+    byte[] key = Table.BODY.createKey(0, 1);
+    try (StorageEngine engine = openEngine()) {
+      engine.writeBatch(Map.of(key, createValue(1000)), true).join();
+      engine.createCheckpoint(root.resolve("copy")).join();
+    }
+    Path file = listFiles(ArchiveFiles.FILE_SUFFIX).getFirst();
+    byte[] content = Files.readAllBytes(file);
+    content[500] ^= 1;
+    Files.write(file, content);
+    try (StorageEngine engine = openEngine()) {
+      assertThatThrownBy(() -> engine.readValue(key)).isInstanceOf(CorruptStoreException.class);
+    }
+    Files.delete(file);
+    assertThatThrownBy(this::openEngine).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void failedFlushEndsAllWritesAndLosesNone() throws IOException {
+    byte[] key = Table.BODY.createKey(0, 1);
+    byte[] value = createValue(600_000);
+    Path obstacle = root.resolve("store/000001" + ArchiveFiles.FILE_SUFFIX);
+    try (StorageEngine engine = openEngine()) {
+      Files.createDirectories(obstacle.resolve("content"));
+      engine.writeBatch(Map.of(key, value), true).join();
+      assertThat(failure.join()).isInstanceOf(UncheckedIOException.class);
+      assertThatThrownBy(() -> engine.writeBatch(Map.of(key, new byte[1]), true).join())
+          .hasCause(failure.join());
+    }
+    Files.move(obstacle, root.resolve("removed"));
+    try (StorageEngine engine = openEngine()) {
+      engine.createCheckpoint(root.resolve("copy")).join();
+      assertThat(engine.readValue(key)).isEqualTo(value);
+    }
+  }
+
+  private List<Path> listFiles(String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve("store"))) {
+      return files.filter(file -> file.toString().endsWith(suffix)).toList();
+    }
+  }
+}
