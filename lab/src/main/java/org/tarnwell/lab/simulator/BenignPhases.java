@@ -33,6 +33,11 @@ final class BenignPhases {
   /** Less than the smallest silence_blocks of a topology. */
   private static final double MAX_PARTITION_BLOCKS = 2;
 
+  /** A payment may wait this many failover timeouts, and this many latencies of each kind. */
+  private static final int FAILOVER_TIMEOUTS = 3;
+
+  private static final int FAILOVER_LATENCIES = 20;
+
   private final Simulation simulation;
   private final World world;
   private final SplittableRandom random;
@@ -75,7 +80,7 @@ final class BenignPhases {
     double loadBlocks = random.nextDouble(1, 4);
     simulation.startLoad(sources, LOAD_FACTOR, loadBlocks);
     simulation.runBlocks(loadBlocks + DRAIN_BLOCKS);
-    checkPayments("BacklogsDrain", sources);
+    checkDrained(sources);
   }
 
   private void runOneWayPartition() {
@@ -91,10 +96,27 @@ final class BenignPhases {
     double blocks = random.nextDouble(0.5, MAX_PARTITION_BLOCKS);
     simulation.getTraffic().scheduleOperations(20, blocks);
     simulation.getFaults().partitionOneWay(0, random.nextBoolean(), blocks);
+    SimulatedWallets wallets = simulation.getWallets();
+    SimulatedRequest payment =
+        wallets.sendPayment(wallets.getAddress(0, 0), wallets.getAddress(0, 1), 1);
     simulation.runBlocks(blocks + 4);
+    Topology topology = world.getTopology();
+    long maxWaitMicros =
+        FAILOVER_TIMEOUTS * topology.failoverTimeoutMicros()
+            + FAILOVER_LATENCIES
+                * (topology.linkLatencyMicros()
+                    + topology.syncLatencyMicros()
+                    + topology.verifyLatencyMicros());
+    if (payment.getWaitMicros() > maxWaitMicros) {
+      throw new InvariantViolation(
+          "OneWayPartitionsMoveTheLead",
+          "a payment waited %d microseconds, expected at most %d",
+          payment.getWaitMicros(),
+          maxWaitMicros);
+    }
   }
 
-  private void checkPayments(String invariant, List<Integer> sources) {
+  private void checkDrained(List<Integer> sources) {
     SimulatedWallets wallets = simulation.getWallets();
     List<SimulatedRequest> payments =
         sources.stream()
@@ -109,7 +131,7 @@ final class BenignPhases {
     for (SimulatedRequest payment : payments) {
       if (!payment.isFinal()) {
         throw new InvariantViolation(
-            invariant,
+            "BacklogsDrain",
             "after %.1f blocks request=%s is pending",
             PAYMENT_BLOCKS,
             payment.getRequest());

@@ -34,7 +34,7 @@ class CheckerScenariosTest {
     scenario.finishScenario();
     assertThat(model.mustProgress(0)).isFalse();
     assertThat(model.isCaptured(0)).isFalse();
-    assertThat(model.mayLoseStake(1)).isFalse();
+    assertThat(model.mayLoseStake(0, 0)).isFalse();
 
     UpdateId pastEnd = new UpdateId(0, 1, scenario.getCommittedHead().height() + 1, Hash.ZERO);
     SignedAttestation cosignature =

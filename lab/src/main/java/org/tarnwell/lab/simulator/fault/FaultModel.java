@@ -125,8 +125,12 @@ public final class FaultModel implements SimulationObserver {
     return terminatedNodes.get(node);
   }
 
-  public boolean mayLoseStake(int node) {
-    return isByzantine(node) || isTerminated(node) || isExposed(node);
+  /** A convicted node loses every stake; {@code HonestNodeSafety} checks the conviction itself. */
+  public boolean mayLoseStake(int node, int ledger) {
+    return isByzantine(node)
+        || isTerminated(node)
+        || isCaptured(ledger)
+        || world.getChain().getOperator(node).convicted();
   }
 
   /** Returns the number of operators that are Byzantine or gone for good. */
@@ -139,7 +143,7 @@ public final class FaultModel implements SimulationObserver {
 
   /** Returns whether a fault has ever touched the process, disk or links of node. */
   public boolean wasImpaired(int node) {
-    return impairedNodes.get(node) || mayLoseStake(node);
+    return impairedNodes.get(node);
   }
 
   public void markImpaired(int node) {

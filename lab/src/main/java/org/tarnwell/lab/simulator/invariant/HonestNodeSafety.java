@@ -3,9 +3,9 @@ package org.tarnwell.lab.simulator.invariant;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
@@ -14,6 +14,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
@@ -30,6 +31,8 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   private record SignerEpoch(int signer, int ledger, int epoch) {}
 
+  private record Stake(int operator, int ledger) {}
+
   private final World world;
   private final FaultModel model;
   private final Map<Position, Signed> signatures = new HashMap<>();
@@ -41,18 +44,21 @@ public final class HonestNodeSafety implements SimulationObserver {
   private final Map<SignerEpoch, BitSet> answeringMembers = new HashMap<>();
 
   private final Map<SignerEpoch, Long> lastSignedMicros = new HashMap<>();
-  private final long[] escrowedStake;
+  private final Map<Stake, Long> escrowedAmounts = new LinkedHashMap<>();
 
   public HonestNodeSafety(World world, FaultModel model) {
     this.world = world;
     this.model = model;
-    escrowedStake = new long[world.getNodes().size()];
   }
 
   /** Returns an honest, present operator whose stake is still in escrow, or -1. */
   public int findOperatorAwaitingStake() {
-    return IntStream.range(0, escrowedStake.length)
-        .filter(operator -> escrowedStake[operator] > 0 && !model.mayLoseStake(operator))
+    return escrowedAmounts.keySet().stream()
+        .filter(
+            stake ->
+                model.mustProgress(stake.ledger())
+                    && !model.mayLoseStake(stake.operator(), stake.ledger()))
+        .mapToInt(Stake::operator)
         .findFirst()
         .orElse(-1);
   }
@@ -103,24 +109,26 @@ public final class HonestNodeSafety implements SimulationObserver {
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()
           && !model.isByzantine(operator.id())
-          && !model.isExposed(operator.id())) {
+          && !(model.isExposed(operator.id()) && hasCapturedVerdict(block))) {
         throw new InvariantViolation(
             "HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
       }
     }
     for (StakeEvent event : block.stakeEvents()) {
+      Stake stake = new Stake(event.operator(), event.ledger());
+      boolean mayLoseStake = model.mayLoseStake(event.operator(), event.ledger());
       switch (event.kind()) {
         case SEIZED -> {
-          escrowedStake[event.operator()] += event.amount();
-          if (!model.wasImpaired(event.operator())) {
+          escrowedAmounts.merge(stake, event.amount(), Long::sum);
+          if (!mayLoseStake && !model.wasImpaired(event.operator())) {
             throw new InvariantViolation("HealthyOperatorsAreNeverDeposed", "event=%s", event);
           }
         }
         case RETURNED ->
-            escrowedStake[event.operator()] =
-                Math.max(0, escrowedStake[event.operator()] - event.amount());
+            escrowedAmounts.computeIfPresent(
+                stake, (_, amount) -> amount > event.amount() ? amount - event.amount() : null);
         case FORFEITED -> {
-          if (!model.mayLoseStake(event.operator())) {
+          if (!mayLoseStake) {
             throw new InvariantViolation("HonestNodesLoseNoStake", "event=%s", event);
           }
         }
@@ -141,6 +149,16 @@ public final class HonestNodeSafety implements SimulationObserver {
       throw new InvariantViolation(
           "IntactDisksHaveNoAmnesia", "node=%d ledger=%d %s", node, ledger, detail);
     }
+  }
+
+  /** Returns whether block holds evidence that only a quorum's majority vouches for. */
+  private boolean hasCapturedVerdict(Block block) {
+    return block.outcomes().stream().anyMatch(outcome -> model.isCaptured(outcome.base().ledger()))
+        || block.transactions().stream()
+            .anyMatch(
+                transaction ->
+                    transaction instanceof Transaction.InvalidUpdate
+                        || transaction instanceof Transaction.AddCertificate);
   }
 
   private void checkHandshake(int signer, UpdateId id) {

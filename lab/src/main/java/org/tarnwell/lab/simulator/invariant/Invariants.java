@@ -24,7 +24,10 @@ public final class Invariants {
     noSilentLoss = new NoSilentLoss(world.getVerifier());
     durability =
         new Durability(
-            world, model, List.of(linearHistory, atomicity, solvency, noSilentLoss, progress));
+            world,
+            model,
+            List.of(
+                linearHistory, atomicity, solvency, noSilentLoss, progress, new PaymentRequests()));
     seatRetention = new SeatRetention(world, model);
     honestNodeSafety = new HonestNodeSafety(world, model);
     world

@@ -1,10 +1,14 @@
 package org.tarnwell.lab.simulator.traffic;
 
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Draws wallet operations. Half of them involve ledger 0, which most faults aim at. */
@@ -55,7 +59,8 @@ public final class RandomTraffic {
   private void startOperation(int ledger) {
     Address wallet = drawWallet(ledger);
     long amount = random.nextLong(1, 1000);
-    switch (random.nextInt(25)) {
+    switch (random.nextInt(26)) {
+      case 25 -> payRequestRepeatedly(wallet, amount);
       case 22 -> accounts.depositFunds(getLateWallet(ledger), amount);
       case 23 -> {
         if (wallets.hasEntries(getLateWallet(ledger))) {
@@ -92,6 +97,24 @@ public final class RandomTraffic {
       }
       case 11, 12, 13, 14 -> wallets.sendPayment(drawWallet(drawLedger()), wallet, amount);
       default -> wallets.sendPayment(wallet, drawWallet(drawLedger()), amount);
+    }
+  }
+
+  /** Several wallets pay one payment request, before and after its expiry. */
+  private void payRequestRepeatedly(Address recipient, long amount) {
+    RequestTerms terms =
+        new RequestTerms(
+            world.getEpochMillis() / 1000 + random.nextInt(30), new UUID(0, random.nextLong()));
+    Action payment = new Action.Transfer(recipient, amount, SimulatedWallets.MAX_FEE, "", terms);
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      Address payer = drawWallet(random.nextInt(3) == 0 ? recipient.ledger() : drawLedger());
+      world
+          .getLoop()
+          .scheduleAfterBlocks(
+              random.nextBoolean() ? 0 : random.nextDouble(2),
+              () ->
+                  wallets.submitRequest(
+                      wallets.signRequest(payer, payment, Limits.MAX_EXPIRY_BLOCKS / 2)));
     }
   }
 

@@ -40,7 +40,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  * checkers, and report an honest node whose answer does not verify.
  */
 public final class SimulatedWallets {
-  private static final long MAX_FEE = 10;
+  static final long MAX_FEE = 10;
 
   private final World world;
   private final FaultModel model;
