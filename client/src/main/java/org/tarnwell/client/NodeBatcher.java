@@ -26,7 +26,8 @@ import org.tarnwell.protocol.encoding.MalformedException;
  * batches are spaced in proportion to the number in flight, so that the number of connections grows
  * with the square root of the node's latency and not with the call rate. The spacing also grows
  * with the batches in flight to all nodes, which bounds a client of hundreds of slow nodes to a few
- * thousand connections. It stays within 30 units until connections run short.
+ * thousand connections. It stays within 30 units until connections run short. Reads and calls for
+ * credits wait longer for a submission to travel with (journal/client-cost.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NodeBatcher {
@@ -50,6 +51,14 @@ final class NodeBatcher {
   private static final int BUSY_BATCHES = 96;
   private static final int BUSY_SHARED_BATCHES = 1536;
 
+  /** A credit commits at least this fraction (1/n) of a call's latency after its call arrives. */
+  private static final int DEFERRABLE_LATENCY_DIVISOR = 6;
+
+  /** Submissions are spaced by this fraction (1/n), so that a slow node gets fewer packets. */
+  private static final int URGENT_LATENCY_DIVISOR = 40;
+
+  private static final long MAX_COUNTED_LATENCY_NS = 600_000_000;
+
   /** A third of the time for which the JDK caches a name's addresses. */
   private static final long URL_CHECK_INTERVAL_NS = 10_000_000_000L;
 
@@ -67,7 +76,10 @@ final class NodeBatcher {
   private final Deque<Attempt> queue = new ArrayDeque<>();
   private int inFlightCount;
   private long lastSendNs = System.nanoTime();
+  private long latencyNs;
+  private boolean hasUrgentCall;
   private boolean flushScheduled;
+  private long flushNs;
   private boolean isUrlChecked;
   private long nextUrlCheckNs = System.nanoTime();
   private volatile @Nullable String urlRefusal;
@@ -112,6 +124,7 @@ final class NodeBatcher {
     List<Attempt> batch;
     synchronized (this) {
       accepted = queue.size() < MAX_QUEUED_CALLS && queue.add(attempt);
+      hasUrgentCall |= !isDeferrable(attempt.call.call());
       batch = takeBatch();
     }
     sendBatches(batch);
@@ -122,6 +135,10 @@ final class NodeBatcher {
               ProblemCode.OVERLOADED,
               "the client has queued " + MAX_QUEUED_CALLS + " calls for this node"));
     }
+  }
+
+  private static boolean isDeferrable(Call call) {
+    return call instanceof Call.GetCredit || call instanceof Call.Read;
   }
 
   /** Returns the calls to send now, or none after arranging a later flush. */
@@ -142,14 +159,12 @@ final class NodeBatcher {
     if (!isUrlChecked) {
       return List.of();
     }
-    long waitNs =
-        lastSendNs
-            - nowNs
-            + (long) (spacingNs * countSpacingUnits(inFlightCount, sharedInFlightCount.get()));
-    if (waitNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
-      if (!flushScheduled) {
+    long dueNs = lastSendNs + computeSpacingNs();
+    if (dueNs - nowNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
+      if (!flushScheduled || flushNs - dueNs > (dueNs - nowNs) / 2 + spacingNs) {
         flushScheduled = true;
-        scheduler.scheduleTask(waitNs, this::onFlushTimer);
+        flushNs = dueNs;
+        scheduler.scheduleTask(dueNs - nowNs, () -> onFlushTimer(dueNs));
       }
       return List.of();
     }
@@ -160,12 +175,25 @@ final class NodeBatcher {
         batch.add(attempt);
       }
     }
+    hasUrgentCall &= !queue.isEmpty();
     if (!batch.isEmpty()) {
       inFlightCount++;
       sharedInFlightCount.incrementAndGet();
       lastSendNs = nowNs;
     }
     return batch;
+  }
+
+  private synchronized long computeSpacingNs() {
+    return inFlightCount == 0 || spacingNs == 0
+        ? 0
+        : Math.max(
+            (long) (spacingNs * countSpacingUnits(inFlightCount, sharedInFlightCount.get())),
+            latencyNs / (hasUrgentCall ? URGENT_LATENCY_DIVISOR : DEFERRABLE_LATENCY_DIVISOR));
+  }
+
+  private synchronized void recordLatency(long sampleNs) {
+    latencyNs += (Math.min(sampleNs, MAX_COUNTED_LATENCY_NS) - latencyNs) / 16;
   }
 
   private static double countSpacingUnits(int nodeBatchCount, int sharedBatchCount) {
@@ -189,9 +217,9 @@ final class NodeBatcher {
     sendBatches(takeBatch());
   }
 
-  private void onFlushTimer() {
+  private void onFlushTimer(long dueNs) {
     synchronized (this) {
-      flushScheduled = false;
+      flushScheduled &= flushNs != dueNs;
     }
     sendBatches(takeBatch());
   }
@@ -228,6 +256,7 @@ final class NodeBatcher {
     private final List<Attempt> attempts;
     private final BitSet answered = new BitSet();
     private final ResponseBuffer body;
+    private final long sendNs = System.nanoTime();
     private int status;
 
     BatchResponse(List<Attempt> attempts, int maxItemBytes) {
@@ -271,6 +300,10 @@ final class NodeBatcher {
       if (index < 0 || index >= attempts.size() || answered.get(index)) {
         throw new MalformedException(
             "item index=" + index + " is repeated or outside callCount=" + attempts.size());
+      }
+      LedgerCall call = attempts.get(index).call;
+      if (answered.isEmpty() && !call.escalate() && !(call.call() instanceof Call.Watch)) {
+        recordLatency(System.nanoTime() - sendNs);
       }
       answered.set(index);
       deliverAnswer(attempts.get(index), item.answer());
