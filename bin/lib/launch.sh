@@ -43,9 +43,14 @@ prepare_build() {
 # Usage: exec_java CLASSPATH MAIN_CLASS ARGUMENT...
 # shellcheck disable=SC2154 # The caller sets java_options.
 exec_java() {
-  local user_options
+  local user_options locale_options=()
   read -ra user_options <<<"${TARNWELL_JAVA_OPTS:-}"
   find_jdk java
+  # Passphrases.java needs the charset to open key files that release 0.2 encrypted in this locale.
+  [[ ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} =~ ^(C|POSIX)$|UTF-8|utf8 ]] ||
+    locale_options=("-Dtarnwell.localeCharset=$(locale charmap 2>/dev/null)")
+  # The JVM decodes arguments and paths by the locale, and as ASCII if that is not installed.
+  export LC_ALL=C.UTF-8
   # All processes map one copy of the native libraries. Otherwise each extracts its own into the
   # temporary directory, and leaves it there when it is killed.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
@@ -53,5 +58,5 @@ exec_java() {
     -Dcom.amazon.corretto.crypto.provider.useExternalLib=true \
     -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true \
     "-Dtarnwell.root=$root" -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError \
-    "${java_options[@]}" "${user_options[@]}" -cp "$@"
+    "${locale_options[@]}" "${java_options[@]}" "${user_options[@]}" -cp "$@"
 }

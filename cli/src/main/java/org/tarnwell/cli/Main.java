@@ -58,6 +58,14 @@ public final class Main {
 
   /** Runs one command and returns its exit code. */
   public static int executeCommand(PrintWriter output, PrintWriter errors, String... arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      // The launcher makes the JVM decode UTF-8, and that substitutes U+FFFD for other bytes.
+      if (arguments[index].contains("\uFFFD")) {
+        errors.println("tarnwell: argument " + (index + 1) + " is not valid UTF-8.");
+        errors.flush();
+        return EXIT_USAGE;
+      }
+    }
     CommandLine commandLine = new CommandLine(new Main());
     addSubcommands(commandLine, List.of(arguments));
     Arguments.registerConverters(commandLine);

@@ -33,6 +33,7 @@ import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
+import org.tarnwell.protocol.wallet.Address;
 
 /** Payrolls, checkouts, fees and keys, through the command line. The tests share one cluster. */
 class BusinessIT {
@@ -313,14 +314,33 @@ class BusinessIT {
     Path thief = directory.resolve("thief.key");
     Path thiefView = directory.resolve("thief-view.key");
     Path replacement = directory.resolve("replacement.key");
-    cluster.runWallet("recovery-key", payer, "--output", recovery).requireSuccess();
-    cluster.runWallet("recovery-key", payer, "--output", thief).requireFailure("not_permitted");
+    Files.move(KeyFiles.getRecoveryFile(payer), recovery);
+    cluster.runWallet("recovery-key", payer, "--output", thief).requireFailure("only that key");
     cluster.runWallet("rotate-key", payer, "--output", payee).requireFailure("never overwritten");
-    cluster.runWallet("rotate-key", payer, "--output", thief).requireSuccess();
+    cluster.runWallet("rotate-key", payer, "--output", thief).requireFailure("can take the wallet");
+    assertThat(thief).doesNotExist();
+    String recoveryKey = cluster.runWallet("keys", payer).getString("recovery_key");
+    for (int run = 0; run < 2; run++) {
+      cluster
+          .runWallet("rotate-key", payer, "--output", thief, "--recovery-public-key", recoveryKey)
+          .requireSuccess();
+    }
     cluster.runWallet("view-key add", thief, "--output", thiefView).requireSuccess();
     cluster.runWallet("balance", payer).requireFailure("replaced or revoked");
 
-    cluster.runWallet("recover", recovery, "--output", replacement).requireSuccess();
+    // An interrupted recovery has written its key, and sent nothing.
+    KeyFiles.writeKeyFile(
+        replacement,
+        KeyFile.generateKey(Address.parseAddress(payerAddress), KeyFile.Role.SIGNING),
+        null);
+    for (int run = 0; run < 2; run++) {
+      cluster.runWallet("recover", recovery, "--output", replacement).requireSuccess();
+    }
+    for (Path stolen : List.of(payer, thief)) {
+      cluster
+          .runWallet("recover", recovery, "--output", stolen)
+          .requireFailure("never overwritten");
+    }
     cluster
         .runWallet("pay", thief, "--to", payeeAddress, "--amount", 1)
         .requireFailure("replaced or revoked");
@@ -329,8 +349,27 @@ class BusinessIT {
         .isEqualTo(payerAddress);
     cluster.runWallet("pay", replacement, "--to", payeeAddress, "--amount", 99).requireSuccess();
     assertThat(cluster.getBalance(replacement)).isEqualTo(Long.toString(OPENING_BALANCE - 100));
-    assertThat(cluster.runWallet("history", replacement).getString("entries", 1, "type"))
+    assertThat(cluster.runWallet("history", replacement).getString("entries", 2, "type"))
         .isEqualTo("credit");
+  }
+
+  @Test
+  void rotationFailsIfAThiefHasNamedTheRecoveryKey() throws Exception {
+    Path owner = directory.resolve("owner.key");
+    Path rotated = directory.resolve("rotated.key");
+    KeyFiles.createKeyFile(owner, 0);
+    cluster.runWallet("open", owner).requireSuccess();
+    cluster
+        .runWallet("recovery-key", owner, "--output", directory.resolve("thief.key"))
+        .requireSuccess();
+    cluster.runWallet("rotate-key", owner, "--output", rotated).requireFailure("move the funds");
+
+    // A recovery key that is still beside its wallet's key needs no option.
+    Path recovery = directory.resolve("recovery.key");
+    cluster.runWallet("rotate-key", payee, "--output", rotated).requireSuccess();
+    cluster.runWallet("recovery-key", payer, "--output", recovery).requireSuccess();
+    assertThat(cluster.runWallet("keys", payer).getString("recovery_key"))
+        .isEqualTo(KeyFiles.readKeyFile(recovery).getPublicKey().toString());
   }
 
   @Test

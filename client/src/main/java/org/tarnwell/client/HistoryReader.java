@@ -65,14 +65,12 @@ final class HistoryReader {
       WalletReader wallet,
       @Nullable Instant from,
       @Nullable Instant to,
+      EntryTimes times,
       LongSupplier deadlinesNs,
       Consumer<Result.WalletEntry> consumer)
       throws InterruptedException {
     Predicate<Result.WalletEntry> isAfterStart =
-        entry ->
-            from == null
-                || (entry.timeMillis() > 0
-                    && !Instant.ofEpochMilli(entry.timeMillis()).isBefore(from));
+        entry -> from == null || !times.getTime(entry).isBefore(from);
     WalletView latest = readLatest(wallet, deadlinesNs.getAsLong());
     long cursor =
         from == null ? 0 : findCursor(wallet, latest, deadlinesNs.getAsLong(), isAfterStart);
@@ -81,7 +79,7 @@ final class HistoryReader {
       for (Result.WalletEntry entry :
           readEntries(
               wallet, latest, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlinesNs.getAsLong())) {
-        if (to != null && !Instant.ofEpochMilli(entry.timeMillis()).isBefore(to)) {
+        if (to != null && !times.getTime(entry).isBefore(to)) {
           return entryCount;
         }
         if (isAfterStart.test(entry)) {

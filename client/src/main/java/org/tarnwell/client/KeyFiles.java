@@ -9,6 +9,8 @@ import java.security.SecureRandom;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFile.Role;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -16,10 +18,13 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.wallet.Address;
+import tools.jackson.core.JacksonException;
 
 /** Reads and writes key files (docs/client.md). No error message quotes a file's content. */
 public final class KeyFiles {
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Pattern ERROR_PATH =
+      Pattern.compile("invalid JSON at /([A-Za-z_/]{1,30}): ");
 
   /** What a key file shows without its passphrase. The fields are as in {@link KeyFile}. */
   public record PublicPart(
@@ -75,6 +80,26 @@ public final class KeyFiles {
     byte[] seed = new byte[KeyFile.SEED_BYTES];
     RANDOM.nextBytes(seed);
     return seed;
+  }
+
+  /** Returns where the recovery key of a new wallet's keyFile is written by default. */
+  public static Path getRecoveryFile(Path keyFile) {
+    return keyFile.resolveSibling(keyFile.getFileName() + ".recovery");
+  }
+
+  /** Writes a new wallet's signing key and recovery key, or neither, and returns the first. */
+  public static KeyFile createWalletFiles(
+      Path keyFile, Path recoveryFile, int ledger, char @Nullable [] passphrase)
+      throws IOException {
+    KeyFile key = writeKeyFile(keyFile, KeyFile.generateKey(ledger), passphrase);
+    try {
+      Address address = Objects.requireNonNull(key.getAddress());
+      writeKeyFile(recoveryFile, KeyFile.generateKey(address, Role.RECOVERY), passphrase);
+    } catch (IOException failure) {
+      Files.delete(keyFile);
+      throw failure;
+    }
+    return key;
   }
 
   /** Generates a signing key and writes it without encryption. */
@@ -163,12 +188,12 @@ public final class KeyFiles {
   private static Document readDocument(Path file) throws IOException {
     Document document;
     try {
-      document = Json.readValue(Document.class, Files.readAllBytes(file));
-    } catch (MalformedException _) {
-      // The parser's message may quote the secret.
+      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      document = Json.readValue(Document.class, text.replaceFirst("^\uFEFF", ""));
+    } catch (MalformedException exception) {
       throw new MalformedException(
-          file
-              + " is not a key file; expected JSON of version 1 or 2 with a seed of 64 hexadecimal digits or an encrypted_seed");
+          "%s is not a key file%s; expected JSON in UTF-8 of version 1 or 2, with a seed of 64 hexadecimal digits or an encrypted_seed"
+              .formatted(file, describeLocation(exception)));
     }
     String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
     if (!mode.endsWith("------")) {
@@ -177,6 +202,15 @@ public final class KeyFiles {
               .formatted(file, mode, file));
     }
     return document;
+  }
+
+  /** Returns only a line or a property's name, since the parser's message may quote the secret. */
+  private static String describeLocation(MalformedException exception) {
+    if (exception.getCause() instanceof JacksonException syntax && syntax.getLocation() != null) {
+      return ": line " + syntax.getLocation().getLineNr() + " is not valid JSON";
+    }
+    Matcher path = ERROR_PATH.matcher(String.valueOf(exception.getMessage()));
+    return path.lookingAt() ? ": the property " + path.group(1) + " is unknown or invalid" : "";
   }
 
   private static byte[] encodeKey(KeyFile key, char @Nullable [] passphrase) {

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -110,6 +111,31 @@ public final class NetworkClient implements AutoCloseable {
     return chain;
   }
 
+  /**
+   * Writes keyFile and {@link KeyFiles#getRecoveryFile}, encrypted unless passphrase is null, and
+   * opens their wallet. If the future fails, finish with {@link Wallet#openWallet(PublicKey)}.
+   */
+  public CompletableFuture<Wallet> createWallet(
+      Path keyFile, int ledger, char @Nullable [] passphrase) throws IOException {
+    Path recoveryFile = KeyFiles.getRecoveryFile(keyFile);
+    Wallet wallet =
+        loadWallet(keyFile, KeyFiles.createWalletFiles(keyFile, recoveryFile, ledger, passphrase));
+    return wallet
+        .openWallet(KeyFiles.readPublicPart(recoveryFile).publicKey())
+        .thenApply(
+            result -> {
+              if (result.status() == RequestResult.Status.COMPLETED) {
+                return wallet;
+              }
+              throw new ClientException(
+                  result.getReason() == null
+                      ? ProblemCode.TIMEOUT
+                      : ProblemCode.INVALID_TRANSACTION,
+                  "opening the wallet of %s ended with status=%s reason=%s %s"
+                      .formatted(keyFile, result.status(), result.getReason(), result.detail()));
+            });
+  }
+
   /** Returns the wallet of an unencrypted key file that names its ledger. Contacts nobody. */
   public Wallet loadWallet(Path keyFile) throws IOException {
     return loadWallet(keyFile, KeyFiles.readKeyFile(keyFile));
@@ -133,7 +159,7 @@ public final class NetworkClient implements AutoCloseable {
     Path directory = keyFile.toAbsolutePath().resolveSibling(keyFile.getFileName() + ".pending");
     boolean isWritable =
         Files.isWritable(Files.exists(directory) ? directory : directory.resolveSibling("."));
-    return createWallet(
+    return registerWallet(
         address,
         key.createSigner(network.networkId()),
         isWritable && key.role() == KeyFile.Role.SIGNING
@@ -154,10 +180,10 @@ public final class NetworkClient implements AutoCloseable {
    * reads address with that key, until {@link #removeWallet}.
    */
   public Wallet getWallet(Address address, Signer signer) {
-    return createWallet(address, signer, null);
+    return registerWallet(address, signer, null);
   }
 
-  private Wallet createWallet(Address address, Signer signer, @Nullable PendingRequests pending) {
+  private Wallet registerWallet(Address address, Signer signer, @Nullable PendingRequests pending) {
     requireNetwork(signer);
     WalletReader reader = new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
     readers.put(address, reader);

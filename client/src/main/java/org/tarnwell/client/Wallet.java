@@ -132,7 +132,19 @@ public final class Wallet {
     return sender.sendOnce(id, action, client.computeDeadlineNs());
   }
 
-  /** Opens the wallet. If it is open already, the result is REJECTED with ALREADY_OPEN. */
+  /**
+   * Opens the wallet and names its recovery key. Store that key first, and repeat the call until
+   * COMPLETED. REJECTED with NOT_PERMITTED means that the wallet has another recovery key.
+   */
+  public CompletableFuture<RequestResult> openWallet(PublicKey recoveryKey) {
+    Ed25519.requireValidKey(recoveryKey);
+    return client.getScheduler().runBlocking(() -> createKeyChanger().openWallet(recoveryKey));
+  }
+
+  /**
+   * Opens the wallet without a recovery key, so that a thief of its key can keep it. If it is open
+   * already, the result is REJECTED with ALREADY_OPEN.
+   */
   public CompletableFuture<RequestResult> openWallet() {
     return sender.sendOpening(client.computeDeadlineNs());
   }
@@ -324,12 +336,26 @@ public final class Wallet {
     return changeKey(new Action.SetRecoveryKey(Ed25519.requireValidKey(key)));
   }
 
+  /** As {@link #rotateKey(KeyFile, PublicKey)}, for the recovery key or a wallet without one. */
+  public CompletableFuture<RequestResult> rotateKey(KeyFile newKey) {
+    return rotateKey(newKey, null);
+  }
+
   /**
    * Replaces the signing key and revokes all view keys; the address stays. The signing key or the
-   * recovery key may call it. Store the new key first, and keep the old one until COMPLETED.
+   * recovery key may call it. Store newKey first, and repeat the call until COMPLETED. Fails with
+   * {@link UnexpectedRecoveryKeyException} if, before or after the change, the wallet has a
+   * recovery key other than the caller's and expectedRecoveryKey.
    */
-  public CompletableFuture<RequestResult> rotateKey(PublicKey key) {
-    return changeKey(new Action.SetSigningKey(Ed25519.requireValidKey(key)));
+  public CompletableFuture<RequestResult> rotateKey(
+      KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
+    return client
+        .getScheduler()
+        .runBlocking(() -> createKeyChanger().rotateKey(newKey, expectedRecoveryKey));
+  }
+
+  private KeyChanger createKeyChanger() {
+    return new KeyChanger(client, reader, sender, signer.getPublicKey());
   }
 
   /**
@@ -433,7 +459,7 @@ public final class Wallet {
 
   /**
    * Passes the entries with from &lt;= time &lt; to to consumer, in order, on a thread of its own,
-   * and returns their number. An entry of format 1 has no time, and precedes every from.
+   * and returns their number. An entry of format 1 has no time, and is dated by its chain block.
    */
   public CompletableFuture<Long> readHistory(
       @Nullable Instant from, @Nullable Instant to, Consumer<Result.WalletEntry> consumer) {
@@ -443,7 +469,13 @@ public final class Wallet {
             () ->
                 client
                     .getHistoryReader()
-                    .readRange(reader, from, to, client::computeDeadlineNs, consumer));
+                    .readRange(
+                        reader,
+                        from,
+                        to,
+                        new EntryTimes(client.getChain(), client::computeDeadlineNs),
+                        client::computeDeadlineNs,
+                        consumer));
   }
 
   /** Deposits under a new id, which the message of a TIMEOUT names. */

@@ -244,7 +244,7 @@ final class FakeNetwork implements AutoCloseable {
         new Block(
             height,
             Hash.ZERO,
-            0,
+            height * 1000,
             List.of(),
             route.operators(),
             List.of(route.ledger()),
@@ -282,6 +282,9 @@ final class FakeNetwork implements AutoCloseable {
     int status = 200;
     byte[] body;
     if (chainSilent) {
+      return;
+    } else if (!chainDown && path[2].equals("blocks")) {
+      serveBlock(exchange);
       return;
     } else if (chainDown) {
       status = 502;

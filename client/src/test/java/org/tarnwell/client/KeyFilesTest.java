@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.wallet.Address;
@@ -79,6 +80,46 @@ class KeyFilesTest {
     KeyFiles.replaceKeyFile(file, key, "secret".toCharArray());
     assertThat(KeyFiles.readPublicPart(file).encrypted()).isTrue();
     assertThat(KeyFiles.readKeyFile(file, "secret"::toCharArray)).isEqualTo(key);
+  }
+
+  @Test
+  void byteOrderMarkAndCarriageReturnsAreIgnored() throws IOException {
+    Path file = directory.resolve("wallet.key");
+    KeyFile key = KeyFiles.createKeyFile(file, 3);
+    Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
+    assertThat(KeyFiles.readKeyFile(file)).isEqualTo(key);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"ledger\": 3,|line 5",
+        "// main|line 4",
+        "\"name\": 1|property name",
+        "\"role\": \"SIGNING\"|property role"
+      })
+  void errorNamesTheLineOrProperty(String lastLine, String expectedText) throws IOException {
+    Path file = directory.resolve("wallet.key");
+    Files.writeString(
+        file, "{\n\"version\": 1,\n\"seed\": \"%s\",\n%s\n}".formatted("07".repeat(32), lastLine));
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file))
+        .hasMessageContaining(expectedText)
+        .hasMessageNotContaining("070707");
+  }
+
+  @Test
+  void walletFilesAreCreatedTogetherOrNotAtAll() throws IOException {
+    Path file = directory.resolve("wallet.key");
+    Path recoveryFile = KeyFiles.getRecoveryFile(file);
+    KeyFile key = KeyFiles.createWalletFiles(file, recoveryFile, 3, null);
+    KeyFile recoveryKey = KeyFiles.readKeyFile(recoveryFile);
+    assertThat(recoveryKey.getAddress()).isEqualTo(key.getAddress());
+    Files.delete(file);
+    assertThatThrownBy(() -> KeyFiles.createWalletFiles(file, recoveryFile, 3, null))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    assertThat(file).doesNotExist();
+    assertThat(KeyFiles.readKeyFile(recoveryFile)).isEqualTo(recoveryKey);
   }
 
   @Test

@@ -353,6 +353,23 @@ class NetworkClientTest extends NetworkFixture {
     assertThat(wallet.readHistory(null, null, _ -> {}).join()).isEqualTo(3000);
   }
 
+  /** The fake chain's block at height H has the time H seconds. */
+  @Test
+  void datesEntriesOfFormat1ByTheirBlock() {
+    source.timeMillis = 0;
+    for (int height = 101; height <= 103; height++) {
+      source.chainHeight = height;
+      source.appendCredits(SENDER.getPublicKey(), 2);
+    }
+    Instant start = Instant.ofEpochSecond(102);
+    List<Long> sequences = new ArrayList<>();
+    wallet
+        .readHistory(start, start.plusSeconds(1), entry -> sequences.add(entry.sequence()))
+        .join();
+    assertThat(sequences).containsExactly(3L, 4L);
+    assertThat(wallet.readHistory(null, Instant.ofEpochSecond(50), _ -> {}).join()).isZero();
+  }
+
   @Test
   void paysWhileTheChainIsDown() throws InterruptedException {
     openClient(20, ClientOptions.DEFAULTS);

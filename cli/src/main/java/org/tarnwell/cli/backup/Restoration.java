@@ -137,8 +137,7 @@ public final class Restoration {
       }
     }
     Path keyFile = staging.resolve(ProcessFiles.KEY_FILE);
-    KeyFiles.replaceKeyFile(
-        keyFile, KeyFiles.readKeyFile(keyFile, () -> Passphrases.readPassphrase(archive)), null);
+    KeyFiles.replaceKeyFile(keyFile, Passphrases.readKeyFile(keyFile, archive), null);
   }
 
   /** Returns the directory to which the previous data moved, or null if there was none. */

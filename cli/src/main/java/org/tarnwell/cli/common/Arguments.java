@@ -44,19 +44,6 @@ public final class Arguments {
     }
   }
 
-  /** Converts text that becomes permanent. */
-  public static final class Memo implements ITypeConverter<String> {
-    @Override
-    public String convert(String text) {
-      // The JVM substitutes U+FFFD for bytes that the locale cannot decode.
-      if (text.contains("\uFFFD")) {
-        throw new TypeConversionException(
-            "the text is not valid in the locale's encoding. Set LC_ALL=C.UTF-8 and pass UTF-8.");
-      }
-      return text;
-    }
-  }
-
   /** Converts the exclusive end of a period. A date stands for its end in UTC. */
   public static final class EndTime implements ITypeConverter<Instant> {
     @Override

@@ -2,7 +2,6 @@ package org.tarnwell.cli.common;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.tarnwell.client.Texts;
@@ -23,7 +22,7 @@ public final class Terminal {
   }
 
   /** Reads a line without echo. The shell restores the echo even after Ctrl-C. */
-  static String readSecret(String prompt) {
+  static byte[] readSecret(String prompt) {
     try {
       Process shell =
           new ProcessBuilder(
@@ -34,7 +33,7 @@ public final class Terminal {
               .redirectInput(ProcessBuilder.Redirect.INHERIT)
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
-      String line = shell.inputReader(StandardCharsets.UTF_8).readAllAsString();
+      byte[] line = shell.getInputStream().readAllBytes();
       if (shell.onExit().join().exitValue() != 0) {
         throw new CommandException("no passphrase was entered");
       }

@@ -35,7 +35,13 @@ import org.tarnwell.protocol.crypto.Hash;
  */
 final class CertificateAuthority {
   private static final Duration VALIDITY = Duration.ofDays(3650);
-  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
+
+  /**
+   * Apple's platforms limit a certificate to 825 days if it starts after 1 July 2019. Nobody could
+   * renew one of that lifetime, so these start before that date.
+   */
+  private static final Instant NOT_BEFORE = Instant.parse("2019-06-01T00:00:00Z");
+
   private static final int SERIAL_NUMBER_BITS = 128;
 
   /** A certificate and its private key in PKCS#8. */
@@ -82,13 +88,12 @@ final class CertificateAuthority {
   @SuppressWarnings("JavaUtilDate") // The builder takes nothing else.
   private X509v3CertificateBuilder createBuilder(X500Name subject, KeyPair subjectKeys)
       throws GeneralSecurityException, IOException {
-    Instant now = Instant.now();
     JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
     return new JcaX509v3CertificateBuilder(
             name,
             new BigInteger(SERIAL_NUMBER_BITS, new SecureRandom()),
-            Date.from(now.minus(CLOCK_TOLERANCE)),
-            Date.from(now.plus(VALIDITY)),
+            Date.from(NOT_BEFORE),
+            Date.from(Instant.now().plus(VALIDITY)),
             subject,
             subjectKeys.getPublic())
         .addExtension(

@@ -39,7 +39,6 @@ final class CheckoutCommands {
     @Option(
         names = "--reference",
         paramLabel = "TEXT",
-        converter = Arguments.Memo.class,
         description = "The payment's memo, such as an order number.")
     private String reference = "";
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.Texts;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 
@@ -27,7 +28,7 @@ record HistoryRow(
     long fee,
     long balance,
     UUID id,
-    @Nullable Address counterparty,
+    @Nullable String counterparty,
     String memo,
     JsonNumber chainHeight,
     @Nullable String time) {
@@ -51,12 +52,26 @@ record HistoryRow(
         entry.fee(),
         entry.balance(),
         entry.id(),
-        entry.counterparty(),
+        formatCounterparty(entry),
         entry.memo(),
         new JsonNumber(entry.chainHeight()),
         entry.timeMillis() == 0
             ? null
             : TIME_FORMAT.format(Instant.ofEpochMilli(entry.timeMillis())));
+  }
+
+  /** An entry holds a chain account or a key in the form of an address, which is no wallet's. */
+  private static @Nullable String formatCounterparty(Result.WalletEntry entry) {
+    Address counterparty = entry.counterparty();
+    if (counterparty == null) {
+      return null;
+    }
+    return switch (entry.type()) {
+      case DEPOSIT, WITHDRAWAL -> new AccountAddress(counterparty.key()).toString();
+      case SIGNING_KEY_SET, RECOVERY_KEY_SET, VIEW_KEY_ADDED, VIEW_KEY_REMOVED ->
+          counterparty.key().toString();
+      default -> counterparty.toString();
+    };
   }
 
   String formatText() {

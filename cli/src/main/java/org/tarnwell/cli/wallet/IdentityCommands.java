@@ -1,6 +1,8 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.tarnwell.cli.common.BaseCommand;
@@ -9,6 +11,7 @@ import org.tarnwell.cli.common.NetworkOptions;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
@@ -32,7 +35,8 @@ final class IdentityCommands {
 
   @Command(
       name = "create",
-      description = "Create a key file and open its wallet. An existing file is never overwritten.")
+      description =
+          "Create a key file and a recovery key, and open their wallet. An existing file is never overwritten.")
   static final class CreateCommand extends BaseCommand {
     @Mixin private NetworkOptions network;
 
@@ -50,6 +54,8 @@ final class IdentityCommands {
         description = "The ledger that holds the wallet.")
     private int ledger;
 
+    @Mixin private RecoveryKeyOption recoveryKey;
+
     @Override
     public Integer call() throws IOException {
       try (NetworkClient client = network.openClient()) {
@@ -61,10 +67,18 @@ final class IdentityCommands {
         }
         // Stores every route, so that the wallet can pay any ledger while the chain is down.
         client.prefetchRoutes().join();
-        KeyFile key = KeyFile.generateKey(ledger);
-        Passphrases.writeKeyFile(keyFile, key);
+        if (Files.exists(keyFile)) {
+          throw new FileAlreadyExistsException(keyFile.toString());
+        }
+        Path recoveryFile = recoveryKey.getFile(keyFile);
+        KeyFile key =
+            KeyFiles.createWalletFiles(
+                keyFile, recoveryFile, ledger, Passphrases.choosePassphrase(keyFile));
         Wallet wallet = client.loadWallet(keyFile, key);
-        openWallet(wallet, keyFile);
+        openWallet(wallet, keyFile, recoveryKey);
+        printDiagnostic(
+            "Move %s to offline storage. It takes the wallet back if %s is lost or stolen."
+                .formatted(recoveryFile, keyFile));
         return printResult(new Identity(wallet.getAddress()), wallet.getAddress().toString());
       }
     }
@@ -72,11 +86,14 @@ final class IdentityCommands {
 
   @Command(
       name = "open",
-      description = "Open the wallet of an existing key file, if it is not open yet.")
+      description =
+          "Open the wallet of an existing key file and name its recovery key, if that is not done yet.")
   static final class OpenCommand extends WalletSubcommand {
+    @Mixin private RecoveryKeyOption recoveryKey;
+
     @Override
-    int runCommand(NetworkClient client, Wallet wallet) {
-      openWallet(wallet, key.getFile());
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      openWallet(wallet, key.getFile(), recoveryKey);
       return printResult(new Identity(wallet.getAddress()), wallet.getAddress().toString());
     }
   }
@@ -99,8 +116,16 @@ final class IdentityCommands {
     }
   }
 
-  private static void openWallet(Wallet wallet, Path keyFile) {
-    RequestResult result = wallet.openWallet().join();
+  private static void openWallet(Wallet wallet, Path keyFile, RecoveryKeyOption recoveryOption)
+      throws IOException {
+    PublicKey recoveryKey = recoveryOption.findPublicKey(keyFile, wallet.getAddress());
+    RequestResult result =
+        (recoveryKey == null ? wallet.openWallet() : wallet.openWallet(recoveryKey)).join();
+    if (recoveryKey != null && result.getReason() == Reason.NOT_PERMITTED) {
+      throw new CommandException(
+          "the wallet is open, but its recovery key is not %s. Compare your files with: tarnwell wallet keys"
+              .formatted(recoveryOption.getFile(keyFile)));
+    }
     if (result.status() == RequestResult.Status.COMPLETED
         || result.getReason() == Reason.ALREADY_OPEN) {
       return;
@@ -110,7 +135,10 @@ final class IdentityCommands {
             ? result.detail()
             : RequestReport.createReport(result).explainFailure();
     throw new CommandException(
-        "the wallet is not open (%s). Its key is saved; retry with: tarnwell wallet open --network FILE --key %s"
-            .formatted(cause, keyFile));
+        "the wallet is not ready (%s). Its key is saved; retry with: tarnwell wallet open --network FILE --key %s%s"
+            .formatted(
+                cause,
+                keyFile,
+                recoveryKey == null ? "" : " --recovery-key " + recoveryOption.getFile(keyFile)));
   }
 }

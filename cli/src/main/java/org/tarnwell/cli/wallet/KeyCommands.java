@@ -28,6 +28,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.WalletKeys;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -57,7 +58,7 @@ final class KeyCommands {
         required = true,
         paramLabel = "FILE",
         description = "The new key file. An existing file is never overwritten.")
-    private Path output;
+    Path output;
 
     record Changed(
         UUID id,
@@ -72,11 +73,20 @@ final class KeyCommands {
         Function<PublicKey, CompletableFuture<RequestResult>> change,
         String advice)
         throws IOException {
+      KeyFile created = createKey(wallet, role);
+      return printChange(wallet, created, change.apply(created.getPublicKey()).join(), advice);
+    }
+
+    final KeyFile createKey(Wallet wallet, KeyFile.Role role) throws IOException {
       // A key that the wallet no longer accepts fails here, before a useless file is written.
       wallet.getBalance().join();
       KeyFile created = KeyFile.generateKey(wallet.getAddress(), role);
       Passphrases.writeKeyFile(output, created);
-      RequestResult result = change.apply(created.getPublicKey()).join();
+      return created;
+    }
+
+    final int printChange(Wallet wallet, KeyFile created, RequestResult result, String advice)
+        throws IOException {
       if (result.status() == RequestResult.Status.COMPLETED) {
         return printResult(
             new Changed(
@@ -98,31 +108,12 @@ final class KeyCommands {
   }
 
   @Command(
-      name = "rotate-key",
-      aliases = "recover",
-      description =
-          "Replace the signing key, using it or the recovery key as --key. The address and history stay.")
-  static final class RotateCommand extends NewKeyCommand {
-    @Override
-    Set<KeyFile.Role> getRoles() {
-      return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.RECOVERY);
-    }
-
-    @Override
-    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      return installKey(
-          wallet,
-          KeyFile.Role.SIGNING,
-          wallet::rotateKey,
-          "It is now the wallet's only signing key, and all view keys are revoked.");
-    }
-  }
-
-  @Command(
       name = "recovery-key",
       description =
-          "Create the key that can replace a lost or stolen signing key. Afterwards only that key can replace itself.")
+          "Create or replace the key that can replace a lost or stolen signing key. Replacing it needs its file.")
   static final class RecoveryCommand extends NewKeyCommand {
+    @Mixin private RecoveryKeyOption recoveryKey;
+
     @Override
     Set<KeyFile.Role> getRoles() {
       return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.RECOVERY);
@@ -130,11 +121,22 @@ final class KeyCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      PublicKey currentKey = wallet.getBalance().join().state().getKeys().recoveryKey();
+      Wallet signer = wallet;
+      if (currentKey != null && !currentKey.equals(wallet.getSigner().getPublicKey())) {
+        if (!currentKey.equals(recoveryKey.findPublicKey(key.getFile(), wallet.getAddress()))) {
+          throw new CommandException(
+              "the wallet has recovery key %s, which only that key can replace. Give its file as --recovery-key. If it is not yours, move the funds to a new wallet now."
+                  .formatted(currentKey));
+        }
+        Path file = recoveryKey.getFile(key.getFile());
+        signer = client.loadWallet(file, Passphrases.readKeyFile(file));
+      }
       return installKey(
-          wallet,
+          signer,
           KeyFile.Role.RECOVERY,
-          wallet::setRecoveryKey,
-          "Move it to offline storage: whoever holds it controls the wallet.");
+          signer::setRecoveryKey,
+          "It is the wallet's only recovery key. Move it to offline storage: whoever holds it controls the wallet.");
     }
   }
 

@@ -40,7 +40,6 @@ final class PaymentCommands {
     @Option(
         names = "--memo",
         paramLabel = "TEXT",
-        converter = Arguments.Memo.class,
         description = "Up to 128 bytes of UTF-8, shown to the recipient and in the receipt.")
     private String memo = "";
 

@@ -25,7 +25,7 @@ import picocli.CommandLine.Command;
   KeyCommands.ListCommand.class,
   KeyCommands.ViewCommand.class,
   KeyCommands.RecoveryCommand.class,
-  KeyCommands.RotateCommand.class,
+  RotateCommand.class,
   KeyCommands.PassphraseCommand.class,
   KeyCommands.TokenCommand.class
 })

@@ -11,25 +11,32 @@ import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.client.KeyFile;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.AccountAddress;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 
 class HistoryRowTest {
   private static HistoryRow createRow(String memo) {
+    return createRow(EntryType.CREDIT, null, memo);
+  }
+
+  private static HistoryRow createRow(EntryType type, Address counterparty, String memo) {
     return HistoryRow.createRow(
         new Result.WalletEntry(
             PublicKey.parseHex("1a".repeat(32)),
             1,
             Hash.ZERO,
             2,
-            EntryType.CREDIT,
+            type,
             3,
             0,
             3,
             new UUID(0, 0),
-            null,
+            counterparty,
             0,
             memo));
   }
@@ -53,6 +60,18 @@ class HistoryRowTest {
   @ValueSource(strings = {"", "rent, \"May\"", "été", "007", "2027-0042", "#17"})
   void ordinaryMemoIsUnchanged(String memo) throws IOException {
     assertThat(readMemo(memo)).isEqualTo(memo);
+  }
+
+  @Test
+  void counterpartyIsAWalletAddressOnlyForAWallet() {
+    Address address = KeyFile.generateKey(1).getAddress();
+    assertThat(createRow(EntryType.DEBIT, address, "").counterparty()).isEqualTo("" + address);
+    for (EntryType type : List.of(EntryType.DEPOSIT, EntryType.WITHDRAWAL)) {
+      assertThat(createRow(type, address, "").formatCsv())
+          .contains(new AccountAddress(address.key()).toString());
+    }
+    assertThat(createRow(EntryType.RECOVERY_KEY_SET, address, "").counterparty())
+        .isEqualTo(address.key().toString());
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.cluster.ClusterBuilder;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LocalCluster;
+import org.tarnwell.client.CallListener;
 import org.tarnwell.client.ClientException;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.KeyFile;
@@ -36,11 +38,15 @@ import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.UnexpectedRecoveryKeyException;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.lab.transport.NettyTransport;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
@@ -159,8 +165,11 @@ class JavaSdkIT {
       openWallet(client, owner, 1000);
       Wallet viewer = createKey(client, address);
       Wallet recovery = createKey(client, address);
-      Wallet thief = createKey(client, address);
-      Wallet replacement = createKey(client, address);
+      KeyFile thiefKey = KeyFile.generateKey(address, KeyFile.Role.SIGNING);
+      KeyFile replacementKey = KeyFile.generateKey(address, KeyFile.Role.SIGNING);
+      Hash networkId = client.getNetwork().networkId();
+      Wallet thief = client.getWallet(address, thiefKey.createSigner(networkId));
+      Wallet replacement = client.getWallet(address, replacementKey.createSigner(networkId));
       assertFailsWith(stranger.getBalance(address), ProblemCode.UNAUTHORIZED);
       assertFailsWith(viewer.getBalance(), ProblemCode.UNAUTHORIZED);
 
@@ -172,9 +181,9 @@ class JavaSdkIT {
       assertFailsWith(stream, ProblemCode.UNAUTHORIZED);
 
       assertCompleted(owner.setRecoveryKey(recovery.getSigner().getPublicKey()));
-      assertCompleted(owner.rotateKey(thief.getSigner().getPublicKey()));
-      CompletableFuture<RequestResult> recovered =
-          recovery.rotateKey(replacement.getSigner().getPublicKey());
+      assertFailsWith(owner.rotateKey(thiefKey), ProblemCode.CONFLICT);
+      assertCompleted(owner.rotateKey(thiefKey, recovery.getSigner().getPublicKey()));
+      CompletableFuture<RequestResult> recovered = recovery.rotateKey(replacementKey);
       assertCompleted(recovered);
       assertThat(recovered.join().id().toString()).startsWith("ffffffff-ffff");
       assertFailsWith(thief.sendPayment(address, 1, ""), ProblemCode.UNAUTHORIZED);
@@ -183,6 +192,47 @@ class JavaSdkIT {
       assertCompleted(replacement.sendPayment(UUID.randomUUID(), address, 1, ""));
       assertThat(replacement.getHistory(0, 1).join().entries().getFirst().type())
           .isEqualTo(EntryType.OPEN);
+    }
+  }
+
+  @Test
+  void createdWalletHasItsRecoveryKey(@TempDir Path keyDirectory) throws IOException {
+    try (NetworkClient client = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+      Path keyFile = keyDirectory.resolve("wallet.key");
+      Wallet wallet = client.createWallet(keyFile, 0, null).join();
+      PublicKey recoveryKey =
+          KeyFiles.readKeyFile(KeyFiles.getRecoveryFile(keyFile)).getPublicKey();
+      assertThat(wallet.getBalance().join().state().getKeys().recoveryKey()).isEqualTo(recoveryKey);
+      assertCompleted(wallet.openWallet(recoveryKey));
+    }
+  }
+
+  @Test
+  void rotationFailsIfAThiefNamesARecoveryKeyJustBeforeIt() throws IOException {
+    byte[] seed = KeyFiles.generateSeed();
+    try (NetworkClient thiefClient = NetworkClient.openNetwork(cluster.getNetworkFile())) {
+      Wallet thief = thiefClient.getWallet(0, seed);
+      assertCompleted(thief.openWallet());
+      AtomicBoolean isStolen = new AtomicBoolean();
+      CallListener listener =
+          new CallListener() {
+            @Override
+            public void onSend(String nodeUrl, LedgerCall call) {
+              if (call.call() instanceof Call.Submit && !isStolen.getAndSet(true)) {
+                thief.setRecoveryKey(KeyFile.generateKey(0).getPublicKey()).join();
+              }
+            }
+          };
+      try (NetworkClient client =
+          NetworkClient.openNetwork(
+              cluster.getNetworkFile(), ClientOptions.DEFAULTS.withListener(listener))) {
+        KeyFile newKey = KeyFile.generateKey(thief.getAddress(), KeyFile.Role.SIGNING);
+        assertThatThrownBy(client.getWallet(0, seed).rotateKey(newKey)::join)
+            .cause()
+            .isInstanceOfSatisfying(
+                UnexpectedRecoveryKeyException.class,
+                exception -> assertThat(exception.isRotated()).isTrue());
+      }
     }
   }
 

@@ -24,6 +24,9 @@ public record ChainConfig(
       throw new IllegalArgumentException(
           "version=" + version + " is unsupported; expected " + VERSION);
     }
+    if (dataDirectory.isBlank()) {
+      throw new IllegalArgumentException("data_directory must not be empty");
+    }
   }
 
   /** Creates a configuration without TLS and with default limits. */

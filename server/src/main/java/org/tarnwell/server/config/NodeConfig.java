@@ -33,6 +33,9 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "version=" + version + " is unsupported; expected " + VERSION);
     }
+    if (dataDirectory.isBlank()) {
+      throw new IllegalArgumentException("data_directory must not be empty");
+    }
     if (updatePeriodMs != null && (updatePeriodMs < 1 || updatePeriodMs > MAX_UPDATE_PERIOD_MS)) {
       throw new IllegalArgumentException(
           "update_period_ms=" + updatePeriodMs + " must be within 1.." + MAX_UPDATE_PERIOD_MS);

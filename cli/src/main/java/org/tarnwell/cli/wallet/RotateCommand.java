@@ -1,0 +1,135 @@
+package org.tarnwell.cli.wallet;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Passphrases;
+import org.tarnwell.cli.common.RequestReport;
+import org.tarnwell.client.ClientException;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.UnexpectedRecoveryKeyException;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "rotate-key",
+    aliases = "recover",
+    description =
+        "Replace the signing key, using it or the recovery key as --key. The address and history stay. Safe to repeat.")
+final class RotateCommand extends KeyCommands.NewKeyCommand {
+  @Mixin private RecoveryKeyOption recoveryKey;
+
+  @Option(
+      names = "--recovery-public-key",
+      paramLabel = "HEX",
+      description = "In place of --recovery-key, the public_key in that file.")
+  private @Nullable PublicKey recoveryPublicKey;
+
+  @Override
+  Set<KeyFile.Role> getRoles() {
+    return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.RECOVERY);
+  }
+
+  @Override
+  int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+    PublicKey expectedKey =
+        recoveryPublicKey != null
+            ? recoveryPublicKey
+            : recoveryKey.findPublicKey(key.getFile(), wallet.getAddress());
+    boolean isRepeat = Files.exists(output);
+    KeyFile newKey = isRepeat ? readEarlierKey(wallet) : createKey(wallet, KeyFile.Role.SIGNING);
+    RequestResult result;
+    try {
+      result = wallet.rotateKey(newKey, expectedKey).join();
+    } catch (CompletionException failure) {
+      if (!(failure.getCause() instanceof UnexpectedRecoveryKeyException unexpected)) {
+        throw failure;
+      }
+      if (!isRepeat && !unexpected.isRotated()) {
+        Files.delete(output);
+      }
+      throw new CommandException(
+          "%s, with --key %s. If it is you, repeat the command with --recovery-key FILE."
+              .formatted(unexpected.getMessage(), unexpected.isRotated() ? output : key.getFile()),
+          failure);
+    }
+    if (result.status() == RequestResult.Status.UNKNOWN) {
+      return printReport(
+          RequestReport.createReport(result),
+          "the change may still apply (%s). Keep both key files, and repeat the command."
+              .formatted(result.detail()));
+    }
+    return printChange(
+        wallet,
+        newKey,
+        result,
+        "It is the wallet's only signing key, and earlier view keys are revoked.");
+  }
+
+  /** Returns the key that an earlier run wrote. A key that was replaced may have been stolen. */
+  private KeyFile readEarlierKey(Wallet wallet) throws IOException {
+    KeyFiles.PublicPart part = findPublicPart(output);
+    if (part == null
+        || part.role() != KeyFile.Role.SIGNING
+        || part.walletKey() == null
+        || !wallet.getAddress().equals(part.getAddress())
+        || part.publicKey().equals(wallet.getSigner().getPublicKey())
+        || wasReplaced(wallet, part.publicKey())) {
+      throw new FileAlreadyExistsException(output.toString());
+    }
+    return Passphrases.readNewKeyFile(output);
+  }
+
+  private static KeyFiles.@Nullable PublicPart findPublicPart(Path file) throws IOException {
+    try {
+      return KeyFiles.readPublicPart(file);
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private static boolean wasReplaced(Wallet wallet, PublicKey signingKey) {
+    try {
+      if (wallet.getBalance().join().state().getKeys().signingKey().equals(signingKey)) {
+        return false;
+      }
+    } catch (CompletionException failure) {
+      // A key without access cannot install any key; the rotation then only reads with the new one.
+      if (failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.UNAUTHORIZED) {
+        return false;
+      }
+      throw failure;
+    }
+    Address counterparty = new Address(wallet.getAddress().ledger(), signingKey);
+    AtomicBoolean wasSet = new AtomicBoolean();
+    wallet
+        .readHistory(
+            null,
+            null,
+            entry -> {
+              if (entry.type() == EntryType.SIGNING_KEY_SET
+                  && counterparty.equals(entry.counterparty())) {
+                wasSet.set(true);
+              }
+            })
+        .join();
+    return wasSet.get();
+  }
+}

@@ -1,0 +1,88 @@
+package org.tarnwell.client;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.WalletKeys;
+
+/** The repeatable key changes of one wallet. Its methods block a virtual thread. */
+record KeyChanger(
+    NetworkClient client, WalletReader reader, RequestSender sender, PublicKey ownKey) {
+  /** The result of a change that is in force already, so that nothing was sent. */
+  private static final RequestResult UNCHANGED =
+      new RequestResult(new UUID(0, 0), Status.COMPLETED, null, null, "");
+
+  RequestResult openWallet(PublicKey recoveryKey) throws InterruptedException {
+    RequestResult opening = Scheduler.awaitResult(sender.sendOpening(client.computeDeadlineNs()));
+    if (opening.getReason() == Reason.ALREADY_OPEN) {
+      if (recoveryKey.equals(readKeys(reader).recoveryKey())) {
+        return UNCHANGED;
+      }
+    } else if (opening.status() != Status.COMPLETED) {
+      return opening;
+    }
+    return sendChange(new Action.SetRecoveryKey(recoveryKey));
+  }
+
+  RequestResult rotateKey(KeyFile newKey, @Nullable PublicKey expectedRecoveryKey)
+      throws InterruptedException {
+    WalletReader newReader =
+        new WalletReader(
+            reader.address(),
+            new ReadKey(
+                newKey.createSigner(client.getNetwork().networkId()), reader.address().ledger()),
+            reader.outcomes());
+    PublicKey publicKey = newKey.getPublicKey();
+    RequestResult result = UNCHANGED;
+    try {
+      WalletKeys keys = readKeys(reader, newReader);
+      requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
+      if (keys.signingKey().equals(publicKey)) {
+        return result;
+      }
+      result = sendChange(new Action.SetSigningKey(publicKey));
+      if (result.status() == Status.COMPLETED) {
+        // A thief may have named a recovery key since the first read.
+        requireRecoveryKey(readKeys(newReader), publicKey, expectedRecoveryKey);
+      }
+      return result;
+    } catch (ClientException exception) {
+      if (exception.getCode() != ProblemCode.TIMEOUT) {
+        throw exception;
+      }
+      return RequestTracker.createUnknown(result.id(), null, exception);
+    }
+  }
+
+  private void requireRecoveryKey(WalletKeys keys, PublicKey newKey, @Nullable PublicKey expected) {
+    PublicKey actual = keys.recoveryKey();
+    if (actual != null && !actual.equals(ownKey) && !actual.equals(expected)) {
+      throw new UnexpectedRecoveryKeyException(actual, keys.signingKey().equals(newKey));
+    }
+  }
+
+  /** After a rotation, the old signing key cannot read. */
+  private WalletKeys readKeys(WalletReader oldReader, WalletReader newReader)
+      throws InterruptedException {
+    try {
+      return readKeys(oldReader);
+    } catch (ClientException exception) {
+      if (exception.getCode() != ProblemCode.UNAUTHORIZED) {
+        throw exception;
+      }
+      return readKeys(newReader);
+    }
+  }
+
+  private WalletKeys readKeys(WalletReader wallet) throws InterruptedException {
+    return Scheduler.awaitResult(client.readBalance(wallet)).state().getKeys();
+  }
+
+  private RequestResult sendChange(Action.KeyChange change) throws InterruptedException {
+    return Scheduler.awaitResult(sender.sendKeyChange(change, client.computeDeadlineNs()));
+  }
+}
