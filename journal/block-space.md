@@ -20,3 +20,29 @@ The lower bound is 8 blocks. These are single runs on a shared AMD EPYC machine 
 **Evidence or claim first.** Evidence must precede a blameless claim, or the cheater keeps its ledger. Always putting it first would make each equivocation cost two transactions. A claim whose verdict is already fraud goes first and convicts, and the evidence takes no slot.
 
 **Bounds.** A single bound with eviction needs a comparison across classes. A bound of 2,048 per class needs no eviction, and spam can fill only its own class.
+
+## A price, and no class without slots
+
+A review starved three kinds of transaction at no cost. Each attack is now a test in `BlockSpaceTest` or `VaultScenariosTest`.
+
+| Attack | Before | Change | After |
+| --- | --- | --- | --- |
+| 4,096 withdrawals under 32 withheld certificates, each replaced into the urgent class | Every `Redeem` refused, and an honest stake forfeited | A withdrawal is never urgent; its certificate joins the ledger's one `AddCertificate` entry. The bound also holds on replacement and revalidation | The redemption lands in the next block |
+| One operator in 16 renews every ledger that it can | No draw in 200 blocks | Repeats rank last and pay; draws share the reserved slots; renewals take at most a third of a block | A draw in each of 30 blocks |
+| Withdrawals of 1 | Another wallet's unpaid after 35 blocks | Nodes and the mempool take a ledger's largest first | Paid within 2 blocks |
+
+The first two changes against renewals were not enough. Every signer's first renewal is free, so the fourth block was still all handovers. Exponential backoff per signer was rejected: a node that loses its disk twice would wait longest when it is needed.
+
+**Who pays.**
+
+| Option | Judgment |
+| --- | --- |
+| A fee on every transaction | "Withdraw 1,000, deposit 600 and 400" fails, and an operator with an empty account cannot prove its presence |
+| A fee while blocks are full | Anchors fill every block of 400 ledgers, so it is the first option there |
+| A free quota per account | Accounts are free |
+| A withdrawal fee in the ledger | Changes every wallet's arithmetic, and the ledger's fee of 1 prices nothing |
+| A shared allowance that only orders, or one ledger's payouts, use up | Chosen |
+
+The price is fixed for a whole block. With a token bucket the flood would take each free token as it appears, and only others would pay. A payout pays a share of its amount, so withdrawals of 1 cannot make a small honest one lose the whole fee, while outranking an amount costs half of it per block of 50 slots. At the default stake, filling every block with orders burns 0.43 stakes a day. These figures are arithmetic.
+
+Anchors, top-ups and the urgent classes stay free. Each has a bounded number of entries per ledger or operator, and those paid to register.

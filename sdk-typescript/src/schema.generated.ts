@@ -272,6 +272,7 @@ export interface Block {
   poolBalance: bigint;
   deferredLedgers: number[];
   parameters?: NetworkParameters;
+  version?: number;
 }
 export interface Configuration {
   ledger: number;
@@ -1143,7 +1144,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
-  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2]},
+  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
   "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"],["operatorAccount","operator_account","public_key?"],["endedAt","ended_at","long"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2]},

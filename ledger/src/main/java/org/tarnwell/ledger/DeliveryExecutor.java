@@ -51,6 +51,9 @@ final class DeliveryExecutor {
     int recipientIndex = state.wallets.findIndex(credit.recipient());
     Reason reason = checkCredit(channel.peer, recipientIndex, credit);
     if (reason != null) {
+      if (reason == Reason.NO_HEADROOM) {
+        state.books.recordRefusedCredit(credit.amount(), state.chainHeight);
+      }
       context.log.appendResult(new Result.Refusal(channel.peer, sequence, reason));
       if (AcknowledgementPolicy.canAnswer(channel)) {
         context.sendMessage(channel.peer, new ChannelMessage.Refund(sequence));

@@ -200,7 +200,7 @@ public final class Ledger {
     LedgerRecord record = Objects.requireNonNull(chain.findLedger(state.ledgerId));
     EpochRecord epoch =
         Objects.requireNonNull(chain.findEpoch(state.ledgerId, record.currentEpoch()));
-    return new RequestRules(state, chain, record, epoch.getAccountKey())
+    return new RequestRules(state, chain, record, epoch)
         .checkProposedRequest(signed, ReplayWindow.computeFingerprint(signed.request()));
   }
 
@@ -246,9 +246,20 @@ public final class Ledger {
 
   /** Returns the headroom that the ledger's traffic needs, below which no liquidity is released. */
   public long getRequiredHeadroom(ChainReader chain) {
+    LedgerRecord record = Objects.requireNonNull(chain.findLedger(state.ledgerId));
+    EpochRecord epoch = Objects.requireNonNull(chain.findEpoch(record.id(), record.currentEpoch()));
     return Math.max(
-        Objects.requireNonNull(chain.findLedger(state.ledgerId)).minimumHeadroom(),
-        state.books.getRequiredHeadroom(0));
+        RequestRules.getMinimumHeadroom(chain, record, epoch), state.books.getRequiredHeadroom(0));
+  }
+
+  /** Returns the headroom that the ledger has once its net position is settled. */
+  public long getTotalLiquidity() {
+    return state.books.getCreditLimit() + state.books.getTotals().netPosition();
+  }
+
+  /** Returns the liquidity that is missing for a repeat of the largest recently refused credit. */
+  public long getRefusedCreditShortfall() {
+    return Math.max(0, state.books.getRefusedCredit(state.chainHeight) - getTotalLiquidity());
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.tarnwell.ledger;
 
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -21,14 +22,13 @@ final class RequestRules {
   private final WalletTable wallets;
   private final ChainReader chain;
   private final LedgerRecord ledger;
-  private final PublicKey operatorWallet;
+  private final EpochRecord epoch;
 
-  RequestRules(
-      LedgerState state, ChainReader chain, LedgerRecord ledger, PublicKey operatorWallet) {
+  RequestRules(LedgerState state, ChainReader chain, LedgerRecord ledger, EpochRecord epoch) {
     this.state = state;
     this.chain = chain;
     this.ledger = ledger;
-    this.operatorWallet = operatorWallet;
+    this.epoch = epoch;
     wallets = state.wallets;
   }
 
@@ -109,7 +109,7 @@ final class RequestRules {
       case Action.Withdraw withdrawal ->
           checkWithdrawal(wallets.getBalance(index), withdrawal.amount());
       case Action.Enroll enrollment ->
-          wallet.equals(operatorWallet)
+          wallet.equals(epoch.getAccountKey())
               ? checkEnrollment(wallets.getBalance(index), enrollment)
               : Reason.NOT_PERMITTED;
       case Action.ReleaseLiquidity release ->
@@ -218,9 +218,17 @@ final class RequestRules {
     }
     long requiredHeadroom =
         Math.max(
-            ledger.minimumHeadroom(),
+            state.hasFormatThreeRules()
+                ? getMinimumHeadroom(chain, ledger, epoch)
+                : ledger.minimumHeadroom(),
             state.isFormatOne() ? 0 : state.books.getRequiredHeadroom(balance));
     return state.books.getHeadroom() - amount < requiredHeadroom ? Reason.NO_HEADROOM : null;
+  }
+
+  /** A ledger's minimum binds only the operator that chose it, and no successor. */
+  static long getMinimumHeadroom(ChainReader chain, LedgerRecord ledger, EpochRecord epoch) {
+    EpochRecord first = Objects.requireNonNull(chain.findEpoch(ledger.id(), 1));
+    return epoch.operator() == first.operator() ? ledger.minimumHeadroom() : 0;
   }
 
   /** The signing and recovery keys stay distinct, so that stealing one never yields both. */

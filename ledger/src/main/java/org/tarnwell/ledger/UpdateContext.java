@@ -39,7 +39,7 @@ final class UpdateContext {
     this.chain = chain;
     ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
-    rules = new RequestRules(state, chain, ledger, epoch.getAccountKey());
+    rules = new RequestRules(state, chain, ledger, epoch);
     openingBalances = state.books.getTotals().balances();
     state.books.beginUpdate();
   }

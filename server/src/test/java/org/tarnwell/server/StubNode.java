@@ -141,6 +141,7 @@ final class StubNode implements NodeEvents, NodeQueries {
                 health,
                 0,
                 0,
-                5)));
+                5,
+                0)));
   }
 }

@@ -123,7 +123,8 @@ public final class Chain {
   }
 
   /**
-   * Re-executes the next block of this chain's own log, or imports it if it has format 1.
+   * Re-executes the next block of this chain's own log under the rules of its format, or imports it
+   * if it has format 1.
    *
    * @throws IllegalArgumentException if it is not the chain's next block; nothing changes
    * @throws IllegalStateException if execution differs from the block; the chain is then unusable
@@ -143,12 +144,14 @@ public final class Chain {
       executor.importBlock(block);
       return;
     }
+    state.isFormatTwo = block.version() == 0;
     for (Transaction transaction : block.transactions()) {
       replayTransaction(transaction, block.height());
     }
     Block replayed =
         executor.finishBlock(
             block.timestampMs(), block.transactions(), block.deferredLedgers(), block.parameters());
+    state.isFormatTwo = false;
     if (!replayed.equals(block)) {
       throw new IllegalStateException(
           "replay diverged: expected " + block + ", actual " + replayed);

@@ -31,7 +31,10 @@ import org.tarnwell.protocol.encoding.Since;
 
 /** The chain's accounts, registry, ledgers and pool, and the changes of the block in progress. */
 final class ChainState implements ChainRecords {
-  static final int SNAPSHOT_VERSION = 2;
+  static final int SNAPSHOT_VERSION = 3;
+
+  /** Formats 1 and 2 both wrote this version. */
+  private static final int OLDEST_SNAPSHOT_VERSION = 2;
 
   /** The values that genesis fixes. */
   record Parameters(
@@ -51,7 +54,9 @@ final class ChainState implements ChainRecords {
       @Since(2) long burned,
       @Since(2) List<AppliedOrder> appliedOrders,
       @Since(2) List<OperatorHeight> presences,
-      @Since(2) List<OperatorHeight> absences) {}
+      @Since(2) List<OperatorHeight> absences,
+      @Since(3) int orderUsage,
+      @Since(3) List<Integer> accountBackedOperators) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -67,6 +72,14 @@ final class ChainState implements ChainRecords {
 
   /** The height at which each absent operator became absent. */
   final SortedMap<Integer, Long> absences = new TreeMap<>();
+
+  /** The operators that kept their seats when their redeemed stake was returned. */
+  final Set<Integer> accountBackedOperators = new TreeSet<>();
+
+  final SlotFees.Meter orderMeter = new SlotFees.Meter();
+
+  /** Whether the block in progress is a replayed one of format 2, which runs under its rules. */
+  boolean isFormatTwo;
 
   long poolBalance;
   long burned;
@@ -87,15 +100,18 @@ final class ChainState implements ChainRecords {
   }
 
   static ChainState restoreState(Snapshot snapshot) {
-    if (snapshot.version() != SNAPSHOT_VERSION) {
+    if (snapshot.version() < OLDEST_SNAPSHOT_VERSION || snapshot.version() > SNAPSHOT_VERSION) {
       throw new MalformedException(
-          "chain snapshot has version=" + snapshot.version() + "; expected " + SNAPSHOT_VERSION);
+          "chain snapshot has version=%d; expected %d to %d"
+              .formatted(snapshot.version(), OLDEST_SNAPSHOT_VERSION, SNAPSHOT_VERSION));
     }
     ChainState state = new ChainState(snapshot.parameters());
     state.height = snapshot.height();
     state.lastBlockHash = snapshot.lastBlockHash();
     state.poolBalance = snapshot.poolBalance();
     state.burned = snapshot.burned();
+    state.orderMeter.usage = snapshot.orderUsage();
+    state.accountBackedOperators.addAll(snapshot.accountBackedOperators());
     state.publishedParameters = snapshot.networkParameters();
     snapshot.appliedOrders().forEach(order -> state.appliedOrders.put(order.key(), order));
     OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
@@ -128,7 +144,9 @@ final class ChainState implements ChainRecords {
         burned,
         List.copyOf(appliedOrders.values()),
         OperatorHeight.listEntries(presences),
-        OperatorHeight.listEntries(absences));
+        OperatorHeight.listEntries(absences),
+        orderMeter.usage,
+        List.copyOf(accountBackedOperators));
   }
 
   NetworkParameters getNetworkParameters() {
@@ -222,6 +240,11 @@ final class ChainState implements ChainRecords {
     burned += fee;
   }
 
+  /** Burns as much of fee as the account holds. */
+  void burnAvailableFee(PublicKey account, long fee) {
+    burnFee(account, Math.min(fee, getAccount(account).balance()));
+  }
+
   boolean isConvicted(int operator) {
     return operators.get(operator).convicted();
   }
@@ -310,7 +333,8 @@ final class ChainState implements ChainRecords {
             List.copyOf(blockStakeEvents),
             poolBalance,
             deferredLedgers,
-            newParameters);
+            newParameters,
+            isFormatTwo ? 0 : Block.VERSION);
     acceptBlock(block);
     return block;
   }

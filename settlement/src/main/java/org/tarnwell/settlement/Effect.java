@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
  * @param urgency orders the transactions of one priority, highest first
  * @param deferredLedgers the ledgers whose deadlines wait while the transaction is queued
  * @param senders whom the transaction counts against, in a priority whose senders take turns
+ * @param amount orders the transactions of one sender, highest first
  * @param readiness false while the transaction waits for another one
  */
 record Effect(
@@ -16,10 +17,11 @@ record Effect(
     long urgency,
     List<Integer> deferredLedgers,
     List<?> senders,
+    long amount,
     BooleanSupplier readiness,
     Runnable action) {
   static Effect createEffect(Priority priority, long urgency, Runnable action) {
-    return new Effect(priority, urgency, List.of(), List.of(), () -> true, action);
+    return new Effect(priority, urgency, List.of(), List.of(), 0, () -> true, action);
   }
 
   static Effect createDeferring(Priority priority, int ledger, Runnable action) {
@@ -27,7 +29,7 @@ record Effect(
   }
 
   static Effect createDeferring(Priority priority, List<Integer> ledgers, Runnable action) {
-    return new Effect(priority, 0, ledgers, List.of(), () -> true, action);
+    return new Effect(priority, 0, ledgers, ledgers, 0, () -> true, action);
   }
 
   Effect withSender(Object id) {
@@ -35,11 +37,15 @@ record Effect(
   }
 
   Effect withSenders(List<?> ids) {
-    return new Effect(priority, urgency, deferredLedgers, ids, readiness, action);
+    return new Effect(priority, urgency, deferredLedgers, ids, amount, readiness, action);
+  }
+
+  Effect withAmount(long value) {
+    return new Effect(priority, urgency, deferredLedgers, senders, value, readiness, action);
   }
 
   Effect withReadiness(BooleanSupplier condition) {
-    return new Effect(priority, urgency, deferredLedgers, senders, condition, action);
+    return new Effect(priority, urgency, deferredLedgers, senders, amount, condition, action);
   }
 
   boolean isReady() {

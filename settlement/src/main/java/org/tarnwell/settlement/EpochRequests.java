@@ -12,6 +12,12 @@ final class EpochRequests {
   /** The shortest interval between one participant's renewals of one ledger. */
   static final int RENEWAL_INTERVAL_BLOCKS = 5;
 
+  /** A renewal within this period of its signer's last one pays, and has the lowest priority. */
+  static final int REPEAT_PERIOD_BLOCKS = 100;
+
+  /** Renewals take at most one in this many slots of a block. */
+  private static final int RENEWAL_SLOT_RATIO = 3;
+
   private final ChainState state;
   private final SignatureCache signatures;
   private final Vacancies vacancies;
@@ -67,16 +73,28 @@ final class EpochRequests {
               + " may renew from height="
               + (renewedAt + RENEWAL_INTERVAL_BLOCKS));
     }
+    boolean isRepeat = renewedAt != null && height < renewedAt + REPEAT_PERIOD_BLOCKS;
     return Effect.createEffect(
-        Priority.ROTATION,
-        0,
-        () -> {
-          ledger
-              .renewals
-              .values()
-              .removeIf(previous -> height >= previous + RENEWAL_INTERVAL_BLOCKS);
-          ledger.renewals.put(request.signer(), height);
-          ledger.isRenewalDue = true;
-        });
+            isRepeat ? Priority.REPEATED_RENEWAL : Priority.ROTATION,
+            0,
+            () -> {
+              if (isRepeat) {
+                state.burnAvailableFee(
+                    state.getAccountKey(request.signer()), SlotFees.getSlotFee(state));
+              }
+              ledger
+                  .renewals
+                  .values()
+                  .removeIf(previous -> height >= previous + REPEAT_PERIOD_BLOCKS);
+              ledger.renewals.put(request.signer(), height);
+              ledger.isRenewalDue = true;
+            })
+        .withReadiness(this::hasRenewalSlot);
+  }
+
+  /** Each renewal causes an urgent handover, and those must not fill the next block. */
+  private boolean hasRenewalSlot() {
+    return state.ledgers.stream().filter(ledger -> ledger.isRenewalDue).count()
+        < Math.ceilDiv(state.parameters.blockCapacity(), RENEWAL_SLOT_RATIO);
   }
 }

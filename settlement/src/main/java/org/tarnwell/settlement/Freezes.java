@@ -140,6 +140,21 @@ final class Freezes {
     } else {
       epochs.resumeLedger(ledger, base);
     }
+    challengeNewcomers(ledger, epoch);
+  }
+
+  /**
+   * Starts to remove the members that the resumed epoch needs and that no freeze has shown present.
+   * A running one proves its presence, and a dead one is replaced by the time the epoch stalls.
+   */
+  private void challengeNewcomers(LedgerState ledger, EpochRecord frozen) {
+    EpochRecord resumed = ledger.getCurrentEpoch();
+    List<Integer> newcomers =
+        resumed.listMembers().stream().filter(member -> frozen.findSeat(member) == null).toList();
+    if (!state.isFormatTwo
+        && resumed.members().size() - newcomers.size() < resumed.getThresholds().voteThreshold()) {
+      newcomers.forEach(member -> removals.requestRemoval(ledger, member));
+    }
   }
 
   private int getWindowBlocks(BaseSelection selection) {

@@ -12,10 +12,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
 
 /**
  * The queued transactions, one per effect, and their selection for a block. Every entry was valid
@@ -25,25 +26,23 @@ final class Mempool {
   /** The bound is per priority, so that no class of transactions can displace another. */
   static final int MAX_ENTRIES_PER_PRIORITY = 2048;
 
-  /**
-   * The age from which an entry competes for the slots that are reserved for aged entries. An
-   * interactive entry counts as aged at once, because anchors fill every block of a large network.
-   */
+  /** The age from which an entry competes for reserved slots, unless they go by rank. */
   static final int AGING_BLOCKS = 3;
 
-  /** One in this many of the slots left by urgent transactions is reserved for aged entries. */
-  private static final int AGED_SLOT_RATIO = 5;
+  /** One in this many of the slots left by urgent transactions is reserved. */
+  private static final int RESERVED_SLOT_RATIO = 5;
 
   /** The age at which an entry that still waits for funds or approvals is dropped. */
   private static final int MAX_UNREADY_BLOCKS = 30;
-
-  private static final List<Priority> AGING_PRIORITIES =
-      Stream.of(Priority.values()).filter(Priority::isAging).toList();
 
   private static final Comparator<Turn> BLOCK_ORDER =
       Comparator.<Turn, Priority>comparing(turn -> turn.entry().effect().priority())
           .thenComparingInt(Turn::round)
           .thenComparing(turn -> turn.entry().effect().urgency(), Comparator.reverseOrder());
+
+  /** The order of one sender's entries. Equal ones keep the order of submission. */
+  private static final Comparator<Queued> SENDER_ORDER =
+      Comparator.comparingLong((Queued entry) -> entry.effect().amount()).reversed();
 
   /** round is the minimum, over entry's senders, of their earlier entries of the same priority. */
   private record Turn(Queued entry, int round) {}
@@ -83,27 +82,47 @@ final class Mempool {
     if (effect == null) {
       return;
     }
-    if (queued == null) {
-      Queued entry = new Queued(key, merged, effect, state.getHeight());
-      putEntry(entry);
-      if (entryCounts.getOrDefault(effect.priority(), 0) > MAX_ENTRIES_PER_PRIORITY) {
-        Queued last =
-            listTurns(effect.priority()::equals).stream()
-                .reduce((first, second) -> BLOCK_ORDER.compare(first, second) > 0 ? first : second)
-                .orElseThrow()
-                .entry();
-        removeEntry(last);
-        if (last.key().equals(key)) {
-          throw new RefusedException(
-              ProblemCode.OVERLOADED,
-              "the mempool holds "
-                  + MAX_ENTRIES_PER_PRIORITY
-                  + " earlier transactions of priority="
-                  + effect.priority());
+    if (queued != null && !Deduplication.isReplacement(queued.transaction(), merged)) {
+      return;
+    }
+    putEntry(
+        new Queued(key, merged, effect, queued == null ? state.getHeight() : queued.queuedAt()));
+    queueCertificate(merged);
+    evictExcessEntries(effect.priority());
+    if (!entries.containsKey(key)) {
+      throw new RefusedException(
+          ProblemCode.OVERLOADED,
+          "the mempool holds "
+              + MAX_ENTRIES_PER_PRIORITY
+              + " earlier transactions of priority="
+              + effect.priority());
+    }
+  }
+
+  /**
+   * Queues the certificate of a valid withdrawal if it raises an open window. A ledger's
+   * certificates share one urgent entry, whereas its withdrawals are unbounded and never urgent.
+   */
+  private void queueCertificate(Transaction transaction) {
+    if (transaction instanceof Transaction.Withdrawal withdrawal) {
+      QuorumProof.Certificate certificate = withdrawal.proof().header().certificate();
+      Header header = certificate.header();
+      if (Certificates.raisesOpenWindow(state.requireLedger(header.ledger()), header)) {
+        try {
+          addTransaction(new Transaction.AddCertificate(certificate));
+        } catch (RefusedException priorityIsFull) {
+          // The next revalidation repeats the attempt.
         }
       }
-    } else if (Deduplication.isReplacement(queued.transaction(), merged)) {
-      putEntry(new Queued(key, merged, effect, queued.queuedAt()));
+    }
+  }
+
+  /** Drops the entries of priority that come after its first MAX_ENTRIES_PER_PRIORITY. */
+  private void evictExcessEntries(Priority priority) {
+    if (entryCounts.getOrDefault(priority, 0) > MAX_ENTRIES_PER_PRIORITY) {
+      sortEntries(priority::equals).stream()
+          .skip(MAX_ENTRIES_PER_PRIORITY)
+          .forEach(this::removeEntry);
     }
   }
 
@@ -121,8 +140,8 @@ final class Mempool {
       }
     } while (applied.size() > previousCount);
     applyInOrder(
-        listAgedEntries(),
-        applied.size() + Math.ceilDiv(capacity - applied.size(), AGED_SLOT_RATIO),
+        listReservedEntries(),
+        applied.size() + Math.ceilDiv(capacity - applied.size(), RESERVED_SLOT_RATIO),
         applied);
     applyInOrder(sortEntries(_ -> true), capacity, applied);
     return applied;
@@ -135,43 +154,47 @@ final class Mempool {
   private List<Turn> listTurns(Predicate<Priority> filter) {
     Map<List<Object>, Integer> senderCounts = new HashMap<>();
     List<Turn> turns = new ArrayList<>();
-    for (Queued entry : entries.values()) {
+    List<Queued> candidates =
+        entries.values().stream()
+            .filter(entry -> filter.test(entry.effect().priority()))
+            .sorted(SENDER_ORDER)
+            .toList();
+    for (Queued entry : candidates) {
       Priority priority = entry.effect().priority();
-      if (filter.test(priority)) {
-        List<?> senders = entry.effect().senders();
-        int round = senders.isEmpty() ? 0 : Integer.MAX_VALUE;
-        for (Object sender : senders) {
-          round =
-              Math.min(round, senderCounts.merge(List.of(priority, sender), 1, Integer::sum) - 1);
-        }
-        turns.add(new Turn(entry, round));
+      List<?> senders = entry.effect().senders();
+      int round = senders.isEmpty() ? 0 : Integer.MAX_VALUE;
+      for (Object sender : senders) {
+        round = Math.min(round, senderCounts.merge(List.of(priority, sender), 1, Integer::sum) - 1);
       }
+      turns.add(new Turn(entry, round));
     }
     return turns;
   }
 
   /**
-   * Returns the aged entries, round-robin between priorities. Within one the oldest comes first, or
-   * the next in turn if it is interactive.
+   * Returns the candidates for reserved slots, round-robin between priorities, so that no priority
+   * can starve another.
    */
-  private List<Queued> listAgedEntries() {
-    SortedMap<Long, Queued> byTurn = new TreeMap<>();
-    int priorityCount = AGING_PRIORITIES.size();
-    long[] rounds = new long[priorityCount];
-    List<Queued> aged = new ArrayList<>(sortEntries(Priority::isInteractive));
-    entries.values().stream()
-        .filter(
-            entry ->
-                !entry.effect().priority().isInteractive()
-                    && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS)
-        .forEach(aged::add);
-    for (Queued entry : aged) {
-      int index = AGING_PRIORITIES.indexOf(entry.effect().priority());
-      if (index >= 0) {
-        // The height rotates the first turn, for blocks with fewer aged slots than priorities.
-        byTurn.put(
-            rounds[index]++ * priorityCount + (index + state.getHeight()) % priorityCount, entry);
+  private List<Queued> listReservedEntries() {
+    List<Queued> candidates = new ArrayList<>(sortEntries(Priority::isReservedByRank));
+    for (Queued entry : entries.values()) {
+      Priority priority = entry.effect().priority();
+      if (!priority.isUrgent()
+          && !priority.isReservedByRank()
+          && state.getHeight() - entry.queuedAt() >= AGING_BLOCKS) {
+        candidates.add(entry);
       }
+    }
+    List<Priority> priorities =
+        candidates.stream().map(entry -> entry.effect().priority()).distinct().sorted().toList();
+    int priorityCount = priorities.size();
+    long[] rounds = new long[priorityCount];
+    SortedMap<Long, Queued> byTurn = new TreeMap<>();
+    for (Queued entry : candidates) {
+      int index = priorities.indexOf(entry.effect().priority());
+      // The height rotates the first turn, for blocks with fewer reserved slots than priorities.
+      byTurn.put(
+          rounds[index]++ * priorityCount + (index + state.getHeight()) % priorityCount, entry);
     }
     return List.copyOf(byTurn.values());
   }
@@ -210,6 +233,8 @@ final class Mempool {
         putEntry(new Queued(entry.key(), entry.transaction(), effect, entry.queuedAt()));
       }
     }
+    List.copyOf(entries.values()).forEach(entry -> queueCertificate(entry.transaction()));
+    List.of(Priority.values()).forEach(this::evictExcessEntries);
   }
 
   /** Returns the ledgers for which a queued transaction must land before any deadline expires. */

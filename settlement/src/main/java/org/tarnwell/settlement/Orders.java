@@ -53,12 +53,30 @@ final class Orders {
     requireKnownAccount(order.account());
     signatures.requireValid(order.account(), order, transaction.signature());
     Runnable action = prepareInstruction(order.account(), order.id(), order.instruction());
+    long fee = SlotFees.getOrderFee(state);
+    if (fee > 0 && !isVaultInflow(order.instruction())) {
+      long amount = order.instruction() instanceof AccountOrder.Pay pay ? pay.amount() : 0;
+      long balance = state.getAccount(order.account()).balance();
+      if (fee > balance - amount) {
+        throw new RefusedException(
+            "amount=%d and slotFee=%d exceed balance=%d of account=%s; the fee ends with the congestion"
+                .formatted(amount, fee, balance, order.account()));
+      }
+    }
     return createEffect(
         order.account(),
         () -> {
           action.run();
+          state.burnAvailableFee(order.account(), fee);
+          state.orderMeter.countTransaction();
           state.appliedOrders.put(key, new AppliedOrder(key, height, order.instruction()));
         });
+  }
+
+  /** An account may move its whole balance into a vault: only a payout, which pays, returns it. */
+  private static boolean isVaultInflow(AccountOrder.Instruction instruction) {
+    return instruction instanceof AccountOrder.Deposit
+        || instruction instanceof AccountOrder.AddLiquidity;
   }
 
   /**

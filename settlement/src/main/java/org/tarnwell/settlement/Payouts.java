@@ -14,7 +14,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.protocol.wallet.EntryType;
 
-/** Pays each WITHDRAWAL entry from its vault, once. Ledgers take turns for block space. */
+/** Pays each WITHDRAWAL entry from its vault, once. Ledgers take turns, largest entry first. */
 final class Payouts {
   private final ChainState state;
   private final SignatureCache signatures;
@@ -46,9 +46,7 @@ final class Payouts {
           certificates.recordCertificate(ledger, certificate);
           payment.run();
         };
-    return Certificates.raisesOpenWindow(ledger, certificate.header())
-        ? Effect.createDeferring(Priority.DEADLINE, ledger.id, action)
-        : createEffect(ledger, action);
+    return createEffect(ledger, proof.result(), action);
   }
 
   @Nullable Effect prepareApproval(Transaction.ApprovePayout payout) {
@@ -66,7 +64,7 @@ final class Payouts {
     signatures.requireValid(
         QuorumChecks.listMemberChecks(Hashing.hashRecord(approval), payout.approvals(), epoch),
         "approval");
-    Effect effect = createEffect(ledger, payment);
+    Effect effect = createEffect(ledger, payout.entry(), payment);
     // Approvals that never reach a majority must not use up the share of the ledger's other
     // members.
     return payout.approvals().size() >= epoch.getThresholds().majority()
@@ -79,9 +77,10 @@ final class Payouts {
             .withReadiness(() -> false);
   }
 
-  private static Effect createEffect(LedgerState ledger, Runnable action) {
+  private static Effect createEffect(LedgerState ledger, Result entry, Runnable action) {
     return Effect.createEffect(Priority.WITHDRAWAL, -ledger.paidOutAt, action)
-        .withSender(ledger.id);
+        .withSender(ledger.id)
+        .withAmount(((Result.Posting) entry).amount());
   }
 
   /** Returns the action that pays result, or null if it has been paid. */
@@ -106,7 +105,10 @@ final class Payouts {
       ledger.paidWithdrawals.add(entryHash);
       ledger.paidOutAt = state.getNextHeight();
       ledger.adjustVault(0, 0, 0, entry.amount());
-      stakes.payIncome(account, entry.amount());
+      long fee = SlotFees.getPayoutFee(state, ledger, entry.amount());
+      ledger.payoutMeter.countTransaction();
+      state.burned += fee;
+      stakes.payIncome(account, entry.amount() - fee);
     };
   }
 }

@@ -15,7 +15,9 @@ enum Priority {
   ANCHOR,
   COMMITMENT,
   WITHDRAWAL,
-  ORDER;
+  ORDER,
+  /** A renewal whose signer has recently renewed the same ledger. */
+  REPEATED_RENEWAL;
 
   /** Returns whether no aged transaction may precede it. Only faults create such transactions. */
   boolean isUrgent() {
@@ -23,15 +25,11 @@ enum Priority {
   }
 
   /**
-   * Returns whether waiting earns it a reserved slot. The pool never covers all receivables under
-   * load, so an aged draw would take the funds of a ledger that is closer to refunding credits.
+   * Returns whether its reserved slots go to its entries at once and in block order, instead of to
+   * the oldest. A user's command waits for a payout or order. The pool never covers all receivables
+   * under load, so an old draw would take the funds of a ledger closer to refunding credits.
    */
-  boolean isAging() {
-    return !isUrgent() && this != DRAW;
-  }
-
-  /** Returns whether a user's command waits for it. */
-  boolean isInteractive() {
-    return this == WITHDRAWAL || this == ORDER;
+  boolean isReservedByRank() {
+    return this == DRAW || this == WITHDRAWAL || this == ORDER;
   }
 }

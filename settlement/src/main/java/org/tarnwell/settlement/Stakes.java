@@ -148,8 +148,30 @@ final class Stakes {
       addEvent(ledger.id, held.epoch(), held.operator(), StakeEvent.Kind.RETURNED, held.amount());
     }
     if (held.status() == StakeRecord.Status.REDEEMED) {
+      if (!state.isFormatTwo) {
+        state.accountBackedOperators.add(held.operator());
+      }
       // The takeover was contested, so those who caused it must not keep their position.
       seats.redrawQuorum(ledger);
+    }
+  }
+
+  /**
+   * Makes a returned stake back its operator's seats from the account; runs at a block's end.
+   * Vacating them at once would give those who deposed the operator free draws.
+   */
+  void enforceAccountBacking() {
+    long stakeAmount = state.parameters.stakeAmount();
+    for (int id : List.copyOf(state.accountBackedOperators)) {
+      OperatorRecord operator = state.operators.get(id);
+      if (operator.seatCount() == 0 || operator.stakedLedgerCount() > 0) {
+        state.accountBackedOperators.remove(id);
+      } else if (operator.convicted()) {
+        state.accountBackedOperators.remove(id);
+        state.burnAvailableFee(operator.getAccountKey(), stakeAmount);
+      } else if (state.getAccount(operator.getAccountKey()).balance() < stakeAmount) {
+        seats.vacateUnstakedSeats(id);
+      }
     }
   }
 

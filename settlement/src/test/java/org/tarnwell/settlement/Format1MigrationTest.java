@@ -35,21 +35,19 @@ class Format1MigrationTest {
       List<SignedBlock> blocks,
       List<Bytes> snapshots) {}
 
-  private static Fixture readFixture(int seed) throws IOException {
+  static Fixture readFixture(String resource) throws IOException {
     try (InputStream input =
         new GZIPInputStream(
-            Objects.requireNonNull(
-                Format1MigrationTest.class.getResourceAsStream(
-                    "/format1/chain-" + seed + ".bin.gz")))) {
+            Objects.requireNonNull(Format1MigrationTest.class.getResourceAsStream(resource)))) {
       return Encoding.decodeValue(Fixture.class, input.readAllBytes());
     }
   }
 
-  private static TestNetwork createNetwork(Fixture fixture) {
+  static TestNetwork createNetwork(Fixture fixture) {
     return new TestNetwork(10, fixture.quorumSize(), fixture.blockCapacity(), fixture.seed());
   }
 
-  private static Chain restoreChain(TestNetwork network, Bytes snapshot) {
+  static Chain restoreChain(TestNetwork network, Bytes snapshot) {
     return Chain.restoreChain(
         snapshot.getArray(), network.chainSigner, new Verifier(network.scheme, network.networkId));
   }
@@ -93,7 +91,7 @@ class Format1MigrationTest {
   @ParameterizedTest
   @ValueSource(ints = {49, 54, 59})
   void importsBlocksToTheStateThatFormatOneExecuted(int seed) throws IOException {
-    Fixture fixture = readFixture(seed);
+    Fixture fixture = readFixture("/format1/chain-" + seed + ".bin.gz");
     TestNetwork network = createNetwork(fixture);
     Chain fromGenesis =
         Chain.createChain(
@@ -112,7 +110,7 @@ class Format1MigrationTest {
   @ParameterizedTest
   @ValueSource(ints = {49, 54, 59})
   void finishesEveryFreezeThatFormatOneBegan(int seed) throws IOException {
-    Fixture fixture = readFixture(seed);
+    Fixture fixture = readFixture("/format1/chain-" + seed + ".bin.gz");
     for (int blockCount = 5; blockCount <= fixture.blocks().size(); blockCount += 14) {
       TestNetwork network = createNetwork(fixture);
       network.chain = restoreChain(network, fixture.snapshots().getFirst());

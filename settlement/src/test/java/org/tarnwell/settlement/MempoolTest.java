@@ -153,7 +153,7 @@ class MempoolTest {
     network.checksReplay = false;
     for (int index = 0; index < accountCount; index++) {
       network.submitValid(
-          network.createOrder(0, index, new AccountOrder.Pay(network.getKey(1000 + index), 1)));
+          network.createOrder(0, index, new AccountOrder.Pay(network.getKey(1000 + index), 2)));
       if (index % 50 == 49 || index == accountCount - 1) {
         network.createBlock();
       }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -228,5 +229,22 @@ class SeatTest {
     assertThat(small.listSeats(0)).containsExactly(0, 1, 2, 3, 4);
     small.createBlock();
     assertThat(small.listSeats(0)).containsExactly(1, 2, 3, 4, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesAnIndispensableNewcomerThatDoesNotProveItsPresence(boolean isRunning) {
+    TestNetwork network = TestNetwork.createNetwork(3);
+    network.commitTransactions(network.createFreeze(0, 2, Verdict.BLAMELESS));
+    network.countBlocksUntilClose(0);
+    int newcomer =
+        network.listMembers(0).stream().filter(member -> member > 3).findFirst().orElseThrow();
+    if (isRunning) {
+      network.submitValid(network.createPresence(newcomer));
+    }
+    network.createBlocks(Removals.WAIT_BLOCKS);
+
+    assertThat(network.getOperator(newcomer).absent()).isEqualTo(!isRunning);
+    assertThat(network.listSeats(0).contains(newcomer)).isEqualTo(isRunning);
   }
 }

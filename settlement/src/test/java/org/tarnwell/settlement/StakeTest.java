@@ -146,4 +146,38 @@ class StakeTest {
     network.reassignLedger(0);
     assertThat(network.listSeats(0)).isEqualTo(seats);
   }
+
+  private static TestNetwork returnRedeemedStake() {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    network.commitTransactions(network.createAccuse(0, 0, Accusation.Kind.SILENCE));
+    network.reassignLedger(0);
+    network.commitTransactions(network.createRedeem(0, 1));
+    network.createBlocks(Stakes.HOLD_BLOCKS);
+    assertThat(network.getBalance(0)).isEqualTo(TestNetwork.ACCOUNT_BALANCE + STAKE);
+    return network;
+  }
+
+  @Test
+  void vacatesTheSeatsOfARedeemedOperatorOnceItsAccountHoldsNoStake() {
+    TestNetwork network = returnRedeemedStake();
+    network.commitTransactions(
+        network.createOrder(
+            0, 0, new AccountOrder.Pay(network.getKey(50), TestNetwork.ACCOUNT_BALANCE)));
+    assertThat(network.listSeats(11)).contains(0);
+
+    network.commitTransactions(
+        network.createOrder(0, 1, new AccountOrder.Pay(network.getKey(50), 1)));
+    for (int ledger = 0; ledger < 12; ledger++) {
+      assertThat(network.listSeats(ledger)).hasSize(5).doesNotContain(0);
+    }
+  }
+
+  @Test
+  void burnsAStakeFromTheAccountOfARedeemedOperatorThatCheatsInItsSeat() {
+    TestNetwork network = returnRedeemedStake();
+    network.commitTransactions(network.createEquivocation(11, 1, 0, Attestation.Kind.VOTE));
+    network.createBlocks(2);
+
+    assertThat(network.getBalance(0)).isEqualTo(TestNetwork.ACCOUNT_BALANCE);
+  }
 }

@@ -189,7 +189,7 @@ final class RegistryCommands {
         names = "--minimum-headroom",
         paramLabel = "N",
         converter = Arguments.Amount.class,
-        description = "Headroom that can never be released. Default: 0.")
+        description = "Headroom that stays while you operate the ledger. Default: 0.")
     private long minimumHeadroom;
 
     @Option(

@@ -84,6 +84,12 @@ final class StatusCommand extends NetworkSubcommand {
             "ledger=%d is stalled with %d voting members"
                 .formatted(replica.ledger(), replica.votingMemberCount()));
       }
+      if (replica.missingLiquidity() > 0) {
+        problems.add(
+            ("ledger=%d lacks liquidity=%d and may refund incoming payments; fund the operator's"
+                    + " account, or, for a ledger that another operator opened, run `tarnwell operator liquidity add`")
+                .formatted(replica.ledger(), replica.missingLiquidity()));
+      }
     }
     return problems;
   }

@@ -10,11 +10,12 @@ import org.tarnwell.protocol.encoding.Since;
  * A block, with every record that it changed, so that followers need not execute transactions.
  * Block 1 has no transactions and lists all genesis records.
  *
- * @param timestampMs for display only
+ * @param timestampMs the time that ledgers follow
  * @param outcomes the report windows that closed in this block
  * @param deferredLedgers the ledgers whose deadlines this block did not enforce, because a
  *     transaction for them was still queued or the chain had just restarted
  * @param parameters non-null if they change with this block
+ * @param version the format whose rules executed the block; 0 in formats 1 and 2
  */
 @Domain(18)
 public record Block(
@@ -30,7 +31,9 @@ public record Block(
     List<StakeEvent> stakeEvents,
     long poolBalance,
     List<Integer> deferredLedgers,
-    @Since(2) @Nullable NetworkParameters parameters) {
+    @Since(2) @Nullable NetworkParameters parameters,
+    @Since(3) int version) {
+  public static final int VERSION = 3;
 
   public Block(
       long height,
@@ -58,6 +61,7 @@ public record Block(
         stakeEvents,
         poolBalance,
         deferredLedgers,
-        null);
+        null,
+        0);
   }
 }

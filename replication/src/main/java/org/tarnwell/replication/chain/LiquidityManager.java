@@ -3,6 +3,7 @@ package org.tarnwell.replication.chain;
 import java.util.Objects;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
@@ -20,6 +21,12 @@ public final class LiquidityManager {
   /** A shortfall that lasts this long means an empty account, so retries slow to this interval. */
   static final int RETRY_INTERVAL_BLOCKS = 10;
 
+  /** The most liquidity, in stakes, that a node posts by itself on a ledger that another opened. */
+  static final int INHERITED_BUDGET_STAKES = 10;
+
+  /** A top-up that has not been booked after this long is reported. */
+  private static final int REPORT_DELAY_BLOCKS = 3;
+
   private final Signer signer;
   private final NodeHost host;
   private final ChainView chain;
@@ -32,6 +39,8 @@ public final class LiquidityManager {
   private long progressAt;
 
   private long liquidity = -1;
+
+  private long missingLiquidity;
 
   public LiquidityManager(
       NodeSettings settings, NodeHost host, ChainView chain, int ledgerId, int self) {
@@ -46,29 +55,58 @@ public final class LiquidityManager {
   public void topUpLiquidity(Ledger ledger) {
     EpochRecord epoch = Objects.requireNonNull(chain.findCurrentEpoch(ledgerId));
     long height = chain.getHeight();
-    // A ledger that is behind the chain may not have booked the previous top-up.
     if (epoch.operator() != self
-        || ledger.getChainHeight() != height
         || Objects.requireNonNull(chain.findLedger(ledgerId)).vacancy() != null) {
+      missingLiquidity = 0;
       return;
     }
-    long required = ledger.getRequiredHeadroom(chain);
+    // A ledger that is behind the chain may not have booked the previous top-up.
+    if (ledger.getChainHeight() != height) {
+      return;
+    }
     long posted =
         ledger.getLiquidity(Objects.requireNonNull(chain.findOperator(self)).getAccountKey());
-    long shortfall = required - posted;
+    long required = ledger.getRequiredHeadroom(chain);
+    long shortfall = Math.max(required - posted, ledger.getRefusedCreditShortfall());
     if (shortfall <= 0 || posted != liquidity) {
       progressAt = height;
       liquidity = posted;
     }
+    missingLiquidity = 0;
+    if (shortfall <= 0) {
+      return;
+    }
+    long budget = getBudget() - posted;
+    // Others' liquidity may cover the ledger while this operator's is short.
+    long totalShortfall =
+        Math.max(required - ledger.getTotalLiquidity(), ledger.getRefusedCreditShortfall());
+    if (budget <= 0 || height >= progressAt + REPORT_DELAY_BLOCKS) {
+      missingLiquidity = Math.max(0, totalShortfall);
+    }
     boolean isDue =
         height < progressAt + RETRY_INTERVAL_BLOCKS
             || height >= submittedAt + RETRY_INTERVAL_BLOCKS;
-    if (isDue && shortfall > (submittedAt == height ? submittedShortfall : 0)) {
+    if (isDue && budget > 0 && shortfall > (submittedAt == height ? submittedShortfall : 0)) {
       submittedAt = height;
       submittedShortfall = shortfall;
-      long amount = shortfall + Math.min(required / MARGIN_DIVISOR, Long.MAX_VALUE - shortfall);
+      long margin = Math.max(required, shortfall) / MARGIN_DIVISOR;
+      long amount = shortfall + Math.min(margin, budget - shortfall);
       LiquidityTopUp topUp = new LiquidityTopUp(ledgerId, epoch.epoch(), amount, height);
       host.submitTransaction(new Transaction.TopUp(topUp, signer.signRecord(topUp)));
     }
+  }
+
+  /** Returns the liquidity that the ledger lacks and that top-ups do not supply. */
+  public long getMissingLiquidity() {
+    return missingLiquidity;
+  }
+
+  /** Whoever opens a ledger controls its traffic, and so what a successor would have to post. */
+  private long getBudget() {
+    if (Objects.requireNonNull(chain.findEpoch(ledgerId, 1)).operator() == self) {
+      return Long.MAX_VALUE;
+    }
+    long fullStake = chain.listLedgers().stream().mapToLong(LedgerRecord::stake).max().orElse(0);
+    return INHERITED_BUDGET_STAKES * Math.min(fullStake, Long.MAX_VALUE / INHERITED_BUDGET_STAKES);
   }
 }

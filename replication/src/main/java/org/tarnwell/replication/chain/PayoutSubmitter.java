@@ -47,6 +47,13 @@ public final class PayoutSubmitter {
   /** foundAt is the chain height at which this process first saw the entry. */
   private record Payout(Location location, long amount, long foundAt) {}
 
+  /** The chain's order: largest first, so that small withdrawals delay no larger one. */
+  private static final Comparator<Map.Entry<Hash, Payout>> PAYOUT_ORDER =
+      Map.Entry.comparingByValue(
+          Comparator.comparingLong((Payout payout) -> -payout.amount())
+              .thenComparingLong(payout -> payout.location().height())
+              .thenComparingInt(payout -> payout.location().index()));
+
   private final Signer signer;
   private final NodeHost host;
   private final ChainView chain;
@@ -66,6 +73,11 @@ public final class PayoutSubmitter {
   private long scanFloor = Long.MAX_VALUE;
 
   private long scannedHeight = Long.MAX_VALUE;
+
+  /** The sum and the maximum of the amounts that were read but did not fit into unpaid. */
+  private long droppedAmount;
+
+  private long largestDroppedAmount;
   private long chainHeight;
 
   public PayoutSubmitter(
@@ -86,8 +98,7 @@ public final class PayoutSubmitter {
     if (unpaidAmount <= 0 || scannedHeight > certified.height()) {
       unpaid.clear();
       untracked.clear();
-      scanFloor = certified.height();
-      scannedHeight = certified.height();
+      restartScan(certified.height());
     }
     if (chainHeight != chain.getHeight()) {
       chainHeight = chain.getHeight();
@@ -111,15 +122,12 @@ public final class PayoutSubmitter {
     }
   }
 
-  /** Orders payouts as the log does, so that all members submit the same ones. */
+  /** All members compute the same window, so that their approvals coincide. */
   private static List<Map.Entry<Hash, Payout>> listWindow(
       Map<Hash, Payout> payouts, long windowIndex) {
     long windowCount = Math.max(1, Math.ceilDiv(payouts.size(), MAX_SUBMISSIONS_PER_BLOCK));
     return payouts.entrySet().stream()
-        .sorted(
-            Map.Entry.comparingByValue(
-                Comparator.comparingLong((Payout payout) -> payout.location().height())
-                    .thenComparingInt(payout -> payout.location().index())))
+        .sorted(PAYOUT_ORDER)
         .skip(windowIndex % windowCount * MAX_SUBMISSIONS_PER_BLOCK)
         .limit(MAX_SUBMISSIONS_PER_BLOCK)
         .toList();
@@ -132,24 +140,42 @@ public final class PayoutSubmitter {
       scanFloor = floor;
       scannedHeight = Math.max(scannedHeight, floor);
     }
+    int entryCount = 0;
     for (int count = 0;
-        count < MAX_SCANNED_UPDATES_PER_CALL && unpaid.size() < MAX_UNPAID_ENTRIES;
+        count < MAX_SCANNED_UPDATES_PER_CALL && entryCount < MAX_UNPAID_ENTRIES;
         count++) {
       if (scannedHeight < certified.height()) {
         scannedHeight = findNextWithdrawalHeight(certified.height());
-        addEntries(scannedHeight);
-      } else if (unpaid.values().stream().mapToLong(Payout::amount).sum() >= unpaidAmount) {
+        entryCount += addEntries(scannedHeight);
+        dropSmallestEntries();
+      } else if (isDroppedEntryDue()) {
+        restartScan(scanFloor);
+      } else if (unpaid.values().stream().mapToLong(Payout::amount).sum() + droppedAmount
+          >= unpaidAmount) {
         untracked.clear();
         return;
       } else if (scanFloor > floor) {
-        scanFloor =
+        restartScan(
             Math.max(
-                floor, certified.height() - LOOKBACK_FACTOR * (certified.height() - scanFloor + 1));
-        scannedHeight = scanFloor;
+                floor,
+                certified.height() - LOOKBACK_FACTOR * (certified.height() - scanFloor + 1)));
       } else {
         return;
       }
     }
+  }
+
+  private boolean isDroppedEntryDue() {
+    return droppedAmount > 0
+        && unpaid.values().stream().filter(entry -> entry.amount() >= largestDroppedAmount).count()
+            < MAX_SUBMISSIONS_PER_BLOCK;
+  }
+
+  private void restartScan(long floor) {
+    scanFloor = floor;
+    scannedHeight = floor;
+    droppedAmount = 0;
+    largestDroppedAmount = 0;
   }
 
   /** Returns the first update after scannedHeight that raises the total, or else lastHeight. */
@@ -174,14 +200,17 @@ public final class PayoutSubmitter {
     return stored == null ? 0 : stored.header().totals().withdrawn();
   }
 
-  private void addEntries(long height) {
+  /** Returns the number of withdrawals in the update. */
+  private int addEntries(long height) {
     if (getWithdrawnTotal(height) == getWithdrawnTotal(height - 1)) {
-      return;
+      return 0;
     }
     List<Result> results = log.getResults().listResults(height);
+    int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof Result.WalletEntry entry
           && entry.type() == EntryType.WITHDRAWAL) {
+        entryCount++;
         Hash hash = entry.computeHash();
         if (!chain.isPaid(ledger, hash)) {
           (entry.chainHeight() < chain.getUntrackedHeight() ? untracked : unpaid)
@@ -189,6 +218,23 @@ public final class PayoutSubmitter {
                   hash, new Payout(new Location(height, index), entry.amount(), chainHeight));
         }
       }
+    }
+    return entryCount;
+  }
+
+  private void dropSmallestEntries() {
+    if (unpaid.size() <= MAX_UNPAID_ENTRIES) {
+      return;
+    }
+    for (Hash hash :
+        unpaid.entrySet().stream()
+            .sorted(PAYOUT_ORDER)
+            .skip(MAX_UNPAID_ENTRIES)
+            .map(Map.Entry::getKey)
+            .toList()) {
+      long amount = Objects.requireNonNull(unpaid.remove(hash)).amount();
+      droppedAmount += amount;
+      largestDroppedAmount = Math.max(largestDroppedAmount, amount);
     }
   }
 

@@ -29,10 +29,13 @@ public final class TransactionSubmitter {
   private static final int CONVICTION_RETRY_BLOCKS = 100;
 
   /**
-   * The number of ledgers from which a node declines resignations. It bounds the stake that others
-   * can make it post by opening ledgers and resigning from them.
+   * The number of ledgers from which a node passes its turn. It bounds the stake that others can
+   * make it post by opening ledgers and abandoning them.
    */
   private static final int MAX_LEDGERS_BY_CONSENT = 3;
+
+  /** The same bound for the ledger of a deposed operator, once every ranked member has passed. */
+  private static final int MAX_LEDGERS_AS_LAST_RESORT = 8;
 
   private record Conviction(Transaction evidence, long firstHeight) {}
 
@@ -138,11 +141,13 @@ public final class TransactionSubmitter {
 
   /** Accepts in turn or passes at once. Returns whether it accepted. */
   private boolean submitSuccession(int ledger, Vacancy vacancy, int self, int acceptedCount) {
+    long ledgerCount = countLedgers(self) + acceptedCount;
+    boolean isLastResort =
+        vacancy.cause() != Vacancy.Cause.RESIGNATION && vacancy.isExhausted(chain.getHeight());
     boolean accepts =
-        vacancy.cause() == Vacancy.Cause.RESIGNATION
-            ? hasCapacity.test(ledger)
-                && countLedgers(self) + acceptedCount < MAX_LEDGERS_BY_CONSENT
-            : hasCapacity.test(ledger) || vacancy.isExhausted(chain.getHeight());
+        isLastResort
+            ? ledgerCount < MAX_LEDGERS_AS_LAST_RESORT
+            : ledgerCount < MAX_LEDGERS_BY_CONSENT && hasCapacity.test(ledger);
     if (accepts ? !vacancy.isTurnOpen(self, chain.getHeight()) : vacancy.passed().contains(self)) {
       return false;
     }

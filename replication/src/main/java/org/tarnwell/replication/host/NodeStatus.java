@@ -33,6 +33,7 @@ public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> rep
    * @param channelBacklog the most unacknowledged messages on one outbound channel
    * @param backfillHeight the highest update whose history is still missing, or 0
    * @param leader the operator id of the participant that orders updates, or -1 while there is none
+   * @param missingLiquidity what the ledger lacks and this node, as its operator, cannot top up
    */
   public record ReplicaStatus(
       int ledger,
@@ -50,5 +51,6 @@ public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> rep
       Health health,
       int leader,
       int view,
-      int votingMemberCount) {}
+      int votingMemberCount,
+      long missingLiquidity) {}
 }

@@ -573,6 +573,10 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
 
   public NodeStatus.ReplicaStatus getStatus() {
     return StatusReader.createStatus(
-        context, log, Objects.requireNonNull(sessions.findLiveSession()), sessions.getLeader());
+        context,
+        log,
+        Objects.requireNonNull(sessions.findLiveSession()),
+        sessions.getLeader(),
+        liquidity.getMissingLiquidity());
   }
 }

@@ -16,7 +16,11 @@ final class StatusReader {
   private StatusReader() {}
 
   static NodeStatus.ReplicaStatus createStatus(
-      NodeContext context, LedgerHead log, EpochSession session, int leader) {
+      NodeContext context,
+      LedgerHead log,
+      EpochSession session,
+      int leader,
+      long missingLiquidity) {
     Ledger ledger = log.findLedger();
     EpochRecord record = session.rules.getRecord();
     NodeStatus.Role role = NodeStatus.Role.MEMBER;
@@ -42,7 +46,8 @@ final class StatusReader {
         getHealth(session, votingCount),
         leader,
         session.rules.getView().view(),
-        votingCount);
+        votingCount,
+        missingLiquidity);
   }
 
   private static Health getHealth(EpochSession session, int votingCount) {

@@ -73,8 +73,10 @@ class LiquidityManagerTest {
     fixture.submitted.clear();
     runBlocks(3 * LiquidityManager.RETRY_INTERVAL_BLOCKS);
     assertThat(fixture.submitted).hasSize(3);
+    assertThat(managers.getFirst().getMissingLiquidity()).isEqualTo(1500);
     submitOrder(7, new AccountOrder.Pay(fixture.getKey(0), 5000));
     runBlocks(LiquidityManager.RETRY_INTERVAL_BLOCKS + 1);
+    assertThat(managers.getFirst().getMissingLiquidity()).isZero();
     assertThat(ledger.getTotals().getHeadroom()).isEqualTo(2500);
   }
 
@@ -86,5 +88,23 @@ class LiquidityManagerTest {
     runBlocks(3);
     assertThat(fixture.getEpoch(0).operator()).isNotZero();
     assertThat(ledger.getLiquidity(fixture.getKey(fixture.getEpoch(0).operator()))).isEqualTo(500);
+  }
+
+  @Test
+  void postsAtMostItsBudgetOnALedgerThatAnotherOperatorOpened() {
+    long budget = LiquidityManager.INHERITED_BUDGET_STAKES * ChainFixture.STAKE;
+    fixture.requestEpoch(0, EpochRequest.Kind.RESIGN);
+    fixture.runSubmitters(4, _ -> true, _ -> true);
+    int successor = fixture.getEpoch(0).operator();
+    for (int account = 0; account < ChainFixture.OPERATOR_COUNT; account++) {
+      if (account != successor) {
+        submitOrder(
+            account, new AccountOrder.Deposit(new Address(0, fixture.getKey(7)), 5 * budget));
+      }
+    }
+    runBlocks(5);
+
+    assertThat(ledger.getLiquidity(fixture.getKey(successor))).isEqualTo(budget);
+    assertThat(managers.get(successor).getMissingLiquidity()).isPositive();
   }
 }

@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -48,6 +50,10 @@ class PayoutSubmitterTest {
 
   /** Appends an update with withdrawalCount withdrawals of 1. */
   private void appendUpdate(int withdrawalCount, boolean isCertified) {
+    appendUpdate(withdrawalCount, 1, isCertified);
+  }
+
+  private void appendUpdate(int withdrawalCount, long amount, boolean isCertified) {
     long height = head.height() + 1;
     List<Result> results =
         IntStream.range(0, withdrawalCount)
@@ -59,7 +65,7 @@ class PayoutSubmitterTest {
                         Hash.ZERO,
                         fixture.view.getHeight(),
                         EntryType.WITHDRAWAL,
-                        1,
+                        amount,
                         0,
                         0,
                         new UUID(height, index),
@@ -81,7 +87,7 @@ class PayoutSubmitterTest {
             tree.getRoot(),
             Hash.ZERO,
             Hash.ZERO,
-            new Totals(0, 0, 0, 0, 0, 0, head.totals().withdrawn() + withdrawalCount),
+            new Totals(0, 0, 0, 0, 0, 0, head.totals().withdrawn() + amount * withdrawalCount),
             0);
     log.appendUpdate(
         new ExecutedUpdate(
@@ -122,7 +128,9 @@ class PayoutSubmitterTest {
   }
 
   private long getPaidAmount() {
-    return fixture.getBalance(7) - ChainFixture.ACCOUNT_BALANCE;
+    return fixture.getBalance(7)
+        - ChainFixture.ACCOUNT_BALANCE
+        + fixture.chain.getSummary().burned();
   }
 
   private void retireEpoch() {
@@ -195,5 +203,27 @@ class PayoutSubmitterTest {
     fixture.submitted.clear();
     runBlocks(2, 0);
     assertThat(fixture.submitted).isEmpty();
+  }
+
+  @Test
+  void paysALargerWithdrawalFirstAndThenMoreSmallOnesThanItHolds() {
+    OrderRequest order =
+        new OrderRequest(
+            fixture.getKey(0), new UUID(0, 0), 10, new AccountOrder.AddLiquidity(0, 5000));
+    fixture.submitValid(
+        new Transaction.SubmitOrder(order, fixture.signers.getFirst().signRecord(order)));
+    startNodes();
+    runBlocks(1, 0);
+    appendUpdate(4000, true);
+    appendUpdate(200, true);
+    appendUpdate(1, 1000, true);
+    runBlocks(1, 0);
+    assertThat(getPaidAmount()).isEqualTo(1049);
+    for (int blockCount = 0; blockCount < 85; blockCount++) {
+      submitters.getFirst().submitPayouts(head, true);
+      submitters.getFirst().submitPayouts(head, true);
+      fixture.createBlock();
+    }
+    assertThat(getPaidAmount()).isEqualTo(5200);
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.replication.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,5 +63,14 @@ class TransactionSubmitterTest {
     fixture.runSubmitters(15, _ -> true, id -> id == 5);
     assertThat(fixture.getBalance(5))
         .isEqualTo(ChainFixture.ACCOUNT_BALANCE - 2 * ChainFixture.STAKE);
+  }
+
+  @Test
+  void leavesADeposedOperatorsLedgerToOthersOnceItOperatesThree() {
+    IntStream.range(0, 2).forEach(ledger -> fixture.requestEpoch(ledger, EpochRequest.Kind.RESIGN));
+    fixture.runSubmitters(8, _ -> true, id -> id == 5);
+    fixture.submitAccusations(2, 2, Accusation.Kind.SILENCE);
+    fixture.runSubmitters(3, id -> id != 2, id -> id == 5);
+    assertThat(Objects.requireNonNull(fixture.view.findLedger(2)).vacancy().passed()).contains(5);
   }
 }

@@ -7,6 +7,9 @@ package org.tarnwell.server.chain;
 final class BlockClock {
   private static final int SLEW_DIVISOR = 10;
 
+  /** The largest unconfirmed step at a start. Slewing undoes it in ten times as long. */
+  static final long MAX_STEP_MILLIS = 3_600_000;
+
   private long lastMillis;
   private long lastMonotonicMillis;
   private boolean hasStamped;
@@ -14,6 +17,11 @@ final class BlockClock {
   /** Records the timestamp of a stored or recovered block. */
   void recordTimestamp(long timestampMillis) {
     lastMillis = Math.max(lastMillis, timestampMillis);
+  }
+
+  /** Returns the step that the first timestamp of this process would make; 0 in a new chain. */
+  long getStartStepMillis(long wallMillis) {
+    return lastMillis == 0 ? 0 : wallMillis - lastMillis;
   }
 
   long createTimestamp(long wallMillis, long monotonicMillis) {

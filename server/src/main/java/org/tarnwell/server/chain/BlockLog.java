@@ -122,6 +122,16 @@ public final class BlockLog {
         .toList();
   }
 
+  /** Adopts the wall clock, from which later timestamps deviate only by slewing. */
+  void startClock() {
+    clock.createTimestamp(System.currentTimeMillis(), System.nanoTime() / 1_000_000);
+  }
+
+  /** Returns how far the wall clock is ahead of the newest block. */
+  long getClockStepMillis() {
+    return clock.getStartStepMillis(System.currentTimeMillis());
+  }
+
   Chain getChain() {
     return chain;
   }

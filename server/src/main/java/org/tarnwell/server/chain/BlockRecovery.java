@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +41,14 @@ final class BlockRecovery {
   private final HttpConnector connector;
   private final BlockLog log;
   private final boolean requiresAllNodes;
+  private final boolean trustsClock;
   private final Runnable onRecovered;
 
   /** The height that each operator last reported. */
   private final Map<Integer, Long> heights = new HashMap<>();
+
+  /** The operators whose clocks last agreed with this host's. */
+  private final Set<Integer> agreeingClocks = new HashSet<>();
 
   private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
   private long provenHeight;
@@ -50,17 +56,19 @@ final class BlockRecovery {
   private int pendingCount;
   private String status = "the chain is asking the nodes for newer blocks";
 
-  /** requiresAllNodes waits for unreachable participants too, since the log may be outdated. */
+  /** skipsNodes waits for no node, even if the log is a copy or the clock has made a large step. */
   BlockRecovery(
       CoreLoop loop,
       HttpConnector connector,
       BlockLog log,
-      boolean requiresAllNodes,
-      Runnable onRecovered) {
+      boolean skipsNodes,
+      Runnable onRecovered)
+      throws IOException {
     this.loop = loop;
     this.connector = connector;
     this.log = log;
-    this.requiresAllNodes = requiresAllNodes;
+    this.requiresAllNodes = !skipsNodes && !log.isOriginalStore();
+    this.trustsClock = skipsNodes;
     this.onRecovered = onRecovered;
   }
 
@@ -71,9 +79,9 @@ final class BlockRecovery {
 
   void startRound() {
     roundStartHeight = log.getHeight();
-    List<OperatorRecord> unsettled = listUnsettled();
-    pendingCount = unsettled.size() + 1;
-    for (OperatorRecord operator : unsettled) {
+    List<OperatorRecord> queried = isClockConfirmed() ? listUnsettled() : listWitnesses();
+    pendingCount = queried.size() + 1;
+    for (OperatorRecord operator : queried) {
       heights.remove(operator.id());
       requestValue(
           operator,
@@ -85,6 +93,7 @@ final class BlockRecovery {
             if (health != null) {
               heights.put(operator.id(), health.chainHeight());
               downloads.add(operator);
+              recordClock(operator.id(), health.timeMs());
             }
             finishQuery();
           });
@@ -94,10 +103,30 @@ final class BlockRecovery {
 
   /** Returns the participants that may hold a block which the log lacks. */
   private List<OperatorRecord> listUnsettled() {
-    return log.listParticipants().stream()
-        .filter(operator -> !operator.convicted())
+    return listWitnesses().stream()
         .filter(operator -> heights.getOrDefault(operator.id(), Long.MAX_VALUE) > log.getHeight())
         .toList();
+  }
+
+  private List<OperatorRecord> listWitnesses() {
+    return log.listParticipants().stream().filter(operator -> !operator.convicted()).toList();
+  }
+
+  private void recordClock(int operator, long timeMs) {
+    long nowMs = System.currentTimeMillis();
+    if (timeMs >= nowMs - BlockClock.MAX_STEP_MILLIS
+        && timeMs <= nowMs + BlockClock.MAX_STEP_MILLIS) {
+      agreeingClocks.add(operator);
+    } else {
+      agreeingClocks.remove(operator);
+    }
+  }
+
+  /** Only other hosts can tell a long outage from a clock that is ahead. */
+  private boolean isClockConfirmed() {
+    return trustsClock
+        || log.getClockStepMillis() <= BlockClock.MAX_STEP_MILLIS
+        || 2 * agreeingClocks.size() > listWitnesses().size();
   }
 
   private void finishQuery() {
@@ -165,21 +194,31 @@ final class BlockRecovery {
                   + " restore a newer backup with `tarnwell chain restore`")
               .formatted(log.getHeight(), provenHeight);
       loop.reportFailure(new UncheckedIOException(reason, new IOException(reason)));
-    } else if (!requiresAllNodes || unsettled.isEmpty()) {
-      onRecovered.run();
+    } else if (requiresAllNodes && !unsettled.isEmpty()) {
+      waitForNodes(describeMissingNodes(unsettled));
+    } else if (!isClockConfirmed()) {
+      waitForNodes(
+          ("this host's clock is %d hours ahead of the newest block, and block time never decreases,"
+                  + " so the chain signs nothing until most nodes show the same time; correct the"
+                  + " clock or start the nodes, or, if the clock is right, create the file %s in the"
+                  + " data directory and restart the chain")
+              .formatted(
+                  TimeUnit.MILLISECONDS.toHours(log.getClockStepMillis()), ChainRuntime.SKIP_FILE));
     } else {
-      reportWaiting(unsettled);
-      loop.runAfter(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::startRound);
+      onRecovered.run();
     }
   }
 
-  private void reportWaiting(List<Integer> operators) {
-    String next =
-        ("the data directory is empty or a copy, so the chain signs nothing above height=%d until"
-                + " the nodes of operators=%s have shown their newest blocks; start them, or, if"
-                + " they are gone for good or the network is new, create the file %s in the data"
-                + " directory and restart the chain")
-            .formatted(log.getHeight(), operators, ChainRuntime.SKIP_FILE);
+  private String describeMissingNodes(List<Integer> operators) {
+    return ("the data directory is empty or a copy, so the chain signs nothing above height=%d until"
+            + " the nodes of operators=%s have shown their newest blocks; start them, or, if"
+            + " they are gone for good or the network is new, create the file %s in the data"
+            + " directory and restart the chain")
+        .formatted(log.getHeight(), operators, ChainRuntime.SKIP_FILE);
+  }
+
+  private void waitForNodes(String next) {
+    loop.runAfter(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::startRound);
     if (!next.equals(status)) {
       status = next;
       Log.logWarning("chain_waiting_for_nodes", status);

@@ -101,8 +101,8 @@ public final class ChainRuntime {
     Path dataDirectory = configFile.resolveSibling(config.dataDirectory());
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     this.skipFile = dataDirectory.resolve(SKIP_FILE);
-    boolean requiresAllNodes = !log.isOriginalStore() && !Files.exists(skipFile);
-    this.recovery = new BlockRecovery(loop, connector, log, requiresAllNodes, this::startProducing);
+    this.recovery =
+        new BlockRecovery(loop, connector, log, Files.exists(skipFile), this::startProducing);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
   }
@@ -116,6 +116,7 @@ public final class ChainRuntime {
   }
 
   private void startProducing() {
+    log.startClock();
     if (log.getHeight() == 0) {
       log.appendBlock();
     }

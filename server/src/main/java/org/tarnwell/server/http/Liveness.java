@@ -1,4 +1,14 @@
 package org.tarnwell.server.http;
 
-/** The body of a successful {@code /health} or {@code /ready} response. */
-public record Liveness(long chainHeight) {}
+import org.tarnwell.protocol.encoding.Since;
+
+/**
+ * The body of a successful {@code /health} or {@code /ready} response.
+ *
+ * @param timeMs the host's wall clock, with which a starting chain checks its own
+ */
+public record Liveness(long chainHeight, @Since(3) long timeMs) {
+  public Liveness(long chainHeight) {
+    this(chainHeight, System.currentTimeMillis());
+  }
+}

@@ -2,12 +2,14 @@ package org.tarnwell.lab.simulator.invariant;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
@@ -16,9 +18,12 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * No honest member that can reach the chain loses its seat, except in a redraw of the whole quorum.
@@ -41,6 +46,10 @@ public final class SeatRetention implements SimulationObserver {
     private final Set<Integer> removableMembers = new HashSet<>();
 
     private final Set<Integer> seizedEpochs = new HashSet<>();
+
+    /** The epochs whose verdict or certificate convicted a participant. */
+    private final Set<Integer> convictionEpochs = new HashSet<>();
+
     private int newestEpoch;
     private long stalledAt = -CONTESTED_PERIOD_BLOCKS - 1;
     private boolean isRedrawDue;
@@ -51,6 +60,7 @@ public final class SeatRetention implements SimulationObserver {
   private final Map<Integer, LedgerSeats> seatsByLedger = new TreeMap<>();
   private final long[] cutOffHeights;
   private final BitSet absentNodes = new BitSet();
+  private final BitSet convictedNodes = new BitSet();
   private int redrawCount;
 
   public SeatRetention(World world, FaultModel model) {
@@ -73,6 +83,7 @@ public final class SeatRetention implements SimulationObserver {
       }
     }
     block.operators().forEach(operator -> checkAbsence(operator, block.height()));
+    recordConvictions(block);
     block.outcomes().stream()
         .filter(outcome -> outcome.verdict() == Verdict.BLAMELESS)
         .forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
@@ -102,6 +113,44 @@ public final class SeatRetention implements SimulationObserver {
           NAME, "member=%d was removed as absent, but could reach the chain", node);
     }
     absentNodes.set(node, operator.absent());
+  }
+
+  /** A conviction by a second epoch of one ledger redraws its quorum. */
+  private void recordConvictions(Block block) {
+    List<Integer> convicted =
+        block.operators().stream()
+            .filter(operator -> operator.convicted() && !convictedNodes.get(operator.id()))
+            .map(OperatorRecord::id)
+            .toList();
+    convicted.forEach(convictedNodes::set);
+    for (Transaction transaction : block.transactions()) {
+      EpochRecord epoch = findAccusingEpoch(transaction);
+      if (epoch != null && !Collections.disjoint(epoch.listParticipants(), convicted)) {
+        LedgerSeats seats = getSeats(epoch.ledger());
+        seats.convictionEpochs.add(epoch.epoch());
+        seats.isRedrawDue |= seats.convictionEpochs.size() > 1;
+      }
+    }
+  }
+
+  private @Nullable EpochRecord findAccusingEpoch(Transaction transaction) {
+    return switch (transaction) {
+      case Transaction.InvalidUpdate evidence -> findEpoch(evidence.verdict().invalidUpdate());
+      case Transaction.AddCertificate addition ->
+          findEpoch(addition.certificate().header().computeId());
+      case Transaction.Anchor anchor -> findEpoch(anchor.certificate().header().computeId());
+      case Transaction.Withdrawal withdrawal ->
+          findEpoch(withdrawal.proof().header().certificate().header().computeId());
+      case Transaction.Freeze freeze -> {
+        Report report = freeze.reports().getFirst().report();
+        yield world.getChain().findEpoch(report.ledger(), report.epoch());
+      }
+      default -> null;
+    };
+  }
+
+  private @Nullable EpochRecord findEpoch(UpdateId update) {
+    return world.getChain().findEpoch(update.ledger(), update.epoch());
   }
 
   private static void recordStall(LedgerSeats seats, long height) {

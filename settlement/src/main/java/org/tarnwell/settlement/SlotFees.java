@@ -1,0 +1,60 @@
+package org.tarnwell.settlement;
+
+/**
+ * Prices block space. Orders share one free allowance, and each ledger's payouts have their own, so
+ * ordinary use is free and a flood pays for every slot (journal/block-space.md).
+ */
+final class SlotFees {
+  /** The usage above which transactions pay. Each transaction adds 1 to the usage. */
+  static final int FREE_USAGE = 100;
+
+  /** The amount by which each block lowers the usage. */
+  private static final int USAGE_DECAY = 2;
+
+  /** Bounds how long a fee outlasts the flood that caused it. */
+  private static final int MAX_USAGE = 2 * FREE_USAGE;
+
+  private static final int STAKE_DIVISOR = 1_000_000;
+  private static final int AMOUNT_DIVISOR = 100;
+
+  /**
+   * The usage of one allowance. It changes only between blocks, so a sender that makes others pay
+   * in a block also pays in it.
+   */
+  static final class Meter {
+    int usage;
+    private int blockCount;
+
+    void countTransaction() {
+      blockCount++;
+    }
+
+    private void finishBlock() {
+      usage = Math.clamp(usage + blockCount - USAGE_DECAY, 0, MAX_USAGE);
+      blockCount = 0;
+    }
+  }
+
+  private SlotFees() {}
+
+  /** Returns the price of a slot outside every allowance. */
+  static long getSlotFee(ChainState state) {
+    return state.isFormatTwo ? 0 : Math.ceilDiv(state.parameters.stakeAmount(), STAKE_DIVISOR);
+  }
+
+  static long getOrderFee(ChainState state) {
+    return state.orderMeter.usage > FREE_USAGE ? getSlotFee(state) : 0;
+  }
+
+  /** Payouts rank by amount, so a share of the amount prices the displacement of a smaller one. */
+  static long getPayoutFee(ChainState state, LedgerState ledger, long amount) {
+    return ledger.payoutMeter.usage > FREE_USAGE
+        ? Math.min(getSlotFee(state), Math.ceilDiv(amount, AMOUNT_DIVISOR))
+        : 0;
+  }
+
+  static void finishBlock(ChainState state) {
+    state.orderMeter.finishBlock();
+    state.ledgers.forEach(ledger -> ledger.payoutMeter.finishBlock());
+  }
+}
