@@ -27,6 +27,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.server.config.ResourceLimits;
 
 /** A client at 127.0.0.2 takes all that it can get, and one at 127.0.0.1 must still be served. */
 class ClientIsolationTest {
@@ -36,6 +37,8 @@ class ClientIsolationTest {
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
     fixture = new ServerFixture(directory, 10_000);
+    fixture.configureNode(
+        null, new ResourceLimits(null, null, null, null, null, null, null, null, 0));
     fixture.startNode();
   }
 

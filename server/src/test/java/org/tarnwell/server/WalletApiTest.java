@@ -57,6 +57,9 @@ class WalletApiTest {
   private static final MerklePath PATH = new MerklePath(0, List.of());
   private static final Answer HEAD = StubNode.HEAD;
 
+  /** The other tests of the API cover sockets on the core loop. */
+  private static final int SOCKET_THREAD_COUNT = 2;
+
   private ServerFixture fixture;
   private LoopThread thread;
   private Address address;
@@ -65,6 +68,9 @@ class WalletApiTest {
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
     fixture = new ServerFixture(directory, 10_000);
+    fixture.configureNode(
+        null,
+        new ResourceLimits(null, null, null, null, null, null, null, null, SOCKET_THREAD_COUNT));
     thread = fixture.startNode();
     address = new Address(7, fixture.accountSigner.getPublicKey());
     port = fixture.apiPort;
@@ -372,7 +378,8 @@ class WalletApiTest {
 
   @Test
   void refusesCallsPastThePendingLimitUntilOthersFinish() throws Exception {
-    restartNode(new ResourceLimits(null, null, null, 3, null, null, null, null, null));
+    restartNode(
+        new ResourceLimits(null, null, null, 3, null, null, null, null, SOCKET_THREAD_COUNT));
     List<Consumer<Answer>> replies = new CopyOnWriteArrayList<>();
     fixture.node.callHandler =
         (call, reply) -> {
@@ -393,7 +400,8 @@ class WalletApiTest {
 
   @Test
   void refusesOnlyTheSubmissionsOfABatchUnderOverload() throws Exception {
-    restartNode(new ResourceLimits(null, null, null, 64, null, null, null, null, null));
+    restartNode(
+        new ResourceLimits(null, null, null, 64, null, null, null, null, SOCKET_THREAD_COUNT));
     fixture.node.callHandler = (_, reply) -> reply.accept(HEAD);
     List<LedgerCall> calls =
         new ArrayList<>(
@@ -416,7 +424,8 @@ class WalletApiTest {
 
   @Test
   void limitsTheRateOfAnAddress() throws Exception {
-    restartNode(new ResourceLimits(null, null, 2, null, null, null, null, null, null));
+    restartNode(
+        new ResourceLimits(null, null, 2, null, null, null, null, null, SOCKET_THREAD_COUNT));
     assertThat(
             fixture
                 .sendRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(1000)))
@@ -427,14 +436,16 @@ class WalletApiTest {
 
   @Test
   void limitsConnections() throws Exception {
-    restartNode(new ResourceLimits(1, null, null, null, null, null, null, null, null));
+    restartNode(
+        new ResourceLimits(1, null, null, null, null, null, null, null, SOCKET_THREAD_COUNT));
     assertThat(fixture.sendGet(port, "/health").statusCode()).isEqualTo(200);
     assertThat(ServerFixture.sendRaw(port, "")).startsWith("HTTP/1.1 429");
   }
 
   @Test
   void closesIdleConnections() throws Exception {
-    restartNode(new ResourceLimits(null, null, null, null, 50, null, null, null, null));
+    restartNode(
+        new ResourceLimits(null, null, null, null, 50, null, null, null, SOCKET_THREAD_COUNT));
     try {
       assertThat(ServerFixture.sendRaw(port, "GET /health HT")).isEmpty();
     } catch (SocketException reset) {

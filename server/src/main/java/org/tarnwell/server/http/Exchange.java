@@ -4,14 +4,15 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.*;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
@@ -38,7 +39,8 @@ public final class Exchange {
   private QueryStringDecoder uri;
   private byte[] body;
   private Map<String, String> pathParameters = Map.of();
-  private ByteArrayOutputStream streamBuffer = new ByteArrayOutputStream(0);
+  private List<Supplier<byte[]>> streamParts = new ArrayList<>();
+  private int streamBytes;
   private boolean streamHeadersSent;
   private boolean streamFlushRequested;
   private boolean finished;
@@ -172,7 +174,7 @@ public final class Exchange {
 
   /** Returns false while the client is too far behind in reading. */
   public boolean isWritable() {
-    return connection.isWritable(streamBuffer.size());
+    return connection.isWritable(streamBytes);
   }
 
   public void setHeader(String name, String value) {
@@ -227,10 +229,16 @@ public final class Exchange {
 
   /** Appends to a streamed 200 response. The headers and all data of one turn share a packet. */
   public void writeStream(String mediaType, byte[] data) {
+    writeStream(mediaType, () -> data, data.length);
+  }
+
+  /** Appends what encoder later returns on the socket's thread. It must read no mutable state. */
+  public void writeStream(String mediaType, Supplier<byte[]> encoder, int estimatedBytes) {
     if (finished || !isOpen()) {
       return;
     }
-    streamBuffer.writeBytes(data);
+    streamParts.add(encoder);
+    streamBytes += estimatedBytes;
     finished = headOnly;
     if (!streamFlushRequested) {
       streamFlushRequested = true;
@@ -238,16 +246,13 @@ public final class Exchange {
     }
   }
 
-  /** Ends the stream after data. */
-  public void finishStream(String mediaType, byte[] data) {
-    writeStream(mediaType, data);
+  /** Ends the stream. Call it in the event of the last write. */
+  public void finishStream() {
     finished = true;
   }
 
   private void flushStream(String mediaType) {
     streamFlushRequested = false;
-    byte[] data = streamBuffer.toByteArray();
-    streamBuffer = new ByteArrayOutputStream(0);
     if (!streamHeadersSent) {
       streamHeadersSent = true;
       setHeader("content-type", mediaType);
@@ -260,11 +265,13 @@ public final class Exchange {
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders),
           keepAlive);
     }
+    if (connection.isOpen()) {
+      connection.getSocket().writeChunk(new HttpSocket.Chunk(streamParts, streamBytes, finished));
+    }
+    streamParts = new ArrayList<>();
+    streamBytes = 0;
     if (finished) {
-      connection.writeContent(new DefaultLastHttpContent(Unpooled.wrappedBuffer(data)));
       connection.finishExchange(keepAlive);
-    } else {
-      connection.writeContent(new DefaultHttpContent(Unpooled.wrappedBuffer(data)));
     }
   }
 }

@@ -1,12 +1,7 @@
 package org.tarnwell.server.http;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.*;
 import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
@@ -21,14 +16,15 @@ import org.tarnwell.server.runtime.Sockets;
 
 /**
  * One HTTP/1.1 connection. It serves one exchange at a time, and stops reading while others wait.
+ * Confined to the core loop; its {@link HttpSocket} reads and writes the socket.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class HttpConnection {
   private static final int MAX_PIPELINED_REQUESTS = 64;
   private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** An estimate of the heap that a request line or a header takes beyond its text. */
-  private static final int LINE_OVERHEAD_BYTES = 128;
+  static final int LINE_OVERHEAD_BYTES = 128;
 
   /** Closing with unread input sends a reset, which can discard the last response. */
   private static final int LINGER_MS = 1000;
@@ -41,8 +37,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final HttpListener listener;
   private final Channel channel;
-  private final ClientQuota quota;
+  private final HttpSocket socket;
   private final ArrayDeque<Exchange> pipelined = new ArrayDeque<>();
+  private ClientQuota quota;
   private @Nullable HttpRequest receiving;
   private ByteArrayOutputStream receivedBody = new ByteArrayOutputStream(0);
   private @Nullable ApiException refusal;
@@ -55,10 +52,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long activityNanos = System.nanoTime();
   private long drainedNanos = System.nanoTime();
 
-  HttpConnection(HttpListener listener, Channel channel, ClientQuota quota) {
+  /** Runs on the socket's thread. {@link #openConnection} precedes every other event. */
+  @SuppressWarnings("NullAway.Init")
+  HttpConnection(HttpListener listener, Channel channel) {
     this.listener = listener;
     this.channel = channel;
-    this.quota = quota;
+    this.socket = new HttpSocket(this, listener.getLoop(), channel);
+  }
+
+  void openConnection(ClientQuota clientQuota) {
+    quota = clientQuota;
+    quota.connectionCount++;
+    channel
+        .closeFuture()
+        .addListener(_ -> getLoop().runOnLoop(() -> getLoop().deferEvent(this::handleClose)));
+  }
+
+  HttpSocket getSocket() {
+    return socket;
   }
 
   CoreLoop getLoop() {
@@ -74,7 +85,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   boolean isWritable(int additionalBytes) {
-    return channel.bytesBeforeUnwritable() > additionalBytes;
+    return channel.bytesBeforeUnwritable() > socket.getUnencodedBytes() + additionalBytes;
   }
 
   void setCloseHandler(Runnable handler) {
@@ -85,36 +96,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     quota.chargeCalls(count);
   }
 
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (refusal != null || closing) {
-      return;
-    }
-    try {
-      if (message.decoderResult().isFailure()) {
-        Throwable cause = message.decoderResult().cause();
-        throw new ApiException(
-            cause instanceof TooLongFrameException ? ProblemCode.TOO_LARGE : ProblemCode.MALFORMED,
-            "invalid HTTP request: " + cause.getMessage());
+  /** Runs event, unless the connection takes no more input. */
+  void handleInput(Runnable event) {
+    if (refusal == null && !closing) {
+      try {
+        event.run();
+      } catch (ApiException exception) {
+        refuseConnection(exception);
       }
-      if (message instanceof HttpRequest request) {
-        beginRequest(request);
-      }
-      if (message instanceof HttpContent content) {
-        appendContent(content);
-      }
-    } catch (ApiException exception) {
-      refuseConnection(exception);
     }
   }
 
-  private void beginRequest(HttpRequest request) {
+  void beginRequest(HttpRequest request, int headBytes) {
     requireBodyWithinLimit(HttpUtil.getContentLength(request, 0L));
     if (pipelined.size() >= MAX_PIPELINED_REQUESTS) {
       throw new ApiException(
           ProblemCode.OVERLOADED, "more than " + MAX_PIPELINED_REQUESTS + " pipelined requests");
     }
-    reserveBytes(estimateHeadBytes(request));
+    reserveBytes(headBytes);
     receiving = request;
     activityNanos = System.nanoTime();
     if (!busy && HttpUtil.is100ContinueExpected(request)) {
@@ -122,7 +121,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private static int estimateHeadBytes(HttpRequest request) {
+  static int estimateHeadBytes(HttpRequest request) {
     int bytes = LINE_OVERHEAD_BYTES + request.uri().length();
     for (Iterator<Map.Entry<CharSequence, CharSequence>> headers =
             request.headers().iteratorCharSequence();
@@ -138,12 +137,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     reservedBytes += bytes;
   }
 
-  private void appendContent(HttpContent content) {
-    int length = content.content().readableBytes();
+  void appendContent(byte[] content, boolean isLast) {
+    int length = content.length;
     requireBodyWithinLimit((long) receivedBody.size() + length);
     reserveBytes(length);
-    receivedBody.writeBytes(ByteBufUtil.getBytes(content.content()));
-    if (content instanceof LastHttpContent && receiving != null) {
+    receivedBody.writeBytes(content);
+    if (isLast && receiving != null) {
       pipelined.add(new Exchange(this, receiving, receivedBody.toByteArray(), reservedBytes));
       reservedBytes = 0;
       receiving = null;
@@ -168,7 +167,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     startNextExchange();
   }
 
-  private void startNextExchange() {
+  void startNextExchange() {
     if (!busy && !closing && channel.isWritable()) {
       if (!pipelined.isEmpty()) {
         busy = true;
@@ -185,10 +184,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         closeAfterOutput();
       }
     }
-    // Netty closes a channel that resumes reading after the end of its input.
-    if (!inputEnded) {
-      channel.config().setAutoRead(closing || pipelined.isEmpty());
-    }
+    socket.setPaused(!closing && !pipelined.isEmpty());
   }
 
   void writeHead(HttpResponse response, boolean keepAlive) {
@@ -220,20 +216,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     int lingerMs = refusal == null || inputEnded ? 0 : LINGER_MS;
     channel
         .writeAndFlush(Unpooled.EMPTY_BUFFER)
-        .addListener(_ -> getLoop().runAfter(lingerMs, TimeUnit.MILLISECONDS, channel::close));
+        .addListener(
+            _ ->
+                channel
+                    .eventLoop()
+                    .schedule(() -> channel.close(), lingerMs, TimeUnit.MILLISECONDS));
   }
 
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent && !inputEnded) {
-      inputEnded = true;
-      if (closing) {
-        closeAfterOutput();
-      } else if (busy && System.nanoTime() - requestEndNanos > HALF_CLOSE_WINDOW_NANOS) {
-        abortConnection();
-      } else {
-        startNextExchange();
-      }
+  void handleInputEnd() {
+    inputEnded = true;
+    if (closing) {
+      closeAfterOutput();
+    } else if (busy && System.nanoTime() - requestEndNanos > HALF_CLOSE_WINDOW_NANOS) {
+      abortConnection();
+    } else {
+      startNextExchange();
     }
   }
 
@@ -256,6 +253,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void abortConnection() {
+    closing = true;
     Sockets.abortConnection(channel);
   }
 
@@ -266,15 +264,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     receiving = null;
   }
 
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      getLoop().deferEvent(this::startNextExchange);
-    }
-  }
-
-  @Override
-  public void channelUnregistered(ChannelHandlerContext context) {
+  private void handleClose() {
     closing = true;
     discardPartialRequest();
     pipelined.forEach(
@@ -285,10 +275,5 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (closeHandler != null) {
       getLoop().runEvent(closeHandler);
     }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abortConnection();
   }
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.server.http;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -69,13 +70,21 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
   private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
 
+  /** Serves its sockets on the core loop. */
   public HttpListener(CoreLoop loop, Settings settings, Consumer<Exchange> handler)
+      throws IOException {
+    this(loop, loop.getEventLoop(), settings, handler);
+  }
+
+  /** socketThreads do the system calls, TLS, HTTP framing and encoding of streamed answers. */
+  public HttpListener(
+      CoreLoop loop, EventLoopGroup socketThreads, Settings settings, Consumer<Exchange> handler)
       throws IOException {
     this.loop = loop;
     this.settings = settings;
     this.handler = handler;
     this.port =
-        Sockets.openListener(loop, loop.getEventLoop(), settings.address(), this::acceptChannel);
+        Sockets.openListener(loop, socketThreads, settings.address(), this::initializeChannel);
     loop.addBackgroundWork(this);
     sweepConnections();
   }
@@ -125,12 +134,11 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     return Collections.unmodifiableMap(responseCounts);
   }
 
-  private void acceptChannel(EpollSocketChannel channel) {
+  private void admitConnection(HttpConnection connection, InetAddress client) {
     ResourceLimits limits = settings.limits();
     ClientQuota quota =
         quotas.computeIfAbsent(
-            Sockets.getClientAddress(channel),
-            address -> new ClientQuota(address, limits.getCallsPerSecondPerAddress()));
+            client, address -> new ClientQuota(address, limits.getCallsPerSecondPerAddress()));
     // Too few file descriptors lower all three limits in proportion.
     long configuredCount = (long) limits.getMaxConnections() + MAX_REFUSED_CONNECTIONS;
     double scale = settings.descriptors().limitCount(configuredCount) / (double) configuredCount;
@@ -138,13 +146,31 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     long maxCountPerAddress = Math.round(Math.ceil(scale * limits.getMaxConnectionsPerAddress()));
     long excess =
         Math.max(connections.size() - maxCount, quota.connectionCount - maxCountPerAddress);
+    connections.add(connection);
+    connection.openConnection(quota);
     if (excess >= scale * MAX_REFUSED_CONNECTIONS) {
-      Sockets.abortConnection(channel);
+      connection.abortConnection();
+    } else if (excess >= 0) {
+      loop.deferEvent(
+          () ->
+              connection.refuseConnection(
+                  new ApiException(
+                      ProblemCode.OVERLOADED,
+                      "too many connections: max_connections="
+                          + maxCount
+                          + " max_connections_per_address="
+                          + maxCountPerAddress)));
+    }
+  }
+
+  /** Runs on the socket's thread. */
+  private void initializeChannel(EpollSocketChannel channel) {
+    HttpConnection connection = new HttpConnection(this, channel);
+    InetAddress client = Sockets.getClientAddress(channel);
+    loop.runOnLoop(() -> admitConnection(connection, client));
+    if (!channel.isOpen()) {
       return;
     }
-    HttpConnection connection = new HttpConnection(this, channel, quota);
-    quota.connectionCount++;
-    connections.add(connection);
     channel
         .config()
         .setWriteBufferWaterMark(WATER_MARK)
@@ -161,18 +187,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
                     .setMaxChunkSize(64 * 1024)
                     .setHeadersFactory(BoundedHeaders.FACTORY)
                     .setTrailersFactory(BoundedHeaders.FACTORY)),
-            connection);
-    if (excess >= 0) {
-      loop.deferEvent(
-          () ->
-              connection.refuseConnection(
-                  new ApiException(
-                      ProblemCode.OVERLOADED,
-                      "too many connections: max_connections="
-                          + maxCount
-                          + " max_connections_per_address="
-                          + maxCountPerAddress)));
-    }
+            connection.getSocket());
   }
 
   /** One timer for all connections costs less than one for each request. */

@@ -79,9 +79,8 @@ final class EventStream {
       String document =
           Json.writeString(
               ProblemDocument.createDocument(problem, problem.code().getHttpStatus(), null));
-      exchange.finishStream(
-          MEDIA_TYPE,
-          ("event: problem\ndata: " + document + "\n\n").getBytes(StandardCharsets.UTF_8));
+      writeText("event: problem\ndata: " + document + "\n\n");
+      exchange.finishStream();
     } else {
       writeText(": keep-alive\n\n");
       watchLater();

@@ -80,6 +80,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
       new TenuredHeapLimiter(Runtime.getRuntime().totalMemory() * 3 / 4);
 
   private final Map<Integer, Long> leaderChanges = new HashMap<>();
+  private boolean hasLoadedState;
   private boolean stopping;
 
   /** Binds every listener, but accepts nothing before the loop runs. */
@@ -112,6 +113,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.api =
         new HttpListener(
             loop,
+            transport.getSocketThreads(),
             new HttpListener.Settings(
                 config.apiListen(),
                 tls,
@@ -315,10 +317,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   private void updateHostedLedgers() {
+    List<NodeStatus.ReplicaStatus> replicas = node.getStatus().replicas();
     calls.setHostedLedgers(
-        node.getStatus().replicas().stream()
-            .map(NodeStatus.ReplicaStatus::ledger)
-            .collect(Collectors.toSet()));
+        replicas.stream().map(NodeStatus.ReplicaStatus::ledger).collect(Collectors.toSet()));
+    if (!hasLoadedState && !replicas.isEmpty()) {
+      hasLoadedState = true;
+      // Otherwise the first collections under load would copy all loaded wallets.
+      System.gc();
+    }
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 /** The wallet routes of a node (docs/api.md). Each translates HTTP to {@link LedgerCall}s. */
 final class WalletApi {
   private static final int DEFAULT_HISTORY_LIMIT = 100;
+  private static final int SMALL_ANSWER_BYTES = 1536;
   private static final String BEARER = "Bearer ";
 
   private final CoreLoop loop;
@@ -109,13 +110,22 @@ final class WalletApi {
         exchange,
         batch,
         (index, answer) -> {
-          byte[] item = encodeItem(format, new Batch.Item(index, answer));
-          if (--unanswered[0] == 0) {
-            exchange.finishStream(mediaType, item);
+          Batch.Item item = new Batch.Item(index, answer);
+          if (isSmall(answer)) {
+            exchange.writeStream(mediaType, () -> encodeItem(format, item), SMALL_ANSWER_BYTES);
           } else {
-            exchange.writeStream(mediaType, item);
+            exchange.writeStream(mediaType, encodeItem(format, item));
+          }
+          if (--unanswered[0] == 0) {
+            exchange.finishStream();
           }
         });
+  }
+
+  /** A large answer is encoded at once, because its size must count against a slow reader. */
+  private static boolean isSmall(Answer answer) {
+    return answer instanceof Answer.Outcome
+        || (answer instanceof Answer.WalletPage page && page.entries().size() <= 1);
   }
 
   /** Returns a line of JSON, or a u32 length and the binary encoding. */

@@ -99,7 +99,7 @@ public final class PeerTransport implements AutoCloseable {
             ? loop.getEventLoop()
             : new MultiThreadIoEventLoopGroup(
                 threadCount,
-                Thread.ofPlatform().daemon().name("peer-", 0).factory(),
+                Thread.ofPlatform().daemon().name("socket-", 0).factory(),
                 EpollIoHandler.newFactory());
     this.signer = signer;
     this.verifier = verifier;
@@ -292,7 +292,7 @@ public final class PeerTransport implements AutoCloseable {
     }
   }
 
-  EventLoopGroup getSocketThreads() {
+  public EventLoopGroup getSocketThreads() {
     return socketThreads;
   }
 

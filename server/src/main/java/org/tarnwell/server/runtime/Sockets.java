@@ -29,9 +29,9 @@ import java.util.regex.Pattern;
 /** Opens TCP sockets, each on one thread of the given group. Call it on the core loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Sockets {
-  /** One arena of 1 MiB chunks: few threads allocate, and Netty's default is far larger. */
+  /** An arena for each socket thread, of 1 MiB chunks: Netty's default is far larger. */
   public static final PooledByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 16, true);
+      new PooledByteBufAllocator(true, 1, 4, 8192, 7, 64, 16, true);
 
   private static final int CONNECT_TIMEOUT_MS = 2500;
   private static final int IPV6_PREFIX_BYTES = 8;
@@ -146,6 +146,15 @@ public final class Sockets {
       channel.close();
     } else {
       channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+  }
+
+  /** Runs task on the channel's thread: now, if this is that thread. */
+  public static void runOnSocketThread(Channel channel, Runnable task) {
+    if (channel.eventLoop().inEventLoop()) {
+      task.run();
+    } else if (!channel.eventLoop().isShuttingDown()) {
+      channel.eventLoop().execute(task);
     }
   }
 
