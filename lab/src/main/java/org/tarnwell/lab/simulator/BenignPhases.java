@@ -58,6 +58,12 @@ final class BenignPhases {
         || world.getTopology().liquidity() != Topology.AMPLE_LIQUIDITY) {
       return false;
     }
+    if (kind == 0) {
+      for (SimulatedNode node : world.getNodes()) {
+        CpuCosts costs = node.getCpuCosts();
+        node.setCpuCosts(costs.withEntryMicros(ENTRY_COST_FACTOR * costs.entryMicros()));
+      }
+    }
     simulation.getTraffic().scheduleOperations(40, 6);
     simulation.runBlocks(random.nextDouble(0.5, 3));
     if (kind == 0) {
@@ -70,10 +76,7 @@ final class BenignPhases {
   }
 
   private void runOverload() {
-    for (SimulatedNode node : world.getNodes()) {
-      CpuCosts costs = node.getCpuCosts();
-      node.setCpuCosts(costs.withEntryMicros(ENTRY_COST_FACTOR * costs.entryMicros()));
-    }
+
     world.getObservers().add(new LoadTolerance());
     List<Integer> sources =
         IntStream.range(0, random.nextBoolean() ? 1 : world.getLedgerCount()).boxed().toList();

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.failover;
 
+import java.util.Arrays;
 import org.tarnwell.replication.message.Capacity;
 
 /**
@@ -15,6 +16,10 @@ public final class CapacityMeter {
   /** Below this rate, the fixed cost of an update hides the cost of a result. */
   private static final double MIN_RESULTS_PER_SECOND = 100;
 
+  /** The costs of the last updates with results. Their minimum ignores pauses of the process. */
+  private final long[] recentNanosPerResult = new long[8];
+
+  private int sampleIndex;
   private long sampledAtMicros;
   private long executionMicros;
   private long resultCount;
@@ -29,6 +34,15 @@ public final class CapacityMeter {
   public void recordExecution(long durationMicros, int executedResultCount) {
     executionMicros += durationMicros;
     resultCount += executedResultCount;
+    if (executedResultCount > 0) {
+      recentNanosPerResult[sampleIndex] = 1000 * durationMicros / executedResultCount;
+      sampleIndex = (sampleIndex + 1) % recentNanosPerResult.length;
+    }
+  }
+
+  /** Returns the least recent execution time of a result, or 0 before the first result. */
+  public long getMinNanosPerResult() {
+    return Arrays.stream(recentNanosPerResult).filter(nanos -> nanos > 0).min().orElse(0);
   }
 
   /** delayMicros is for how long the node's oldest input has waited. */

@@ -17,11 +17,15 @@ final class CommitWindow {
   static final int MIN_SIZE = 16;
   static final long TARGET_DELAY_MICROS = 150_000;
 
+  /** A full window takes this machine at most this long to execute. */
+  private static final long MAX_EXECUTION_NANOS = 300_000_000;
+
   /**
-   * A smaller window tolerates proportionally more delay. Few items are an unlikely cause of a
-   * short delay, and shrinking would then lower the throughput and not the delay.
+   * Below this fraction of its limit, a window tolerates proportionally more delay. Few items are
+   * an unlikely cause of a short delay, and shrinking would then lower the throughput and not the
+   * delay.
    */
-  private static final int SMALL_SIZE = 1024;
+  private static final int SMALL_SIZE_DIVISOR = 12;
 
   private static final int GROWTH_DIVISOR = 16;
   private static final long NOT_LATE = Long.MAX_VALUE;
@@ -31,6 +35,7 @@ final class CommitWindow {
 
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
   private int size = MAX_SIZE;
+  private int maxSize = MAX_SIZE;
   private int itemCount;
 
   /** Updates above this height were proposed after a late commit, so their delay is lasting. */
@@ -38,6 +43,16 @@ final class CommitWindow {
 
   int getSize() {
     return size;
+  }
+
+  /** Limits the window on a slow or cold machine. nanosPerItem is 0 while it is unknown. */
+  void setExecutionCost(long nanosPerItem) {
+    maxSize = Math.clamp(MAX_EXECUTION_NANOS / Math.max(1, nanosPerItem), MIN_SIZE, MAX_SIZE);
+    size = Math.min(size, maxSize);
+  }
+
+  private int getSmallSize() {
+    return maxSize / SMALL_SIZE_DIVISOR;
   }
 
   boolean isFull() {
@@ -57,7 +72,7 @@ final class CommitWindow {
   }
 
   private long getToleratedDelayMicros() {
-    return TARGET_DELAY_MICROS * SMALL_SIZE / Math.min(size, SMALL_SIZE);
+    return TARGET_DELAY_MICROS * getSmallSize() / Math.min(size, getSmallSize());
   }
 
   void onProposed(long height, int count) {
@@ -75,12 +90,12 @@ final class CommitWindow {
       totalItemCount = committed.totalItemCount();
     }
     if (delayMicros <= getToleratedDelayMicros()) {
-      size = Math.min(MAX_SIZE, size + size / GROWTH_DIVISOR);
+      size = Math.min(maxSize, size + size / GROWTH_DIVISOR);
       lateHeight = NOT_LATE;
     } else if (lateHeight == NOT_LATE) {
       lateHeight = newestHeight;
     } else if (height > lateHeight) {
-      long toleratedSize = TARGET_DELAY_MICROS * SMALL_SIZE / delayMicros;
+      long toleratedSize = TARGET_DELAY_MICROS * getSmallSize() / delayMicros;
       size =
           Math.clamp(Math.max(toleratedSize, Math.min(size, totalItemCount) / 2), MIN_SIZE, size);
       lateHeight = newestHeight;

@@ -46,6 +46,14 @@ class CommitWindowTest {
   }
 
   @Test
+  void slowExecutionLimitsAWindowThatNoDelayHasShrunk() {
+    window.setExecutionCost(5_000_000);
+    window.onProposed(1, 1);
+    window.onCertified(1, 0);
+    assertThat(window.getSize()).isEqualTo(60);
+  }
+
+  @Test
   void onePauseOfAMemberKeepsTheWindow() {
     for (int height = 1; height <= 12; height++) {
       window.onProposed(height, 10);
