@@ -56,13 +56,27 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
   public @Nullable String findOpenTransfer() {
-    return openTransfers.keySet().stream()
+    return openTransfers.entrySet().stream()
+        .filter(entry -> !isRecentByzantineTransfer(entry.getValue()))
+        .map(Map.Entry::getKey)
         .filter(
             position ->
                 model.mustProgress(position.source()) && model.mustProgress(position.destination()))
         .findFirst()
         .map(Position::toString)
         .orElse(null);
+  }
+
+  /**
+   * The coalition never stops paying from its nodes' wallets, so some such transfer may be open.
+   */
+  private boolean isRecentByzantineTransfer(OpenTransfer transfer) {
+    return world.getChain().getHeight() - transfer.committedAtHeight <= DEADLINE_BLOCKS
+        && world.getNodes().stream()
+            .anyMatch(
+                node ->
+                    model.isByzantine(node.getId())
+                        && node.getSigner().getPublicKey().equals(transfer.debit.wallet()));
   }
 
   @Override
