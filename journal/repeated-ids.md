@@ -42,3 +42,16 @@ A rejection uses up its id. A batch therefore checks the balance first, and paym
 The first version signed a key change again, under an id with more work, when a node answered `RATIONED`. That answer proves nothing, and the first
 signature stayed valid, so a leader could restore a revoked view key. The author judged the duplicate harmless because the actions are idempotent; a
 review showed that their order matters. Only `Open` is signed again now.
+
+## Shared signatures and the client's clock
+
+Two later faults let a leader hold a signature that outlived the ledger's memory of its id.
+
+The SDK signed a repeated id while it asked the members, to save a round trip's wait. A concurrent payment shared that signature, and its Merkle path
+held the hash of the unsent request, whose content the leader knew. Now the proof comes first, and a request that its caller may never send is
+signed alone. Pairing each leaf with a random sibling would also hide it, but adds 32 bytes and a hash to every payment.
+
+Any verified header set one clock for all ledgers, before the current members had confirmed it. Bounding a header by the newest chain fact plus the
+elapsed time is not enough: in a chain outage the bound grows and the chain does not. So a header also counts only for its own ledger's
+current epoch. The first version applied the bound to read credentials too, and a client that was suspended through an outage could then never
+renew one; only expiries use it.

@@ -13,7 +13,7 @@ interface Definition {
   rows: string[][];
 }
 
-const FORMAT_2_PREFIX = 0x82;
+const PREFIX_BASE = 0x80;
 const FIXED_BYTE_TYPES = ["hash", "public_key", "uuid", "signature"];
 
 export const ZERO_HASH = "00".repeat(32);
@@ -76,7 +76,7 @@ function encodePrimitive(type: string, value: unknown): Buffer[] | undefined {
   }
 }
 
-/** JSON omits a field of format 2 that has its default. */
+/** JSON omits a field of a later format that has its default. */
 function getDefaultValue(type: string): unknown {
   if (type.endsWith("?")) return undefined;
   return type.endsWith("[]") ? [] : (DEFINITIONS.get(type)?.rows[0]?.[1] ?? 0);
@@ -85,16 +85,20 @@ function getDefaultValue(type: string): unknown {
 function encodeFields(rows: string[][], fields: Record<string, unknown>): Buffer[] {
   const parts = rows.map(([name = "", type = "", since]) =>
     Buffer.concat(
-      encodeValue(type, fields[name] ?? (since === "2" ? getDefaultValue(type) : undefined)),
+      encodeValue(type, fields[name] ?? (Number(since) > 1 ? getDefaultValue(type) : undefined)),
     ),
   );
-  const plainCount = rows.findIndex((row) => row[2] === "2");
-  if (plainCount < 0) return parts;
+  const listParts = (format: number) =>
+    parts.filter((_, index) => Number(rows[index]?.[2] ?? 1) === format);
   const prefixIndex = rows.findIndex(([, type = ""]) => !FIXED_BYTE_TYPES.includes(type));
-  const hasDefaults = Buffer.concat(parts.slice(plainCount)).every((byte) => byte === 0);
-  return hasDefaults && parts[prefixIndex]?.[0] !== FORMAT_2_PREFIX
-    ? parts.slice(0, plainCount)
-    : parts.toSpliced(prefixIndex, 0, Buffer.of(FORMAT_2_PREFIX));
+  let form = listParts(1);
+  for (const format of [2, 3]) {
+    const added = listParts(format);
+    const hasDefaults = Buffer.concat(added).every((byte) => byte === 0);
+    if (added.length > 0 && (!hasDefaults || form[prefixIndex]?.[0] === PREFIX_BASE + format))
+      form = [...form.toSpliced(prefixIndex, 0, Buffer.of(PREFIX_BASE + format)), ...added];
+  }
+  return form;
 }
 
 export function encodeValue(type: string, value: unknown): Buffer[] {

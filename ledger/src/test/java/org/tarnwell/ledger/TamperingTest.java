@@ -84,6 +84,16 @@ final class TamperingTest {
   }
 
   @Test
+  void refusesARepeatedOrUnknownUpgrade() {
+    for (int format : List.of(-1, 2, 3, 4)) {
+      assertInvalid(
+          createHeader(1, 5),
+          new UpdateBody(List.of(), List.of(), ledger.salt, format),
+          "upgradeFormat");
+    }
+  }
+
+  @Test
   void refusesASnapshotWithAnyByteChangedOrItemMissing() {
     byte[] bytes = snapshot.getFirst().getArray();
     List<byte[]> corruptions = new ArrayList<>();

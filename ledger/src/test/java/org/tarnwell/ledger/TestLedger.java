@@ -41,6 +41,10 @@ final class TestLedger {
   Ledger member;
   long clockMillis = 1_000_000;
   Hash salt = Hashing.hashBytes(new byte[1]);
+
+  /** Makes the operator propose as a release before format 3 did. */
+  boolean skipsUpgrade;
+
   private long requestCount;
 
   TestLedger(int id, TestChain chain, int walletCount, long balance, long liquidity) {
@@ -106,6 +110,17 @@ final class TestLedger {
   }
 
   UpdateBuilder beginUpdate() {
+    if (skipsUpgrade) {
+      return new UpdateBuilder(
+          operator,
+          chain.getCurrentEpoch(id),
+          chain.getHeight(),
+          clockMillis,
+          salt,
+          0,
+          chain,
+          true);
+    }
     return operator.beginUpdate(
         chain.getCurrentEpoch(id), chain.getHeight(), clockMillis, salt, chain);
   }

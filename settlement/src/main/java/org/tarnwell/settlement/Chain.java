@@ -208,6 +208,7 @@ public final class Chain {
             .distinct()
             .sorted()
             .map(state.operators::get)
+            .map(OperatorRecord::withExplicitAccount)
             .toList();
     return new ChainFact.Route(state.getHeight(), found.toRecord(), epochs, operators);
   }

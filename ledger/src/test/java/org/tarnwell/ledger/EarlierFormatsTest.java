@@ -5,21 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 
-/** Stored updates of format 1 must replay to the headers that their members signed. */
-final class FormatOneTest {
-  /** The heads that the last release of format 1 computes for {@link #runScenario}. */
-  private static final List<String> EXPECTED_HEADS =
-      List.of(
-          "f9e301c43985cf971453d91b75f154c93f6c474c190380af195eda477ce3ea3b",
-          "2bb5288d93be71b1023265b2015095b2002a5ca1bdc27422526a30f7019a4e04");
-
+/** Stored updates and snapshots of formats 1 and 2 must match the headers that members signed. */
+final class EarlierFormatsTest {
   private final TestChain chain = new TestChain();
   private final List<TestLedger> ledgers =
       List.of(new TestLedger(0, chain, 4, 10_000, 900), new TestLedger(1, chain, 4, 10_000, 900));
@@ -56,22 +52,39 @@ final class FormatOneTest {
     }
   }
 
-  @Test
-  void reproducesTheReleasedHeadersAndContinuesInFormatTwo() {
+  /** The hashes are those that release 0.2.0 computes for the heads and the snapshots. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, f9e301c43985cf971453d91b75f154c93f6c474c190380af195eda477ce3ea3b, 165df1faabf0bb3c3532a50dd0db6690b71deed171af777bf6d738b81052e599",
+    "1, 1, 2bb5288d93be71b1023265b2015095b2002a5ca1bdc27422526a30f7019a4e04, 8534a34faf38a0cb7f8a154eea2b950a37bdd73c9fd6f0f8fd93a811c1df6756",
+    "2, 0, 2eb98e7ad6f11f86e592dce1ba8ea56bc04bd7b9098e264351a3c5e9aee1cca5, 0637708ad42f420b19bd86cf21175e31d03f168a115b3d64e2cf2cc65507dce3",
+    "2, 1, 392eed0f621d006f6fd36757d4825283a975a6c77b59be61bdc4afd8edd3a3b0, 909f1725a22101f3a0d99e759727dd469107d23805ba0c2a473e7689a35a2ed6"
+  })
+  void reproducesTheReleasedStateAndContinuesInFormatThree(
+      int format, int ledgerId, String headHash, String snapshotHash) {
     for (TestLedger ledger : ledgers) {
-      ledger.clockMillis = 0;
-      ledger.salt = null;
+      ledger.skipsUpgrade = true;
+      if (format == 1) {
+        ledger.clockMillis = 0;
+        ledger.salt = null;
+      }
     }
     runScenario();
-    assertThat(ledgers)
-        .map(ledger -> ledger.operator.getHeadId().hash().toString())
-        .isEqualTo(EXPECTED_HEADS);
+    TestLedger ledger = ledgers.get(ledgerId);
+    assertThat(ledger.operator.getHeadId().hash()).hasToString(headHash);
+    assertThat(ledger.operator.createSnapshot())
+        .map(chunk -> Hashing.hashBytes(chunk.getArray()).toString())
+        .containsExactly(snapshotHash);
 
-    TestLedger ledger = ledgers.getFirst();
     ledger.restoreMember();
-    ledger.clockMillis = 5;
+    assertThat(ledger.member.getState().hasFormatThreeRules()).isFalse();
+    ledger.skipsUpgrade = false;
+    ledger.clockMillis += 5;
     ledger.salt = Hash.ZERO;
     ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 1));
+    ledger.applyEntries();
+    ledger.restoreMember();
+    assertThat(ledger.member.getState().hasFormatThreeRules()).isTrue();
     assertThatThrownBy(() -> ledger.operator.beginUpdate(1, chain.getHeight(), 0, null, chain))
         .hasMessageContaining("salt");
   }
