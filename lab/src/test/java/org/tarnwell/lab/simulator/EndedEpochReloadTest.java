@@ -27,7 +27,7 @@ class EndedEpochReloadTest implements Interceptor {
   private int responseCount;
 
   @Test
-  void invalidUpdatesOfOneProposerCostOneReload() {
+  void unprovenUpdatesOfAnEndedEpochCostNoReload() {
     scenario.simulation.getModel().markByzantine(BYZANTINE_MEMBER, ledger -> ledger == 0);
     world.getNode(BYZANTINE_MEMBER).setInterceptor(this);
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
@@ -45,7 +45,7 @@ class EndedEpochReloadTest implements Interceptor {
 
     assertThat(Collections.frequency(events, "invalid_update"))
         .as("reloads after responseCount=%d", responseCount)
-        .isLessThanOrEqualTo(1);
+        .isZero();
   }
 
   private Update corruptStateRoot(Update update) {

@@ -52,6 +52,7 @@ public final class FraudMonitor {
 
   private final Map<Integer, PeerMessage.Conflict> conflictsByCheater = new TreeMap<>();
   private @Nullable SignedAttestation invalidProposal;
+  private @Nullable SignedAttestation abandonedProposal;
 
   public FraudMonitor(
       NodeContext context,
@@ -68,7 +69,12 @@ public final class FraudMonitor {
     this.listener = listener;
   }
 
-  /** Compares an unverified proposal with the log's, and with the one that was invalid. */
+  /** Keeps the log's proposal at height before a rollback, to compare the committed one with. */
+  public void retainProposal(long height) {
+    abandonedProposal = log.findProposal(height);
+  }
+
+  /** Compares an unverified proposal with the log's, and with those that the log has dropped. */
   public void inspectProposal(SignedAttestation proposal) {
     UpdateId update = proposal.attestation().update();
     SignedAttestation own = conflictsWithLog(update) ? log.findProposal(update.height()) : null;
@@ -77,6 +83,9 @@ public final class FraudMonitor {
     }
     if (invalidProposal != null) {
       inspectPair(invalidProposal, proposal);
+    }
+    if (abandonedProposal != null) {
+      inspectPair(abandonedProposal, proposal);
     }
   }
 

@@ -3,7 +3,9 @@ package org.tarnwell.replication.log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
@@ -12,6 +14,8 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.context.NodeContext;
@@ -56,15 +60,27 @@ public final class Archive {
     LedgerLog.State state = log.getState();
     List<Update> updates =
         listUpdates(log, fetch.fromHeight(), state.headHeight(), LedgerHead.WINDOW);
-    // The last certificate within the batch lets the peer skip the entries' signatures.
-    long lastHeight = updates.isEmpty() ? 0 : updates.getLast().header().height();
+    Certificate certificate = log.findCertificate(state.certifiedHeight());
+    if (updates.isEmpty()) {
+      return new PeerMessage.Updates(fetch.ledger(), updates, certificate);
+    }
+    long lastHeight = updates.getLast().header().height();
     List<Certificate> within =
-        updates.isEmpty()
-            ? List.of()
-            : log.listCertificates(fetch.fromHeight(), lastHeight, LedgerHead.WINDOW);
-    Certificate certificate =
-        within.isEmpty() ? log.findCertificate(state.certifiedHeight()) : within.getLast();
-    return new PeerMessage.Updates(fetch.ledger(), updates, certificate);
+        log.listCertificates(fetch.fromHeight(), lastHeight, LedgerHead.WINDOW);
+    if (!within.isEmpty()) {
+      return new PeerMessage.Updates(fetch.ledger(), updates, within.getLast());
+    }
+    // A peer executes a committed update only with the hash chain that proves it.
+    HeaderProof proof = log.findHeaderProof(lastHeight);
+    long endHeight = proof == null ? state.headHeight() : proof.certificate().header().height();
+    List<Header> laterHeaders =
+        LongStream.rangeClosed(lastHeight + 1, endHeight)
+            .mapToObj(log::findHeader)
+            .takeWhile(Objects::nonNull)
+            .map(LedgerLog.SignedHeader::header)
+            .toList();
+    return new PeerMessage.Updates(
+        fetch.ledger(), updates, laterHeaders, proof == null ? certificate : proof.certificate());
   }
 
   private static List<Update> listUpdates(LedgerLog log, long from, long through, int maxCount) {

@@ -13,6 +13,7 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -87,11 +88,25 @@ public sealed interface PeerMessage {
   record FetchUpdates(int ledger, long fromHeight) implements PeerMessage {}
 
   /**
-   * Consecutive updates, committed or not, and their last certificate or else the sender's newest.
+   * Consecutive updates, committed or not.
+   *
+   * @param laterHeaders the headers that link updates to a later certificate or to the sender's
+   *     head, if none of them is certified
+   * @param certificate the last one among updates, or else the next one, or else the sender's
+   *     newest
    */
   @Tag(6)
-  record Updates(int ledger, List<Update> updates, QuorumProof.@Nullable Certificate certificate)
-      implements PeerMessage {}
+  record Updates(
+      int ledger,
+      List<Update> updates,
+      List<Header> laterHeaders,
+      QuorumProof.@Nullable Certificate certificate)
+      implements PeerMessage {
+    public Updates(
+        int ledger, List<Update> updates, QuorumProof.@Nullable Certificate certificate) {
+      this(ledger, updates, List.of(), certificate);
+    }
+  }
 
   /** Asks for a chunk of the snapshot at height; height 0 means the newest snapshot. */
   @Tag(7)

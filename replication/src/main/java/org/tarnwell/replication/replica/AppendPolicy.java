@@ -34,12 +34,10 @@ record AppendPolicy(
         : !timeBounds.isTimely(update, parentMillis, nowMillis)) {
       return UpdateJudge.Permission.HOLD;
     }
-    // This bounds what a dishonest leader can make this node store, also over epochs that commit
-    // nothing.
-    long maxHeight =
-        Math.max(
-            rules.getCertifiedHeight() + 1,
-            Math.max(log.getFinalHeight(), log.getProvenHeight()) + LedgerHead.WINDOW);
+    // This bounds what a dishonest leader can make this node store. It must not depend on the
+    // node's
+    // own snapshots, or honest members would report different heads.
+    long maxHeight = rules.getCertifiedHeight() + LedgerHead.WINDOW;
     return header.height() <= maxHeight
         ? UpdateJudge.Permission.APPEND
         : UpdateJudge.Permission.HOLD;

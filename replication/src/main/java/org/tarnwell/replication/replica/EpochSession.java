@@ -396,7 +396,10 @@ final class EpochSession
       context.sendMessage(peer, createStatus(peer));
     }
     long height = rules.isMember() ? status.head().height() : status.certifiedHeight();
-    if (isRestarted || rules.isFrozen()) {
+    if (rules.isFrozen() && height > log.getHeight()) {
+      // A report that lacks another member's updates can dispute the base, so no fetch defers this.
+      parts.synchronizer().fetchUpdates(peer);
+    } else if (isRestarted) {
       parts.synchronizer().fetchNow(peer, height);
     } else {
       parts.synchronizer().recordClaim(peer, height);

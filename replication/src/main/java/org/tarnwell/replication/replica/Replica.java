@@ -204,6 +204,9 @@ public final class Replica implements LogWriter, UpdateJudge, EpochSession.Owner
         && (session == null
             || log.getEpochs().findFinalUpdate(epoch) != null
             || session.rules.abandonFork(conflictHeight))) {
+      if (session != null) {
+        session.fraud.retainProposal(Math.min(conflictHeight, log.getHeight()));
+      }
       UpdateId start = epoch.start();
       boolean keepsStart =
           start != null && start.height() < log.getHeight() && log.containsUpdate(start);

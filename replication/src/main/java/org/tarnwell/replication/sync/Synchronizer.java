@@ -1,6 +1,6 @@
 package org.tarnwell.replication.sync;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ public final class Synchronizer {
   private final NavigableMap<Integer, Long> claimedHeights = new TreeMap<>();
 
   private Map<Integer, Long> claimedAtLastTick = Map.of();
-  private final Map<Integer, Long> rolledBackAtMicros = new HashMap<>();
+
   private int awaitedPeer = NO_PEER;
   private long requestedAtMicros;
   private int continuationPeer = NO_PEER;
@@ -65,16 +65,12 @@ public final class Synchronizer {
   }
 
   /**
-   * Ingests an update that nobody asked for, unless its epoch's end is decided. A deposed leader
-   * could otherwise keep pushing a fork to a replica that is fetching the base.
+   * Ingests an update that nobody asked for.
    *
    * @param proposer the only participant that may have signed it, or -1 for any
    */
   public void offerPushedUpdate(int peer, Update update, int proposer, Bytes tags) {
-    EpochRecord epoch = log.getEpochs().findEpoch(update.header().epoch());
-    if (epoch != null
-        && log.getEpochs().findFinalUpdate(epoch) == null
-        && ingest.offerUpdate(peer, update, proposer, false, tags)) {
+    if (ingest.offerUpdate(update, proposer, false, tags)) {
       fetchNow(peer, update.header().height());
     }
   }
@@ -120,7 +116,7 @@ public final class Synchronizer {
   }
 
   public void onTick() {
-    ingest.onTick();
+
     long headHeight = log.getHeight();
     claimedHeights.values().removeIf(height -> height <= headHeight);
     NavigableSet<Integer> ahead = new TreeSet<>();
@@ -170,26 +166,15 @@ public final class Synchronizer {
     if (response.certificate() != null) {
       writer.offerProof(response.certificate());
     }
-    boolean[] committed = new boolean[updates.size()];
-    for (int index = updates.size() - 1; index >= 0; index--) {
-      UpdateId id = updates.get(index).header().computeId();
-      committed[index] =
-          log.getCertificatesAhead().isCertified(id)
-              || log.getEpochs().isRecordedOnChain(id)
-              || (index + 1 < committed.length
-                  && committed[index + 1]
-                  && updates.get(index + 1).header().parent().equals(id.hash()));
-    }
+    int committedCount = countCommitted(response);
     long heightBefore = log.getHeight();
-    if (!updates.isEmpty()
-        && isUnlinked(updates.getFirst().header())
-        && (committed[0] || (isHeadShortOfEnd() && admitRollback(peer)))) {
+    if (committedCount > 0 && isUnlinked(updates.getFirst().header())) {
       writer.abandonFork(heightBefore + 1);
       // Responses to earlier requests would seem unlinked too.
       requestedPeers.clear();
     }
     for (int index = 0; index < updates.size(); index++) {
-      ingest.offerUpdate(peer, updates.get(index), -1, committed[index], Bytes.EMPTY);
+      ingest.offerUpdate(updates.get(index), -1, index < committedCount, Bytes.EMPTY);
     }
     if (peer == awaitedPeer && (log.getHeight() != heightBefore || ingest.isBusy())) {
       awaitedPeer = NO_PEER;
@@ -207,25 +192,26 @@ public final class Synchronizer {
     }
   }
 
-  /**
-   * An unproven fork costs a reload, so it is rationed. Its sender may be the only honest holder.
-   */
-  private boolean admitRollback(int peer) {
-    long now = context.getTimeMicros();
-    rolledBackAtMicros.values().removeIf(atMicros -> now - atMicros >= context.getBlockMicros());
-    return rolledBackAtMicros.putIfAbsent(peer, now) == null;
+  /** Returns how many of the first updates lead to a certificate or to an epoch's end. */
+  private int countCommitted(PeerMessage.Updates response) {
+    List<Header> headers = new ArrayList<>();
+    response.updates().forEach(update -> headers.add(update.header()));
+    headers.addAll(response.laterHeaders());
+    int committedCount = 0;
+    for (int index = 0; index < headers.size(); index++) {
+      UpdateId id = headers.get(index).computeId();
+      if (log.getCertificatesAhead().isCertified(id) || log.getEpochs().isRecordedOnChain(id)) {
+        committedCount = index + 1;
+      }
+      if (committedCount >= response.updates().size()
+          || (index + 1 < headers.size() && !headers.get(index + 1).parent().equals(id.hash()))) {
+        break;
+      }
+    }
+    return Math.min(committedCount, response.updates().size());
   }
 
   private boolean isUnlinked(Header header) {
     return header.height() == log.getHeight() + 1 && !header.parent().equals(log.getId().hash());
-  }
-
-  /**
-   * A head that has reached its epoch's decided end is never dropped, so the base keeps a holder.
-   */
-  private boolean isHeadShortOfEnd() {
-    EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
-    UpdateId end = epoch == null ? null : log.getEpochs().findFinalUpdate(epoch);
-    return end != null && log.getHeight() < end.height();
   }
 }

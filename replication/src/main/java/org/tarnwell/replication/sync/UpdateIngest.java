@@ -24,6 +24,7 @@ import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
@@ -34,11 +35,6 @@ public final class UpdateIngest {
   private static final int UNMETERED_CANDIDATES = 6;
 
   private static final long MAX_METERED_BYTES = 32 << 20;
-
-  /** After this many ticks below a certificate, updates are taken without one that covers them. */
-  private static final int STUCK_TICKS = 3;
-
-  private static final int DISTRUST_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
   private enum Stage {
     UNCHECKED,
@@ -56,7 +52,6 @@ public final class UpdateIngest {
     final Update update;
     final SignedAttestation proposal;
     final Bytes tags;
-    int peer;
     Stage stage;
     long meteredBytes;
     List<SignatureCheck> deferredChecks = List.of();
@@ -86,12 +81,8 @@ public final class UpdateIngest {
   /** An invalid update costs a reload of the state, so each proposer gets one per epoch. */
   private final Set<Proposer> invalidProposers = new HashSet<>();
 
-  /** An ended epoch's signatures convict nobody here, so its reloads are limited by sender. */
-  private final Map<Integer, Integer> distrustedTickCounts = new HashMap<>();
-
   private int lastProposer = -1;
-  private long certifiedHeightAtTick;
-  private int stuckTickCount;
+
   private boolean isDraining;
 
   UpdateIngest(
@@ -115,7 +106,7 @@ public final class UpdateIngest {
    * @param proposer the only participant that may have signed it, or -1 for any
    * @param tags see {@link PeerMessage.ProposalTags}
    */
-  boolean offerUpdate(int peer, Update update, int proposer, boolean isCommitted, Bytes tags) {
+  boolean offerUpdate(Update update, int proposer, boolean isCommitted, Bytes tags) {
     Header header = update.header();
     EpochRecord epoch = log.getEpochs().findEpoch(header.epoch());
     if (header.ledger() != log.getLedgerId() || epoch == null || header.height() < 1) {
@@ -129,7 +120,9 @@ public final class UpdateIngest {
     Candidate rival = byParent.get(header.parent());
 
     if (rival != null && rival.getId().equals(id)) {
-      rival.stage = isCommitted ? Stage.COMMITTED : rival.stage;
+      if (isCommitted) {
+        markCommitted(id.hash());
+      }
       drainCandidates();
       return false;
     }
@@ -145,7 +138,7 @@ public final class UpdateIngest {
     judge.onProposal(proposal, rival == null ? null : rival.proposal);
     Candidate candidate =
         new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
-    candidate.peer = peer;
+
     if (header.height() <= log.getHeight()
         || getPermission(candidate) == UpdateJudge.Permission.DROP
         || (rival != null && precedes(rival, candidate))) {
@@ -160,10 +153,10 @@ public final class UpdateIngest {
   }
 
   private List<Integer> listProposers(EpochRecord epoch, int proposer) {
-    List<Integer> participants = new ArrayList<>(epoch.listParticipants());
     if (proposer >= 0) {
-      return participants.contains(proposer) ? List.of(proposer) : List.of();
+      return LedgerEpochs.isParticipant(epoch, proposer) ? List.of(proposer) : List.of();
     }
+    List<Integer> participants = new ArrayList<>(epoch.listParticipants());
     Collections.rotate(participants, -Math.max(0, participants.indexOf(lastProposer)));
     return participants;
   }
@@ -172,20 +165,17 @@ public final class UpdateIngest {
     if (candidate.stage == Stage.COMMITTED) {
       return UpdateJudge.Permission.APPEND;
     }
-    if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null) {
-      return isDistrusted(candidate.peer)
-          ? UpdateJudge.Permission.DROP
-          : UpdateJudge.Permission.APPEND;
-    }
-    if (invalidProposers.contains(
-        new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
+    if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null
+        || invalidProposers.contains(
+            new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
       return UpdateJudge.Permission.DROP;
     }
-    // The updates up to the next certificate may not fit in one response, and be an earlier
-    // leader's.
-    return stuckTickCount >= STUCK_TICKS && candidate.getId().height() <= log.getProvenHeight()
-        ? UpdateJudge.Permission.APPEND
-        : judge.getPermission(candidate.update, candidate.proposal);
+    UpdateJudge.Permission permission = judge.getPermission(candidate.update, candidate.proposal);
+    // At a certified height anything but the committed update would cost a reload of the state.
+    return permission == UpdateJudge.Permission.APPEND
+            && candidate.getId().height() <= log.getProvenHeight()
+        ? UpdateJudge.Permission.HOLD
+        : permission;
   }
 
   private EpochRecord getEpoch(Candidate candidate) {
@@ -211,7 +201,10 @@ public final class UpdateIngest {
           Encoding.encodeValue(UpdateBody.class, candidate.update.body()).length;
     }
     byParent.put(candidate.update.header().parent(), candidate);
-    if (log.getCertificatesAhead().isCertified(candidate.getId())) {
+    Candidate child = byParent.get(candidate.getId().hash());
+    if (candidate.stage == Stage.COMMITTED
+        || (child != null && child.stage == Stage.COMMITTED)
+        || log.getCertificatesAhead().isCertified(candidate.getId())) {
       markCommitted(candidate.getId().hash());
     }
     beginChecks(candidate);
@@ -219,6 +212,9 @@ public final class UpdateIngest {
 
   /** Marks the waiting update with a certified hash, and its waiting ancestors. */
   public void markCommitted(Hash certified) {
+    if (byParent.isEmpty()) {
+      return;
+    }
     Map<Hash, Candidate> byHash = new HashMap<>();
     byParent.values().forEach(candidate -> byHash.put(candidate.getId().hash(), candidate));
     for (Candidate candidate = byHash.get(certified);
@@ -316,15 +312,15 @@ public final class UpdateIngest {
       execution = ledger.executeUpdate(candidate.update, context.chain());
       context.host().recordExecution(execution.results().size());
     } catch (InvalidUpdateException exception) {
-      distrustPeer(candidate.peer);
+
       writer.reloadState();
       rejectUpdate(
           candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
       return false;
     }
     // It is executed first, or that signature would protect the voters on an update that is invalid
-    // in any way. It may be committed all the same, so the hash chain to a decided end overrules.
-    if (candidate.stage == Stage.BAD_DELIVERY && log.getEpochs().findFinalUpdate(epoch) == null) {
+    // in any way.
+    if (candidate.stage == Stage.BAD_DELIVERY) {
       writer.reloadState();
       rejectUpdate(candidate.update, candidate.proposal, true, "a delivery's signature is invalid");
       return false;
@@ -363,24 +359,5 @@ public final class UpdateIngest {
   boolean isBusy() {
     Candidate next = byParent.get(log.getId().hash());
     return next != null && next.stage == Stage.VERIFYING;
-  }
-
-  /** Records that peer has cost a reload of the state. */
-  private void distrustPeer(int peer) {
-    distrustedTickCounts.put(peer, DISTRUST_TICKS);
-  }
-
-  private boolean isDistrusted(int peer) {
-    return distrustedTickCounts.containsKey(peer);
-  }
-
-  void onTick() {
-    distrustedTickCounts.replaceAll((_, tickCount) -> tickCount - 1);
-    distrustedTickCounts.values().removeIf(tickCount -> tickCount == 0);
-    boolean isStuck =
-        log.getProvenHeight() > log.getHeight()
-            && log.getCertifiedHeight() == certifiedHeightAtTick;
-    stuckTickCount = isStuck ? stuckTickCount + 1 : 0;
-    certifiedHeightAtTick = log.getCertifiedHeight();
   }
 }
