@@ -69,7 +69,7 @@ MUTANTS = {
     ],
     "invalid updates restart the signature checks": [
         Edit("UpdateIngest", "invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));", ""),
-        Edit("Replica", "public void reloadState() {", "public void reloadState() { log.resetChecks();"),
+        Edit("LogUpdater", "public void reloadState() {", "public void reloadState() { log.resetChecks();"),
     ],
     "members keep no certificate of an executed delivery": [
         Edit("InboundChannels", "{ sourceCertificates.addCertificate(delivery); } } }", "{} } }"),
@@ -101,9 +101,9 @@ MUTANTS = {
     ],
     "the handshake omits a proposal after a handover": [
         Edit(
-            "EpochSession",
+            "Heartbeats",
             "isParticipant ? peers.findNewestSignature(",
-            """isParticipant && (recipient != rules.getRecord().operator() || log.getId().epoch() == epoch)
+            """isParticipant && (recipient != rules.getRecord().operator() || log.getId().epoch() == session.epoch)
             ? peers.findNewestSignature(""",
         ),
     ],

@@ -13,6 +13,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.Node;
+import org.tarnwell.replication.host.ForwardingHost;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeQueries;

@@ -2,9 +2,9 @@ package org.tarnwell.lab.fault;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.byzantine.ForwardingHost;
 import org.tarnwell.lab.trace.NodeTracer;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.replication.host.ForwardingHost;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
 

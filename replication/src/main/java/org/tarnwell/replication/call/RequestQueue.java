@@ -42,6 +42,7 @@ public final class RequestQueue {
   private final Deque<SignedRequest> requests = new ArrayDeque<>();
   private final Deque<ReadNonce> nonces = new ArrayDeque<>();
   private int maxRequestCount = MAX_QUEUED_CALLS;
+  private boolean hasRefused;
 
   public RequestQueue(
       NodeContext context, LedgerHead log, Leadership leadership, PendingCalls pendingCalls) {
@@ -66,7 +67,16 @@ public final class RequestQueue {
 
   /** verifyingCount is the number of admitted requests that have yet to arrive here. */
   boolean hasRoomForRequest(int verifyingCount) {
-    return requests.size() + verifyingCount < maxRequestCount;
+    boolean hasRoom = requests.size() + verifyingCount < maxRequestCount;
+    hasRefused |= !hasRoom;
+    return hasRoom;
+  }
+
+  /** Returns whether a request has found no room since the last call. */
+  public boolean takeHasRefused() {
+    boolean result = hasRefused;
+    hasRefused = false;
+    return result;
   }
 
   boolean hasRoomForNonce() {

@@ -56,9 +56,7 @@ public final class OutboundTags {
 
   /** Notes a channel head of the update at height. A repeated head is not pushed, so is skipped. */
   public void onChannelHead(long height, Result.ChannelHead head) {
-    if (context.settings().tuning().deliveryTags()
-        && !Objects.equals(
-            lastSequences.put(head.destination(), head.sequence()), head.sequence())) {
+    if (!Objects.equals(lastSequences.put(head.destination(), head.sequence()), head.sequence())) {
       byHeight
           .computeIfAbsent(height, _ -> new Pending(new LinkedHashSet<>(), new HashMap<>()))
           .destinations()

@@ -42,6 +42,7 @@ public final class SigningRules {
   private final List<Integer> participants;
   private final Thresholds thresholds;
   private final boolean isMember;
+  private final ViewCertificate initialView;
   private final Map<Attestation.Kind, Long> attestedHeights = new EnumMap<>(Attestation.Kind.class);
   private final List<Update> proposals = new ArrayList<>();
 
@@ -72,6 +73,7 @@ public final class SigningRules {
     participants = record.listParticipants();
     thresholds = record.getThresholds();
     isMember = record.findSeat(self) != null;
+    initialView = ViewCertificate.createInitial(record.epoch());
     state = stored;
     storedState = stored;
     certifiedHeight = log.getCertifiedHeight();
@@ -102,7 +104,7 @@ public final class SigningRules {
   }
 
   public ViewCertificate getView() {
-    return state.view() == null ? ViewCertificate.createInitial(record.epoch()) : state.view();
+    return state.view() == null ? initialView : state.view();
   }
 
   /** Returns the participant that the view names, whether or not the view has started. */
@@ -113,6 +115,10 @@ public final class SigningRules {
   /** Returns whether the epoch may still change its view and commit updates. */
   public boolean isOpen() {
     return stage instanceof Stage.Open && !isFrozen();
+  }
+
+  public boolean isClosed() {
+    return stage instanceof Stage.Closed;
   }
 
   public boolean isChangingView() {

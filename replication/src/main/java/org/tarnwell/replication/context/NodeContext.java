@@ -51,6 +51,23 @@ public record NodeContext(
   /** The failover timer fires this many times per failover timeout. */
   public static final int POLLS_PER_TIMEOUT = 4;
 
+  public NodeContext withHost(NodeHost next) {
+    return new NodeContext(
+        settings,
+        store,
+        next,
+        chain,
+        submitter,
+        macKeys,
+        leaders,
+        clock,
+        self,
+        startedAtMicros,
+        startChainHeight,
+        receiver,
+        lostStateHeight);
+  }
+
   public long getTimeMicros() {
     return host.getTimeMicros();
   }
@@ -108,6 +125,11 @@ public record NodeContext(
     } else {
       host.sendMessage(peer, message);
     }
+  }
+
+  /** Sends message once all earlier writes are durable. */
+  public void sendAfterSync(int peer, PeerMessage message) {
+    host.syncStore(() -> sendMessage(peer, message));
   }
 
   /** Sends message to each of peers but this node. */

@@ -185,6 +185,10 @@ public final class FailureDetector {
         && !peers.isMajorityHeardAfter(majorityHeardAtMicros);
   }
 
+  public boolean isWorkOverdue() {
+    return progress.isWorkOverdue();
+  }
+
   /** Returns whether the epoch should be frozen. */
   public boolean isStalled() {
     return progress.isTiming(epoch) && progress.isStalled() && !areMembersStarting();

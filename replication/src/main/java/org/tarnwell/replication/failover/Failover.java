@@ -1,11 +1,11 @@
 package org.tarnwell.replication.failover;
 
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.FailureDetector;
 import org.tarnwell.replication.detection.PeerTable;
-import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -17,12 +17,13 @@ public final class Failover {
   private final SigningRules rules;
   private final PeerTable peers;
   private final FailureDetector detector;
-  private final ProgressTimer progress;
+
   private final LeadPolicy policy;
   private final ViewChanger viewChanger;
+  private final BooleanSupplier isReady;
   private final int ledgerId;
   private final int epoch;
-  private boolean isReady;
+
   private boolean isStopping;
   private int yieldedView;
   private long yieldingUntilMicros = Long.MIN_VALUE;
@@ -32,27 +33,23 @@ public final class Failover {
       SigningRules rules,
       PeerTable peers,
       FailureDetector detector,
-      ProgressTimer progress,
       LeadPolicy policy,
-      ViewChanger viewChanger) {
+      ViewChanger viewChanger,
+      BooleanSupplier isReady) {
+    this.isReady = isReady;
     this.context = context;
     this.rules = rules;
     this.peers = peers;
     this.detector = detector;
-    this.progress = progress;
+
     this.policy = policy;
     this.viewChanger = viewChanger;
     ledgerId = rules.getRecord().ledger();
     epoch = rules.getRecord().epoch();
   }
 
-  /** Records whether this node may sign, and holds the state that the epoch needs. */
-  public void setReady(boolean isNowReady) {
-    isReady = isNowReady;
-  }
-
   public boolean canLead() {
-    return isReady
+    return isReady.getAsBoolean()
         && !isStopping
         && peers.isConnected()
         && rules.isPastDroppedUpdates()
@@ -68,6 +65,7 @@ public final class Failover {
     yieldingUntilMicros = Long.MIN_VALUE;
     detector.onViewEntered(rules.getView().view(), rules.getLeader());
     policy.onViewEntered();
+    checkLeader();
   }
 
   /** Asks for the next view if this member has a reason to. That needs no intact state. */
@@ -77,10 +75,10 @@ public final class Failover {
         policy.isIneligible(rules.getLeader())
             && !rules.listParticipants().stream().allMatch(policy::isIneligible);
     if ((reason != null || isIneligible)
-        && (isReady || peers.isConnected())
+        && (isReady.getAsBoolean() || peers.isConnected())
         && !rules.hasHandedOver()) {
       viewChanger.suspectLeader(
-          policy.chooseNextView(canLead(), progress.isWorkOverdue()),
+          policy.chooseNextView(canLead(), detector.isWorkOverdue()),
           reason == null ? "ineligible" : reason.name().toLowerCase(Locale.ROOT));
     }
   }
@@ -96,7 +94,7 @@ public final class Failover {
       return;
     }
     if (detector.isIsolated()) {
-      yieldLead(policy.chooseNextView(false, progress.isWorkOverdue()), "isolated");
+      yieldLead(policy.chooseNextView(false, detector.isWorkOverdue()), "isolated");
       return;
     }
     Integer successor = isStopping ? policy.findSuccessor() : policy.pollSuccessor();
@@ -154,7 +152,7 @@ public final class Failover {
 
   /** While work is overdue the views go in their order, which reaches an honest leader. */
   public void onViewRequest(int peer, int view) {
-    if (!progress.isWorkOverdue() && policy.shouldGrant(peer, view)) {
+    if (!detector.isWorkOverdue() && policy.shouldGrant(peer, view)) {
       viewChanger.suspectLeader(view, "requested");
     }
   }

@@ -4,9 +4,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.BaseChoice;
@@ -18,6 +16,7 @@ import org.tarnwell.replication.message.LogSuffix;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.Suspicion;
 import org.tarnwell.replication.message.ViewCertificate;
+import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.sync.Synchronizer;
 
 /**
@@ -25,12 +24,6 @@ import org.tarnwell.replication.sync.Synchronizer;
  * its messages bears on safety: a false one can only stall the epoch, which a freeze resolves.
  */
 public final class ViewChanger {
-  /** Receives the steps of a view change. */
-  public interface Listener {
-    void onViewEntered();
-
-    void onViewStarted();
-  }
 
   private static final int SUSPICION_LIFETIME_TIMEOUTS = 2;
 
@@ -42,8 +35,7 @@ public final class ViewChanger {
   private final SigningRules rules;
   private final PeerTable peers;
   private final Synchronizer synchronizer;
-  private final Consumer<QuorumProof> proofSink;
-  private final Listener listener;
+  private final LogWriter writer;
   private final int epoch;
   private final SuspicionTally suspicions;
   private final Map<Integer, LogSuffix> suffixes = new TreeMap<>();
@@ -62,15 +54,13 @@ public final class ViewChanger {
       SigningRules rules,
       PeerTable peers,
       Synchronizer synchronizer,
-      Consumer<QuorumProof> proofSink,
-      Listener listener) {
+      LogWriter writer) {
     this.context = context;
     this.log = log;
     this.rules = rules;
     this.peers = peers;
     this.synchronizer = synchronizer;
-    this.proofSink = proofSink;
-    this.listener = listener;
+    this.writer = writer;
     epoch = rules.getRecord().epoch();
     suspicions = new SuspicionTally(epoch, rules.getRecord().getThresholds().majority());
     enteredAtMicros = context.getTimeMicros();
@@ -150,7 +140,6 @@ public final class ViewChanger {
     enteredAtMicros = context.getTimeMicros();
     rules.listParticipants().forEach(this::sendView);
     context.host().scheduleTask(getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR, this::tryStartView);
-    listener.onViewEntered();
   }
 
   /** Sends peer the justification of the view, and the leader this member's suffix. */
@@ -180,7 +169,6 @@ public final class ViewChanger {
       if (log.getProvenHeight() > log.getHeight() && suffix.firstHeight() > log.getHeight() + 1) {
         synchronizer.fetchUpdates(peer);
       }
-      tryStartView();
     }
   }
 
@@ -192,7 +180,7 @@ public final class ViewChanger {
 
   private void offerCertificate(LogSuffix suffix) {
     if (suffix.certificate() != null) {
-      proofSink.accept(suffix.certificate());
+      writer.offerProof(suffix.certificate());
     }
   }
 
@@ -226,7 +214,6 @@ public final class ViewChanger {
     }
     rules.startView(own);
     context.broadcastMessage(rules.listParticipants(), createNewView());
-    listener.onViewStarted();
   }
 
   private boolean hasEnoughSupport(BaseChoice base) {
@@ -271,14 +258,12 @@ public final class ViewChanger {
     if (rules.isMember() && log.getHeight() < suffix.getLastHeight()) {
       synchronizer.fetchUpdates(peer);
     }
-    listener.onViewStarted();
   }
 
   /** Repeats what a view that has not started waits for. */
   public void onPoll() {
     if (rules.isChangingView() && !rules.isFrozen()) {
       sendView(rules.getLeader());
-      tryStartView();
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.replica;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Header;
@@ -8,73 +9,94 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
-import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
-import org.tarnwell.replication.sync.UpdateJudge;
+import org.tarnwell.replication.sync.UpdateValidator;
 
-/** Decides which of an epoch's uncommitted updates enter the log, and with which checks. */
-record AppendPolicy(
-    NodeContext context, LedgerHead log, SigningRules rules, TimeBounds timeBounds) {
-  UpdateJudge.Permission getPermission(Update update, SignedAttestation proposal) {
+/** Decides which uncommitted updates enter the log, and with which checks. */
+record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
+  @Override
+  public Permission getPermission(Update update, SignedAttestation proposal) {
     Header header = update.header();
+    EpochSession session = parts.sessions.findSession(header.epoch());
+    if (session == null) {
+      return Permission.HOLD;
+    }
+    SigningRules rules = session.rules;
     if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
-      return proposal.signer() == rules.getLeader()
-          ? UpdateJudge.Permission.HOLD
-          : UpdateJudge.Permission.DROP;
+      return proposal.signer() == rules.getLeader() ? Permission.HOLD : Permission.DROP;
     }
-    if (header.handoverEpoch() != 0 && !mayHandOver(header.handoverEpoch())) {
-      return UpdateJudge.Permission.HOLD;
-    }
-    Header head = log.findHeader(log.getHeight());
+    Header head = parts.log.findHeader(parts.log.getHeight());
     long parentMillis = head == null ? 0 : head.timeMillis();
-    long nowMillis = context.clock().getEpochMillis();
-    if (rules.isFrozen()
-        ? TimeBounds.isAhead(update, parentMillis, nowMillis)
-        : !timeBounds.isTimely(update, parentMillis, nowMillis)) {
-      return UpdateJudge.Permission.HOLD;
-    }
+    long nowMillis = parts.context.clock().getEpochMillis();
+    boolean isTimely =
+        rules.isFrozen()
+            ? !TimeBounds.isAhead(update, parentMillis, nowMillis)
+            : parts.timeBounds.isTimely(update, parentMillis, nowMillis);
     // This bounds what a dishonest leader can make this node store. It must not depend on the
-    // node's
-    // own snapshots, or honest members would report different heads.
+    // node's own snapshots, or honest members would report different heads.
     long maxHeight = rules.getCertifiedHeight() + LedgerHead.WINDOW;
-    return header.height() <= maxHeight
-        ? UpdateJudge.Permission.APPEND
-        : UpdateJudge.Permission.HOLD;
+    return isTimely
+            && header.height() <= maxHeight
+            && (header.handoverEpoch() == 0 || mayHandOver(header))
+        ? Permission.APPEND
+        : Permission.HOLD;
   }
 
   /**
    * The chain cancels a pending epoch only when the current one ends, so this stays true until
    * then.
    */
-  private boolean mayHandOver(int successor) {
-    EpochRecord next = log.getEpochs().findEpoch(successor);
-    return log.getEpochs().getRecord().currentEpoch() == rules.getRecord().epoch()
+  private boolean mayHandOver(Header header) {
+    EpochRecord next = parts.log.getEpochs().findEpoch(header.handoverEpoch());
+    return parts.log.getEpochs().getRecord().currentEpoch() == header.epoch()
         && next != null
         && next.state() == EpochRecord.State.REGISTERED;
   }
 
-  List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
-    EpochRecord record = rules.getRecord();
-    return rules.isMember()
-            && !rules.isFrozen()
-            && !rules.needsVote(header.height())
-            && context.settings().tuning().sharedChecks()
-        ? UncheckedSignatures.takeDeferrable(
-            checks,
-            header.height(),
-            record.listMembers().indexOf(context.self()),
-            record.getThresholds())
-        : List.of();
+  @Override
+  public List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
+    EpochSession session = parts.sessions.findSession(header.epoch());
+    if (checks.isEmpty()
+        || session == null
+        || !session.rules.isMember()
+        || session.rules.isFrozen()
+        || session.rules.needsVote(header.height())) {
+      return List.of();
+    }
+    EpochRecord record = session.rules.getRecord();
+    return UncheckedSignatures.takeDeferrable(
+        checks,
+        header.height(),
+        record.members().indexOf(record.findSeat(parts.context.self())),
+        record.getThresholds());
+  }
+
+  @Override
+  public void onProposal(SignedAttestation proposal, @Nullable SignedAttestation sibling) {
+    EpochSession session = parts.sessions.findSession(proposal.attestation().update().epoch());
+    if (session != null) {
+      session.fraud.inspectOwnSignature(proposal);
+      session.peers.recordSignature(proposal);
+      session.fraud.inspectProposal(proposal);
+      if (sibling != null) {
+        session.fraud.inspectPair(sibling, proposal);
+      }
+    }
   }
 
   /**
-   * Returns whether an invalid proposal may have reached the other members. One that a member
-   * slipped into a view change has not, and would freeze this node alone.
+   * An invalid proposal that a member slipped into a view change has not reached the other members,
+   * and would freeze this node alone.
    */
-  boolean concernsEpoch(SignedAttestation proposal) {
-    return rules.isFrozen()
-        || proposal.signer() == rules.getLeader()
-        || proposal.attestation().update().height() <= rules.getState().maxSignedHeight();
+  @Override
+  public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
+    EpochSession session = parts.sessions.findSession(update.header().epoch());
+    if (session != null
+        && (session.rules.isFrozen()
+            || proposal.signer() == session.rules.getLeader()
+            || update.header().height() <= session.rules.getState().maxSignedHeight())) {
+      session.fraud.onInvalidUpdate(update, proposal, isProposerOnly);
+    }
   }
 }

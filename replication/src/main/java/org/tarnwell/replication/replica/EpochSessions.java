@@ -1,48 +1,101 @@
 package org.tarnwell.replication.replica;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.context.Leadership;
-import org.tarnwell.replication.context.NodeContext;
 
 /** A replica's sessions, one per open epoch that names this node, and who leads the next update. */
 final class EpochSessions implements Leadership {
-  private final NodeContext context;
-  private final int ledgerId;
-  private final NavigableMap<Integer, EpochSession> sessions = new TreeMap<>();
+  private final ReplicaParts parts;
 
-  EpochSessions(NodeContext context, int ledgerId) {
-    this.context = context;
-    this.ledgerId = ledgerId;
+  /** Oldest first. It is replaced and never modified, so callers iterate without a copy. */
+  private List<EpochSession> sessions = List.of();
+
+  /** As of the end of the last event. */
+  private int leader = NO_LEADER;
+
+  private int leaderEpoch;
+  private int leaderView;
+
+  EpochSessions(ReplicaParts parts) {
+    this.parts = parts;
   }
 
-  EpochSession addSession(EpochSession session) {
-    sessions.put(session.rules.getRecord().epoch(), session);
+  /** Closes the sessions of all epochs but open. */
+  void retainSessions(List<EpochRecord> open) {
+    List<EpochSession> retained = new ArrayList<>();
+    for (EpochSession session : sessions) {
+      if (open.stream().anyMatch(epoch -> epoch.epoch() == session.epoch)) {
+        retained.add(session);
+      } else {
+        session.closeSession();
+      }
+    }
+    sessions = retained;
+  }
+
+  /** Returns the session of record, which it creates if necessary. */
+  EpochSession openSession(EpochRecord record) {
+    EpochSession session = findSession(record.epoch());
+    if (session == null) {
+      session = new EpochSession(parts, record);
+      sessions =
+          Stream.concat(sessions.stream(), Stream.of(session))
+              .sorted(Comparator.comparingInt(each -> each.epoch))
+              .toList();
+    }
     return session;
   }
 
-  void closeSession(EpochSession session) {
-    session.closeSession();
-    sessions.remove(session.rules.getRecord().epoch());
+  List<EpochSession> listSessions() {
+    return sessions;
   }
 
   @Nullable EpochSession findSession(int epoch) {
-    return sessions.get(epoch);
+    for (EpochSession session : sessions) {
+      if (session.epoch == epoch) {
+        return session;
+      }
+    }
+    return null;
+  }
+
+  @Nullable EpochSession findCurrentSession() {
+    return findSession(parts.log.getEpochs().getRecord().currentEpoch());
   }
 
   /** Returns the session that the next update belongs to, or else the oldest one. */
   @Nullable EpochSession findLiveSession() {
-    if (sessions.size() > 1) {
-      for (EpochSession session : sessions.descendingMap().values()) {
-        if (session.hasBegun()) {
-          return session;
-        }
+    for (int index = sessions.size() - 1; index >= 0; index--) {
+      if (index == 0 || sessions.get(index).hasBegun()) {
+        return sessions.get(index);
       }
     }
-    return sessions.isEmpty() ? null : sessions.firstEntry().getValue();
+    return null;
+  }
+
+  /** Determines the leader anew. Returns whether it, its view or its epoch has changed. */
+  boolean updateLeader() {
+    EpochSession session = findLiveSession();
+    int epoch = session == null ? 0 : session.epoch;
+    int view = session == null ? 0 : session.rules.getView().view();
+    int next;
+    if (session != null && session.hasBegun() && !session.rules.hasHandedOver()) {
+      next = session.getLeader();
+    } else {
+      // This node has no part in the epoch of the next update.
+      int announced = parts.context.leaders().getLeader(parts.log.getLedgerId());
+      next = announced == parts.context.self() ? NO_LEADER : announced;
+    }
+    boolean isChanged = next != leader || epoch != leaderEpoch || view != leaderView;
+    leader = next;
+    leaderEpoch = epoch;
+    leaderView = view;
+    return isChanged;
   }
 
   @Override
@@ -53,18 +106,12 @@ final class EpochSessions implements Leadership {
 
   @Override
   public int getLeader() {
-    EpochSession session = findLiveSession();
-    if (session != null && session.hasBegun() && !session.rules.hasHandedOver()) {
-      return session.getLeader();
-    }
-    // This node has no part in the epoch of the next update.
-    int announced = context.leaders().getLeader(ledgerId);
-    return announced == context.self() ? NO_LEADER : announced;
+    return leader;
   }
 
   @Override
   public boolean isLeading() {
-    return getLeader() == context.self();
+    return leader == parts.context.self();
   }
 
   @Override
@@ -83,11 +130,7 @@ final class EpochSessions implements Leadership {
   public void scheduleProposal() {
     EpochSession session = findLiveSession();
     if (session != null) {
-      session.scheduleProposal();
+      session.getRole().scheduleProposal();
     }
-  }
-
-  List<EpochSession> listSessions() {
-    return List.copyOf(sessions.values());
   }
 }

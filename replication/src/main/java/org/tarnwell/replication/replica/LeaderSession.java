@@ -21,7 +21,7 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** The leader's role in one view: turns waiting work into signed updates. */
-final class LeaderSession {
+final class LeaderSession implements Role {
   private static final int MAX_UPDATES_IN_FLIGHT = 12;
 
   /** Sources pause when the credits of one update alone take the quorum longer than this. */
@@ -47,9 +47,9 @@ final class LeaderSession {
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
-  private final PeerTable heartbeats;
+  private final PeerTable peers;
   private final BooleanSupplier isYielding;
-  private final Runnable onRulesChanged;
+
   private final List<Integer> members;
   private final int epoch;
   private final int view;
@@ -73,23 +73,19 @@ final class LeaderSession {
   private int idleTickCount;
 
   LeaderSession(
-      ReplicaParts parts,
-      SigningRules rules,
-      PeerTable heartbeats,
-      BooleanSupplier isYielding,
-      Runnable onRulesChanged) {
+      ReplicaParts parts, SigningRules rules, PeerTable peers, BooleanSupplier isYielding) {
     this.parts = parts;
-    this.context = parts.context();
-    this.log = parts.log();
+    this.context = parts.context;
+    this.log = parts.log;
     this.rules = rules;
-    this.heartbeats = heartbeats;
+    this.peers = peers;
     this.isYielding = isYielding;
-    this.onRulesChanged = onRulesChanged;
+
     members = rules.getRecord().listMembers();
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
     pacer = new Pacer(context);
-    parts.queue().setWindowSize(window.getSize());
+    parts.queue.setWindowSize(window.getSize());
     chainHeight = context.chain().getHeight();
   }
 
@@ -103,11 +99,17 @@ final class LeaderSession {
     }
   }
 
+  @Override
+  public int view() {
+    return view;
+  }
+
   private boolean isCurrent() {
     return rules.getView().view() == view && rules.canPropose() && !log.isClosed();
   }
 
-  void onChainAdvanced() {
+  @Override
+  public void onChainAdvanced() {
     // Members cannot execute an update before they hold its block, so they get a head start.
     long height = context.chain().getHeight();
     chainHeight = Math.max(chainHeight, height - 1);
@@ -122,8 +124,8 @@ final class LeaderSession {
             });
   }
 
-  /** isReady is whether this node holds the state that the epoch needs. */
-  void onPoll(boolean isReady) {
+  @Override
+  public void onPoll(boolean isReady) {
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -140,7 +142,8 @@ final class LeaderSession {
     hasProposedSincePoll = false;
   }
 
-  void onTick() {
+  @Override
+  public void onTick() {
     pacer.onTick();
     Certificate certificate = log.getId().epoch() == epoch ? takeCertificate(1) : null;
     if (certificate != null) {
@@ -158,15 +161,16 @@ final class LeaderSession {
   }
 
   /** Schedules the next update, at the earliest after the events that are already queued. */
-  void scheduleProposal() {
+  @Override
+  public void scheduleProposal() {
     long now = context.getTimeMicros();
     long delayMicros =
         pacer.getDelayMicros(
-            parts.queue().getRequestCount() + parts.inbound().getMessageCount(), isLocking);
+            parts.queue.getRequestCount() + parts.inbound.getMessageCount(), isLocking);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     boolean isEarlier =
         scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
-    if (isEarlier && canPropose() && hasWork()) {
+    if (isEarlier && hasWork() && canPropose()) {
       long dueMicros = now + delayMicros;
       scheduledAtMicros = dueMicros;
       context
@@ -188,14 +192,15 @@ final class LeaderSession {
         && log.getHeight() >= rules.getCertifiedHeight()
         && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
         && !window.isFull()
-        && log.isNextIn(rules.getRecord());
+        && log.isNextIn(rules.getRecord())
+        && !isBehindChain();
   }
 
   private boolean hasWork() {
     return isEmptyUpdateDue
-        || !parts.queue().isEmpty()
-        || parts.inbound().hasDeliveries(chainHeight)
-        || parts.handoverPolicy().findDueSuccessor(epoch, chainHeight) != 0;
+        || !parts.queue.isEmpty()
+        || parts.inbound.hasDeliveries(chainHeight)
+        || parts.handoverPolicy.findDueSuccessor(epoch, chainHeight) != 0;
   }
 
   /** Returns whether this node may lack blocks, so that it would stamp a stale chain height. */
@@ -207,7 +212,7 @@ final class LeaderSession {
     }
     int aheadCount = 0;
     for (int member : members) {
-      PeerMessage.Status status = heartbeats.findStatus(member);
+      PeerMessage.Status status = peers.findStatus(member);
       aheadCount += status != null && status.chainHeight() > chainHeight + 2 ? 1 : 0;
     }
     return aheadCount > members.size() / 2;
@@ -215,11 +220,11 @@ final class LeaderSession {
 
   private void proposeUpdate() {
     Ledger ledger = log.findLedger();
-    if (ledger == null || !canPropose() || !hasWork() || isBehindChain()) {
+    if (ledger == null || !canPropose() || !hasWork()) {
       return;
     }
     chainHeight = Math.max(chainHeight, ledger.getChainHeight());
-    int handoverEpoch = parts.handoverPolicy().findDueSuccessor(epoch, chainHeight);
+    int handoverEpoch = parts.handoverPolicy.findDueSuccessor(epoch, chainHeight);
     List<Integer> acknowledgements =
         areAcknowledgementsDue
             ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
@@ -229,22 +234,21 @@ final class LeaderSession {
         ledger.beginUpdate(
             epoch,
             chainHeight,
-            parts.inbound().chooseTimeMillis(),
+            parts.inbound.chooseTimeMillis(),
             context.macKeys().createSalt(ledger.getHeadId()),
             context.chain());
-    parts.queue().addEscalatedRequests(builder);
-    int messageCount = parts.inbound().addDeliveries(builder, chainHeight);
+    parts.queue.addEscalatedRequests(builder);
+    int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
-    int requestCount =
-        parts.queue().addOtherRequests(builder, window.getRequestLimit(messageCount));
-    Execution execution = builder.finishUpdate(parts.queue().takeNonces(), handoverEpoch);
+    int requestCount = parts.queue.addOtherRequests(builder, window.getRequestLimit(messageCount));
+    Execution execution = builder.finishUpdate(parts.queue.takeNonces(), handoverEpoch);
     context.host().recordExecution(execution.results().size());
     long executionMicros = context.getTimeMicros() - startMicros;
     long height = execution.id().height();
     window.onProposed(height, messageCount + requestCount);
     long creditWorkMicros = window.estimateMicros(messageCount);
     if (creditWorkMicros > MAX_CREDIT_WORK_MICROS) {
-      parts.inbound().pauseSources(execution.body().entries(), creditWorkMicros);
+      parts.inbound.pauseSources(execution.body().entries(), creditWorkMicros);
     }
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
@@ -256,19 +260,18 @@ final class LeaderSession {
     Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
     unsent.put(
         height,
-        new Unsent(context.getTimeMicros(), parts.inboundTags().takeMemberTags(update, members)));
+        new Unsent(context.getTimeMicros(), parts.inboundTags.takeMemberTags(update, members)));
     pacer.onProposed(height);
-    parts
-        .writer()
-        .appendUpdate(
-            execution,
-            SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),
-            executionMicros);
+    parts.writer.appendUpdate(
+        execution,
+        SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),
+        executionMicros);
     scheduleProposal();
   }
 
   /** Sends a proposal of this view, which is now durable. */
-  void sendProposal(Update update) {
+  @Override
+  public void sendProposal(Update update) {
     long height = update.header().height();
     Unsent proposal = unsent.remove(height);
     if (proposal == null) {
@@ -296,16 +299,16 @@ final class LeaderSession {
     if (height > Math.max(rules.getCertifiedHeight(), lockRequestedHeight) && isCurrent()) {
       pacer.onUnanimityTimeout();
       List<Integer> slowMembers =
-          members.stream().filter(member -> heartbeats.getVotedHeight(member) < height).toList();
+          members.stream().filter(member -> peers.getVotedHeight(member) < height).toList();
       context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + slowMembers);
       isLocking = true;
       requestLock(log.getHeight());
-      onRulesChanged.run();
     }
   }
 
   /** A member whose connection closed may have stopped, so the timeout is not waited out. */
-  void onPeerReset(int peer) {
+  @Override
+  public void onPeerReset(int peer) {
     if (members.contains(peer)) {
       minCosignedHeight = log.getHeight() + 1;
       if (!isLocking) {
@@ -325,7 +328,7 @@ final class LeaderSession {
   /** Returns whether the locked path shows that no member is dead or lagging. */
   private boolean areAllMembersCosigning() {
     long expectedHeight = Math.max(minCosignedHeight, rules.getCertifiedHeight() - 1);
-    return members.stream().allMatch(member -> heartbeats.getVotedHeight(member) >= expectedHeight);
+    return members.stream().allMatch(member -> peers.getVotedHeight(member) >= expectedHeight);
   }
 
   /**
@@ -340,10 +343,11 @@ final class LeaderSession {
     return certificate;
   }
 
-  void onCertified(Certificate certificate) {
+  @Override
+  public void onCertified(Certificate certificate) {
     long height = certificate.header().height();
     window.onCertified(height, pacer.onCertified(height));
-    parts.queue().setWindowSize(window.getSize());
+    parts.queue.setWindowSize(window.getSize());
     if (certificate.header().handoverEpoch() != 0) {
       broadcastCertificate(certificate);
     }

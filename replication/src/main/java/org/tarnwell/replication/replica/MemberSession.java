@@ -41,9 +41,9 @@ final class MemberSession {
   private @Nullable SignedAttestation unshared;
 
   MemberSession(ReplicaParts parts, SigningRules rules) {
-    this.context = parts.context();
-    this.log = parts.log();
-    this.tags = parts.outbound().tags;
+    this.context = parts.context;
+    this.log = parts.log;
+    this.tags = parts.outbound.tags;
     this.rules = rules;
     activeTickCount =
         context.getTimeouts().convertToTicks(context.getTimeouts().getActivityMicros());

@@ -129,6 +129,6 @@ final class Pacer {
   }
 
   boolean mayTryUnanimity() {
-    return tuning.unanimousPath() && context.getTimeMicros() >= lockedUntilMicros;
+    return context.getTimeMicros() >= lockedUntilMicros;
   }
 }

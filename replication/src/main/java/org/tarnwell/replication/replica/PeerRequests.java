@@ -55,13 +55,15 @@ public final class PeerRequests {
           sendResponse(
               peer,
               () -> {
-                Certificate certificate = replica == null ? null : replica.log.findCertificate();
+                Certificate certificate =
+                    replica == null ? null : replica.parts.log.findCertificate();
                 return certificate == null
                     ? null
                     : new PeerMessage.Certified(fetch.ledger(), certificate);
               });
       case PeerMessage.ChannelPull pull ->
-          sendResponse(peer, () -> replica == null ? null : replica.outbound.findDelivery(pull));
+          sendResponse(
+              peer, () -> replica == null ? null : replica.parts.outbound.findDelivery(pull));
       case PeerMessage.FetchKey _ ->
           sendResponse(peer, () -> context.macKeys().createResponse(peer));
       case PeerMessage.KeyGrant grant -> context.macKeys().onResponse(peer, grant.key());
@@ -105,7 +107,7 @@ public final class PeerRequests {
     if (fetch.height() == 0
         && replica != null
         && admitRequest(peer)
-        && replica.snapshotter.refreshSnapshot()) {
+        && replica.parts.snapshotter.refreshSnapshot()) {
       runAfterSnapshot(replica, SNAPSHOT_POLLS_PER_TICK, send);
     } else {
       send.run();
@@ -114,7 +116,7 @@ public final class PeerRequests {
 
   /** Gives up after a tick, by when the requester has asked again. */
   private void runAfterSnapshot(Replica replica, int remainingPollCount, Runnable task) {
-    if (!replica.snapshotter.prioritizeSnapshot()) {
+    if (!replica.parts.snapshotter.prioritizeSnapshot()) {
       task.run();
     } else if (remainingPollCount > 0) {
       context
@@ -136,7 +138,7 @@ public final class PeerRequests {
   private void respondAfterSync(int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = createWithinBudget(peer, createResponse);
     if (response != null) {
-      context.host().syncStore(() -> context.sendMessage(peer, response));
+      context.sendAfterSync(peer, response);
     }
   }
 

@@ -1,29 +1,79 @@
 package org.tarnwell.replication.replica;
 
+import org.tarnwell.replication.call.CallHandler;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.call.PendingCalls;
 import org.tarnwell.replication.call.RequestQueue;
+import org.tarnwell.replication.channel.DeliveryChecks;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.failover.CapacityMeter;
 import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.replication.sync.LogWriter;
+import org.tarnwell.replication.log.Snapshotter;
+import org.tarnwell.replication.sync.Backfill;
+import org.tarnwell.replication.sync.SnapshotDownload;
 import org.tarnwell.replication.sync.Synchronizer;
+import org.tarnwell.replication.takeover.CertificateSubmitter;
 
-/** The parts of a replica that outlive its epochs. */
-record ReplicaParts(
-    NodeContext context,
-    LedgerHead log,
-    Synchronizer synchronizer,
-    InboundChannels inbound,
-    InboundTags inboundTags,
-    OutboundChannels outbound,
-    RequestQueue queue,
-    RunClock clock,
-    ReplicaTimers timers,
-    CapacityMeter meter,
-    HandoverPolicy handoverPolicy,
-    TimeBounds timeBounds,
-    LogWriter writer) {}
+/** Creates and holds the parts of a replica that outlive its epochs. */
+final class ReplicaParts {
+  /** Its callbacks end with the replica's driver. */
+  final NodeContext context;
+
+  final LedgerHead log;
+  final RunClock clock;
+  final EpochSessions sessions;
+  final Snapshotter snapshotter;
+  final OutboundChannels outbound;
+  final InboundChannels inbound;
+  final InboundTags inboundTags;
+  final DeliveryChecks deliveryChecks;
+  final PendingCalls pendingCalls;
+  final Escalations escalations;
+  final RequestQueue queue;
+  final CallHandler calls;
+  final LogUpdater writer;
+  final SnapshotDownload download;
+  final Backfill backfill;
+  final Synchronizer synchronizer;
+  final CertificateSubmitter certificateSubmitter;
+  final HandoverPolicy handoverPolicy;
+  final ReplicaTimers timers;
+  final CapacityMeter meter;
+  final TimeBounds timeBounds;
+
+  ReplicaParts(NodeContext node, int ledger, Runnable finishEvent) {
+    context = node.withHost(new DrivenHost(node.host(), finishEvent));
+    Timeouts timeouts = node.getTimeouts();
+    log = new LedgerHead(context, ledger);
+    clock =
+        new RunClock(
+            node::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));
+    sessions = new EpochSessions(this);
+    snapshotter = new Snapshotter(context, log);
+    // Calls and channels change neither the log nor the rules, so their events skip the driver.
+    outbound = new OutboundChannels(node, log, sessions);
+    inbound = new InboundChannels(node, log, sessions);
+    inboundTags = new InboundTags(node);
+    deliveryChecks = new DeliveryChecks(node, log, inbound);
+    pendingCalls = new PendingCalls(node, log);
+    escalations = new Escalations(node, log, sessions, inbound);
+    queue = new RequestQueue(node, log, sessions, pendingCalls);
+    calls = new CallHandler(node, log, sessions, inbound, pendingCalls, escalations, queue);
+    writer = new LogUpdater(this);
+    download = new SnapshotDownload(context, log, writer);
+    backfill = new Backfill(context, log, writer);
+    synchronizer =
+        new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
+    certificateSubmitter = new CertificateSubmitter(context, log, sessions);
+    handoverPolicy = new HandoverPolicy(context, log, clock);
+    timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy);
+    meter = new CapacityMeter(node.getTimeMicros());
+    timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
+  }
+}

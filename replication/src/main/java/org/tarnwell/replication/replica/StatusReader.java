@@ -7,6 +7,7 @@ import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * Describes a replica for metrics and administration. It holds the one definition of a ledger's
@@ -29,12 +30,12 @@ final class StatusReader {
     } else if (record.state() == EpochRecord.State.REGISTERED) {
       role = NodeStatus.Role.NEWCOMER;
     }
-    int votingCount = session.countVotingMembers();
+    int votingCount = countVotingMembers(context.self(), session);
     return new NodeStatus.ReplicaStatus(
         log.getLedgerId(),
         record.epoch(),
         role,
-        getPhase(session),
+        session.getPhase(),
         log.getHeight(),
         log.getCertifiedHeight(),
         Math.max(0, log.getProvenHeight() - log.getHeight()),
@@ -50,6 +51,21 @@ final class StatusReader {
         missingLiquidity);
   }
 
+  private static int countVotingMembers(int self, EpochSession session) {
+    return (int)
+        session.rules.getRecord().listMembers().stream()
+            .filter(
+                member -> {
+                  PeerMessage.Status status = session.peers.findLiveStatus(member);
+                  return (member == self
+                          ? session.rules.canAttest()
+                          : status != null && status.ready())
+                      && session.peers.getVotedHeight(member)
+                          >= session.member.getExpectedVoteHeight();
+                })
+            .count();
+  }
+
   private static Health getHealth(EpochSession session, int votingCount) {
     if (session.rules.isFrozen() || session.detector.isCommitOverdue()) {
       return Health.STALLED;
@@ -57,15 +73,5 @@ final class StatusReader {
     return votingCount < session.rules.getRecord().members().size()
         ? Health.DEGRADED
         : Health.SERVING;
-  }
-
-  private static NodeStatus.Phase getPhase(EpochSession session) {
-    if (session.rules.isFrozen()) {
-      return NodeStatus.Phase.FROZEN;
-    }
-    if (session.rules.getState().hasLostState()) {
-      return NodeStatus.Phase.AMNESIA;
-    }
-    return session.isReady() ? NodeStatus.Phase.SERVING : NodeStatus.Phase.SYNCING;
   }
 }

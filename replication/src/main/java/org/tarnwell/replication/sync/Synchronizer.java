@@ -52,8 +52,8 @@ public final class Synchronizer {
       LogWriter writer,
       SnapshotDownload download,
       InboundTags inboundTags,
-      UpdateJudge judge) {
-    this.ingest = new UpdateIngest(context, log, inboundTags, writer, judge, this::onAdvanced);
+      UpdateValidator validator) {
+    this.ingest = new UpdateIngest(context, log, inboundTags, writer, validator, this::onAdvanced);
     this.context = context;
     this.log = log;
     this.writer = writer;

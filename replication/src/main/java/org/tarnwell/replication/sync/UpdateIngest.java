@@ -74,7 +74,7 @@ public final class UpdateIngest {
   private final LedgerHead log;
   private final InboundTags inboundTags;
   private final LogWriter writer;
-  private final UpdateJudge judge;
+  private final UpdateValidator validator;
   private final Runnable onAdvanced;
   private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
 
@@ -90,13 +90,13 @@ public final class UpdateIngest {
       LedgerHead log,
       InboundTags inboundTags,
       LogWriter writer,
-      UpdateJudge judge,
+      UpdateValidator validator,
       Runnable onAdvanced) {
     this.context = context;
     this.log = log;
     this.inboundTags = inboundTags;
     this.writer = writer;
-    this.judge = judge;
+    this.validator = validator;
     this.onAdvanced = onAdvanced;
   }
 
@@ -117,9 +117,9 @@ public final class UpdateIngest {
     }
     UpdateId id = header.computeId();
 
-    Candidate rival = byParent.get(header.parent());
+    Candidate sibling = byParent.get(header.parent());
 
-    if (rival != null && rival.getId().equals(id)) {
+    if (sibling != null && sibling.getId().equals(id)) {
       if (isCommitted) {
         markCommitted(id.hash());
       }
@@ -135,13 +135,13 @@ public final class UpdateIngest {
       return false;
     }
     lastProposer = proposal.signer();
-    judge.onProposal(proposal, rival == null ? null : rival.proposal);
+    validator.onProposal(proposal, sibling == null ? null : sibling.proposal);
     Candidate candidate =
         new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
 
     if (header.height() <= log.getHeight()
-        || getPermission(candidate) == UpdateJudge.Permission.DROP
-        || (rival != null && precedes(rival, candidate))) {
+        || getPermission(candidate) == UpdateValidator.Permission.DROP
+        || (sibling != null && precedes(sibling, candidate))) {
       return false;
     }
     holdCandidate(candidate);
@@ -161,20 +161,21 @@ public final class UpdateIngest {
     return participants;
   }
 
-  private UpdateJudge.Permission getPermission(Candidate candidate) {
+  private UpdateValidator.Permission getPermission(Candidate candidate) {
     if (candidate.stage == Stage.COMMITTED) {
-      return UpdateJudge.Permission.APPEND;
+      return UpdateValidator.Permission.APPEND;
     }
     if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null
         || invalidProposers.contains(
             new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
-      return UpdateJudge.Permission.DROP;
+      return UpdateValidator.Permission.DROP;
     }
-    UpdateJudge.Permission permission = judge.getPermission(candidate.update, candidate.proposal);
+    UpdateValidator.Permission permission =
+        validator.getPermission(candidate.update, candidate.proposal);
     // At a certified height anything but the committed update would cost a reload of the state.
-    return permission == UpdateJudge.Permission.APPEND
+    return permission == UpdateValidator.Permission.APPEND
             && candidate.getId().height() <= log.getProvenHeight()
-        ? UpdateJudge.Permission.HOLD
+        ? UpdateValidator.Permission.HOLD
         : permission;
   }
 
@@ -227,7 +228,7 @@ public final class UpdateIngest {
   private void beginChecks(Candidate candidate) {
     if (candidate.stage != Stage.UNCHECKED
         || candidate.update.header().chainHeight() > context.chain().getHeight()
-        || getPermission(candidate) != UpdateJudge.Permission.APPEND) {
+        || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
       return;
     }
     List<SignatureCheck> deliveryChecks =
@@ -237,7 +238,7 @@ public final class UpdateIngest {
       return;
     }
     List<SignatureCheck> checks = UncheckedSignatures.listRequestChecks(candidate.update);
-    candidate.deferredChecks = judge.takeDeferrable(candidate.update.header(), checks);
+    candidate.deferredChecks = validator.takeDeferrable(candidate.update.header(), checks);
     int requestCheckCount = checks.size();
     checks.addAll(deliveryChecks);
     if (checks.isEmpty()) {
@@ -294,7 +295,7 @@ public final class UpdateIngest {
         || candidate.stage == Stage.VERIFYING
         || header.chainHeight() > context.chain().getHeight()
         || !log.isNextIn(epoch)
-        || getPermission(candidate) != UpdateJudge.Permission.APPEND) {
+        || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
       return false;
     }
     byParent.remove(header.parent());
@@ -352,7 +353,7 @@ public final class UpdateIngest {
     invalidProposers.removeIf(
         proposer -> proposer.epoch() < log.getEpochs().getRecord().currentEpoch());
     invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));
-    judge.onInvalidUpdate(update, proposal, isProposerOnly);
+    validator.onInvalidUpdate(update, proposal, isProposerOnly);
   }
 
   /** Returns whether the update after the head has arrived and is being verified. */

@@ -17,7 +17,6 @@ import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
-import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.EpochState;
@@ -27,6 +26,7 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.settlement.ReportChecks;
 
 /**
@@ -34,21 +34,13 @@ import org.tarnwell.settlement.ReportChecks;
  * gathers the reports and submits them, and asks for a new epoch. The chain does the rest.
  */
 public final class TakeoverCoordinator {
-  /** Receives what the coordinator has changed in the signing rules, or learned from a report. */
-  public interface Listener {
-    void onFrozen();
-
-    void onRulesChanged();
-
-    void onReportedProof(QuorumProof proof);
-  }
 
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
   private final PeerTable peers;
 
-  private final Listener listener;
+  private final LogWriter writer;
   private final Thresholds thresholds;
   private final AccusationPool accusations;
 
@@ -63,13 +55,13 @@ public final class TakeoverCoordinator {
   private long requestedAtHeight = -1;
 
   public TakeoverCoordinator(
-      NodeContext context, LedgerHead log, SigningRules rules, PeerTable peers, Listener listener) {
+      NodeContext context, LedgerHead log, SigningRules rules, PeerTable peers, LogWriter writer) {
     this.context = context;
     this.log = log;
     this.rules = rules;
     this.peers = peers;
 
-    this.listener = listener;
+    this.writer = writer;
     renewal = new Deadline(peers.getClock(), context.getTimeouts().getAbsenceMicros());
     thresholds = rules.getRecord().getThresholds();
     accusations = new AccusationPool(context, log.getEpochs(), rules.getRecord());
@@ -126,17 +118,9 @@ public final class TakeoverCoordinator {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
       renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());
       repeatStallAccusations();
-      listener.onFrozen();
-      context
-          .host()
-          .scheduleTask(
-              context.getTickMicros() / 2,
-              () -> {
-                rules.markReportDue();
-                listener.onRulesChanged();
-              });
+
+      context.host().scheduleTask(context.getTickMicros() / 2, rules::markReportDue);
     }
-    listener.onRulesChanged();
   }
 
   private void repeatStallAccusations() {
@@ -167,10 +151,9 @@ public final class TakeoverCoordinator {
       }
       if (report.member() == context.self()) {
         rules.restoreReport(signed);
-        listener.onRulesChanged();
       }
       if (report.proof() != null) {
-        listener.onReportedProof(report.proof());
+        writer.offerProof(report.proof());
       }
       addReport(signed);
     }

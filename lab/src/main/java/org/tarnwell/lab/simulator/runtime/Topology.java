@@ -73,7 +73,7 @@ public record Topology(
         random.nextInt(16) == 0,
         random.nextInt(4) != 0
             ? CommitTuning.DEFAULTS
-            : new CommitTuning(random.nextBoolean(), random.nextBoolean(), true, 0, 0, 0),
+            : new CommitTuning(0, random.nextInt(2) * 10, 0),
         random.nextInt(3) == 0
             ? NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS
             : random.nextLong(2_000_000, LONG_FAILOVER_TIMEOUT_MICROS),
@@ -194,7 +194,7 @@ public record Topology(
 
   /** The longest period, for a share of the topologies that vary the commit settings. */
   long getUpdatePeriodMicros() {
-    return tuning.minIntervalMicros() == 0 && tuning.sharedChecks() ? Long.MAX_VALUE : 0;
+    return tuning.roundTripPercent() == 0 ? Long.MAX_VALUE : 0;
   }
 
   List<Integer> listGenesisMembers(int ledger) {

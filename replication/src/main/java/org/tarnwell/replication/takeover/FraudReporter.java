@@ -1,4 +1,4 @@
-package org.tarnwell.replication.detection;
+package org.tarnwell.replication.takeover;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
@@ -19,27 +20,21 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.consensus.SignatureCollector;
+import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Finds, verifies and spreads evidence of conflicting signatures and invalid updates. */
-public final class FraudMonitor {
-  /** Receives what the evidence means for the epoch. */
-  public interface Listener {
-    /** invalidUpdate is null for two conflicting signatures. */
-    void onFraud(int cheater, @Nullable UpdateId invalidUpdate);
-
-    /** Reports two conflicting signatures of this node, which only a rolled-back disk explains. */
-    void onOwnConflict();
-  }
+public final class FraudReporter {
 
   private final NodeContext context;
   private final LedgerHead log;
   private final EpochRecord record;
   private final SignatureCollector collector;
   private final InboundTags inboundTags;
-  private final Listener listener;
+  private final SigningRules rules;
+  private final TakeoverCoordinator takeover;
 
   /** The peers that were sent this node's side of a disagreement since the last heartbeat. */
   private final Set<Integer> answeredPeers = new HashSet<>();
@@ -54,19 +49,20 @@ public final class FraudMonitor {
   private @Nullable SignedAttestation invalidProposal;
   private @Nullable SignedAttestation abandonedProposal;
 
-  public FraudMonitor(
+  public FraudReporter(
       NodeContext context,
       LedgerHead log,
-      EpochRecord record,
+      SigningRules rules,
       SignatureCollector collector,
       InboundTags inboundTags,
-      Listener listener) {
+      TakeoverCoordinator takeover) {
     this.context = context;
     this.log = log;
-    this.record = record;
+    this.record = rules.getRecord();
     this.collector = collector;
     this.inboundTags = inboundTags;
-    this.listener = listener;
+    this.rules = rules;
+    this.takeover = takeover;
   }
 
   /** Keeps the log's proposal at height before a rollback, to compare the committed one with. */
@@ -106,9 +102,7 @@ public final class FraudMonitor {
             : null;
     if (own != null) {
       // The proposal may be this node's, and not yet durable.
-      context
-          .host()
-          .syncStore(() -> context.sendMessage(peer, new PeerMessage.Attest(record.ledger(), own)));
+      context.sendAfterSync(peer, new PeerMessage.Attest(record.ledger(), own));
     }
   }
 
@@ -135,7 +129,7 @@ public final class FraudMonitor {
       return;
     }
     if (signer == context.self()) {
-      listener.onOwnConflict();
+      markStateLost("a peer holds two conflicting signatures of its key");
       return;
     }
     context.host().logEvent("equivocation", record.ledger(), "operator=" + signer);
@@ -144,7 +138,48 @@ public final class FraudMonitor {
     conflictsByCheater.put(signer, conflict);
     context.submitter().submitEvidence(signer, conflict.evidence());
     context.broadcastMessage(record.listMembers(), conflict);
-    listener.onFraud(signer, null);
+    freezeForFraud(signer, null);
+  }
+
+  /** Checks whether a signature of this node that a peer holds shows a rollback of its disk. */
+  public void inspectOwnSignature(SignedAttestation signed) {
+    UpdateId update = signed.attestation().update();
+    if (signed.signer() == context.self()
+        && update.ledger() == record.ledger()
+        && update.epoch() == record.epoch()
+        && !rules.getState().hasLostState()
+        && !rules.isExplained(update)
+        // After a takeover's base is decided, a log rightly lacks its void updates.
+        && log.getEpochs().findFinalUpdate(rules.getRecord()) == null
+        && context.verifyAttestation(signed)) {
+      markStateLost("a peer holds its signature at height=" + update.height());
+    }
+  }
+
+  private void markStateLost(String reason) {
+    if (!rules.getState().hasLostState()) {
+      context
+          .host()
+          .logEvent("amnesia", record.ledger(), "epoch=" + record.epoch() + " reason=" + reason);
+      rules.markStateLost();
+    }
+  }
+
+  /**
+   * Any other cheater cannot have split the members, and could otherwise freeze all its quorums for
+   * free.
+   *
+   * @param invalidUpdate null for two conflicting signatures
+   */
+  private void freezeForFraud(int cheater, @Nullable UpdateId invalidUpdate) {
+    if (cheater == record.operator()
+        && (invalidUpdate != null
+            || cheater == rules.getLeader()
+            || !context.submitter().isConvicted(cheater))) {
+      takeover.freezeEpoch(Verdict.FRAUD, invalidUpdate);
+    } else if (cheater == rules.getLeader() || invalidUpdate != null) {
+      takeover.freezeEpoch(Verdict.BLAMELESS, null);
+    }
   }
 
   /**
@@ -169,7 +204,7 @@ public final class FraudMonitor {
       submitInvalidUpdate();
     }
     inspectProposal(proposal);
-    listener.onFraud(proposal.signer(), id);
+    freezeForFraud(proposal.signer(), id);
   }
 
   /** Records a member's verdict, which proves nothing until this node finds the same. */

@@ -8,7 +8,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 
 /** What the epochs' signing rules say about the updates that peers send. */
-public interface UpdateJudge {
+public interface UpdateValidator {
   /** What may happen to an update that is not known to be committed. */
   enum Permission {
     APPEND,
@@ -23,10 +23,10 @@ public interface UpdateJudge {
   List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks);
 
   /**
-   * Handles a verified proposal that is not in the log. rival is a waiting one with the same
+   * Handles a verified proposal that is not in the log. sibling is a waiting one with the same
    * parent.
    */
-  void onProposal(SignedAttestation proposal, @Nullable SignedAttestation rival);
+  void onProposal(SignedAttestation proposal, @Nullable SignedAttestation sibling);
 
   /**
    * isProposerOnly is whether the only defect is a delivery's signature, which others may accept by

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.byzantine;
+package org.tarnwell.replication.host;
 
 import java.util.BitSet;
 import java.util.List;
@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes every effect to another host. A subclass overrides those that it alters. */

@@ -1,0 +1,146 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.consensus.Handshake;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.PeerTable;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.Capacity;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * An epoch's heartbeats. They drive repair, and are the handshake that detects a rolled-back disk.
+ */
+final class Heartbeats {
+  private final ReplicaParts parts;
+  private final EpochSession session;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final SigningRules rules;
+  private final PeerTable peers;
+  private NodeStatus.@Nullable Phase sentPhase;
+
+  Heartbeats(ReplicaParts parts, EpochSession session) {
+    this.parts = parts;
+    this.session = session;
+    context = parts.context;
+    log = parts.log;
+    rules = session.rules;
+    peers = session.peers;
+    // The head may be in the next epoch, and the proof is then this one's handover.
+    QuorumProof proof = rules.getState().proof();
+    for (long height : List.of(proof == null ? 0 : proof.header().height(), log.getHeight())) {
+      UpdateId id = log.findId(height);
+      SignedAttestation proposal =
+          id == null || id.epoch() != session.epoch ? null : log.findProposal(height);
+      if (proposal != null) {
+        peers.recordSignature(proposal);
+      }
+    }
+  }
+
+  void onStatus(int peer, PeerMessage.Status status) {
+    boolean isRestarted = peers.recordStatus(peer, status);
+    SignedAttestation own = status.yourAttestation();
+    if (own != null) {
+      session.fraud.inspectOwnSignature(own);
+    }
+    if (status.yourReport() != null && rules.getState().report() == null) {
+      session.takeover.onReports(List.of(status.yourReport()));
+    }
+    // The view goes before the answer, so that a restarted leader does not resume one that is over.
+    if (status.view() < rules.getView().view() && !rules.isFrozen()) {
+      session.viewChanger.sendView(peer);
+    }
+    if (isRestarted || status.echo() != context.settings().incarnation()) {
+      sendStatus(List.of(peer));
+    }
+    long height = rules.isMember() ? status.head().height() : status.certifiedHeight();
+    if (rules.isFrozen() && height > log.getHeight()) {
+      // A report that lacks another member's updates can dispute the base, so nothing defers this.
+      parts.synchronizer.fetchUpdates(peer);
+    } else if (isRestarted) {
+      parts.synchronizer.fetchNow(peer, height);
+    } else {
+      parts.synchronizer.recordClaim(peer, height);
+    }
+    Certificate certificate = log.findCertificate();
+    if (certificate != null && status.certifiedHeight() < certificate.header().height()) {
+      context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), certificate));
+    }
+    session.fraud.compareHead(peer, status.head());
+    applyHandshake();
+  }
+
+  void applyHandshake() {
+    rules.applyHandshake(
+        new Handshake(
+            peers.countAnswers(),
+            context.chain().isRegisteredSinceStart(rules.getRecord()),
+            rules.getState().hasLostState()
+                && log.findLedger() != null
+                && peers.hasRecovered(log.getHeight())));
+  }
+
+  /**
+   * After a freeze, these heartbeats make every member fetch the longest chain before it reports.
+   */
+  void broadcastIfChanged() {
+    if (session.getPhase() != sentPhase) {
+      broadcastStatus();
+    }
+  }
+
+  /**
+   * A pending epoch's heartbeats also go to the current one, whose leader decides on the handover.
+   */
+  void broadcastStatus() {
+    sentPhase = session.getPhase();
+    sendStatus(isPending() ? log.getEpochs().listParticipants() : rules.listParticipants());
+  }
+
+  private boolean isPending() {
+    return rules.getRecord().state() == EpochRecord.State.REGISTERED;
+  }
+
+  private void sendStatus(List<Integer> recipients) {
+    boolean canLead = session.failover.canLead();
+    Capacity capacity = session.leadPolicy.measureCapacity();
+    long roundTripMicros = peers.getMinRoundTripMicros();
+    for (int recipient : recipients) {
+      boolean isParticipant = peers.isParticipant(recipient);
+      PeerMessage.Status heard = isParticipant ? peers.findStatus(recipient) : null;
+      PeerMessage.Status status =
+          new PeerMessage.Status(
+              log.getLedgerId(),
+              session.epoch,
+              context.settings().incarnation(),
+              heard == null ? 0 : heard.incarnation(),
+              context.chain().getHeight(),
+              log.getId(),
+              log.getCertifiedHeight(),
+              session.isReady(),
+              rules.getState().hasLostState(),
+              canLead,
+              log.hasHistory(),
+              capacity,
+              rules.getView().view(),
+              peers.createTiming(recipient, roundTripMicros),
+              isParticipant ? peers.findNewestSignature(recipient, rules.getState().proof()) : null,
+              session.takeover.findReport(recipient));
+      if (recipient != context.self()) {
+        context.sendMessage(recipient, status);
+      } else if (isPending()) {
+        parts.handoverPolicy.onStatus(recipient, status);
+      }
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import java.util.Objects;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.sync.LogWriter;
+
+/** The only writer of a replica's log. It tells each change to the parts that follow the log. */
+final class LogUpdater implements LogWriter {
+  private final ReplicaParts parts;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final EpochSessions sessions;
+
+  LogUpdater(ReplicaParts parts) {
+    this.parts = parts;
+    context = parts.context;
+    log = parts.log;
+    sessions = parts.sessions;
+  }
+
+  /** Makes the sessions and the log match the chain's records of the ledger. */
+  void applyChain() {
+    List<EpochRecord> open = context.chain().listOpenEpochs(log.getLedgerId());
+    boolean isResigning =
+        sessions.listSessions().stream()
+            .anyMatch(session -> session.rules.getState().isResigning());
+    sessions.retainSessions(open);
+    log.getCertificatesAhead().discardVoid(log.getEpochs());
+    discardVoidUpdates();
+    parts.snapshotter.commitIfCertified();
+    UpdateId start = open.getFirst().start();
+    if (start != null && log.containsUpdate(start)) {
+      log.getUncheckedSignatures().discardThrough(start.height());
+    }
+    parts.handoverPolicy.onChainAdvanced();
+    for (EpochRecord epoch : open) {
+      if (LedgerEpochs.isParticipant(epoch, context.self())) {
+        EpochSession session = sessions.openSession(epoch);
+        if (isResigning && epoch.operator() == context.self()) {
+          session.rules.markResigning();
+        }
+        session.onChainAdvanced(epoch);
+      }
+    }
+    parts.synchronizer.getIngest().drainCandidates();
+    parts.synchronizer.fetchIfBehindChain();
+    parts.download.onChainAdvanced();
+    EpochSession current = sessions.findCurrentSession();
+    parts.certificateSubmitter.onChainAdvanced(
+        current == null ? null : current.rules.getState().proof());
+    parts.inbound.onChainAdvanced();
+  }
+
+  /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
+  private void discardVoidUpdates() {
+    while (log.getId().epoch() > 0 && log.getEpochs().isVoid(log.getId())) {
+      EpochRecord epoch = Objects.requireNonNull(log.getEpochs().findEpoch(log.getId().epoch()));
+      UpdateId end =
+          epoch.state() == EpochRecord.State.CANCELLED
+              ? null
+              : log.getEpochs().findFinalUpdate(epoch);
+      rollBack(
+          end != null && log.containsUpdate(end)
+              ? end.height()
+              : Math.min((end == null ? log.getHeight() : end.height()) - 1, log.getFinalHeight()));
+    }
+  }
+
+  @Override
+  public void abandonFork(long conflictHeight) {
+    EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
+    EpochSession session = sessions.findSession(log.getId().epoch());
+    // Without a session, or after the chain has decided the epoch, no report depends on the fork.
+    if (epoch != null
+        && log.getFinalHeight() < log.getHeight()
+        && (session == null
+            || log.getEpochs().findFinalUpdate(epoch) != null
+            || session.rules.abandonFork(conflictHeight))) {
+      if (session != null) {
+        session.fraud.retainProposal(Math.min(conflictHeight, log.getHeight()));
+      }
+      UpdateId start = epoch.start();
+      boolean keepsStart =
+          start != null && start.height() < log.getHeight() && log.containsUpdate(start);
+      rollBack(Math.max(log.getFinalHeight(), start != null && keepsStart ? start.height() : 0));
+    }
+  }
+
+  private void rollBack(long height) {
+    context
+        .host()
+        .logEvent("rollback", log.getLedgerId(), "from=" + log.getHeight() + " to=" + height);
+    log.truncateLog(height);
+    parts.pendingCalls.failAll("the node rolled back uncommitted updates");
+    reloadState();
+  }
+
+  @Override
+  public void reloadState() {
+    parts.snapshotter.resetSnapshot();
+    parts.outbound.resetChannels();
+    log.loadState(
+        execution -> {
+          parts.snapshotter.countUpdate(execution);
+          parts.outbound.onExecuted(execution);
+          parts.inbound.onExecuted(execution);
+        });
+    parts.outbound.onCertified();
+  }
+
+  @Override
+  public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
+    parts.pendingCalls.failAll("the node replaced its state by a snapshot");
+    parts.timers.silence.resetTimer();
+    parts.snapshotter.resetSnapshot();
+    parts.outbound.resetChannels();
+    if (manifest.proof() != null) {
+      addCertificate(manifest.proof().certificate());
+    }
+    parts.synchronizer.fetchNow(peer, Long.MAX_VALUE);
+    applyChain();
+  }
+
+  @Override
+  public void appendUpdate(Execution execution, SignedAttestation proposal, long executionMicros) {
+    parts.meter.recordExecution(executionMicros, execution.results().size());
+    parts.timers.progress.onAppended();
+    parts.timers.silence.onAppended(proposal.signer());
+    log.appendUpdate(execution, proposal.signature());
+    parts.snapshotter.onAppended(execution);
+    parts.download.onAppended(execution);
+    parts.outbound.onExecuted(execution);
+    parts.inbound.onExecuted(execution);
+    parts.escalations.onExecuted(execution);
+    parts.pendingCalls.onExecuted(execution);
+    EpochSession session = sessions.findSession(execution.header().epoch());
+    if (session != null) {
+      session.assembleProof(execution.id().height());
+    }
+    Certificate certificate = log.getCertificatesAhead().findCertificate(execution.id().height());
+    if (certificate != null) {
+      addCertificate(certificate);
+    }
+  }
+
+  @Override
+  public void offerProof(QuorumProof proof) {
+    Header header = proof.header();
+    EpochSession session = sessions.findSession(header.epoch());
+    boolean isNew =
+        proof instanceof Certificate
+            ? header.height() > log.getCertifiedHeight()
+                && log.getCertificatesAhead().findCertificate(header.height()) == null
+            : session != null && header.height() > session.rules.getProofHeight();
+    if (header.ledger() != log.getLedgerId()
+        || !isNew
+        || log.getEpochs().isVoid(header.computeId())
+        || !context.verifyProof(proof)) {
+      return;
+    }
+    if (proof instanceof Certificate certificate) {
+      addCertificate(certificate);
+      parts.synchronizer.getIngest().drainCandidates();
+    } else if (session != null) {
+      session.onProof(proof);
+    }
+  }
+
+  @Override
+  public void addCertificate(Certificate certificate) {
+    Header header = certificate.header();
+    boolean isNew = header.height() > log.getCertifiedHeight();
+    Header own = log.findHeader(header.height());
+    boolean isHeld = header.equals(own);
+    // A header below a snapshot is missing, which shows no fork.
+    boolean showsFork = isNew && own != null && !isHeld && header.epoch() >= log.getId().epoch();
+    if (isNew && isHeld) {
+      List<Execution> committed = log.applyCertificate(certificate, sessions.isLeading());
+      parts.outbound.onCertified();
+      parts.pendingCalls.onCertified(committed);
+      parts.snapshotter.commitIfCertified();
+    } else if (header.height() > log.getHeight() || showsFork) {
+      log.getCertificatesAhead().addCertificate(certificate);
+      parts.synchronizer.getIngest().markCommitted(Hashing.hashRecord(header));
+    }
+    EpochSession session = sessions.findSession(header.epoch());
+    if (session != null) {
+      session.onProof(certificate);
+    }
+    if (showsFork) {
+      abandonFork(header.height());
+      context.host().scheduleTask(0, parts.synchronizer::fetchIfBehindChain);
+    }
+    if (header.handoverEpoch() != 0) {
+      parts.certificateSubmitter.onHandover(certificate);
+    }
+  }
+
+  /** Handles the signature checks of an update that is already in the log. */
+  void onChecked(Update update, boolean isValid) {
+    if (!isValid) {
+      long height = update.header().height();
+      SignedAttestation proposal = Objects.requireNonNull(log.findProposal(height));
+      EpochSession session = sessions.findSession(update.header().epoch());
+      if (session != null) {
+        session.rules.recordTruncation();
+      }
+      rollBack(height - 1);
+      parts
+          .synchronizer
+          .getIngest()
+          .rejectUpdate(update, proposal, false, "an entry's signature is invalid");
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.tarnwell.replication.replica;
+
+import java.util.function.Consumer;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Passes each type of peer message to the part of a replica that handles it. */
+record MessageRouter(ReplicaParts parts) {
+  /** Returns whether the message may have changed the log or the signing rules. */
+  boolean routeMessage(int peer, PeerMessage message) {
+    // This node may have no session of the sender's epoch.
+    boolean isParticipant = parts.log.getEpochs().listParticipants().contains(peer);
+    for (EpochSession session : parts.sessions.listSessions()) {
+      session.peers.recordMessage(peer);
+    }
+    switch (message) {
+      case PeerMessage.Deliver deliver -> {
+        parts.inboundTags.onDeliver(peer, deliver);
+        parts.deliveryChecks.addDelivery(peer, deliver.delivery());
+        return false;
+      }
+      case PeerMessage.ChannelNotice notice -> {
+        parts.inbound.expectMessages(notice.source(), notice.sequence(), peer);
+        return false;
+      }
+      case PeerMessage.ProposalTags tags -> {
+        if (isParticipant) {
+          parts.inboundTags.onProposalTags(peer, tags.tags());
+        }
+        return false;
+      }
+      case PeerMessage.Forward forward -> {
+        if (isParticipant && parts.sessions.isLeading()) {
+          parts.queue.onForward(peer, forward);
+        }
+        return false;
+      }
+      case PeerMessage.Propose propose -> {
+        if (isParticipant) {
+          onPropose(peer, propose);
+        }
+      }
+      case PeerMessage.Status status -> {
+        parts.handoverPolicy.onStatus(peer, status);
+        routeToEpoch(peer, status.epoch(), session -> session.heartbeats.onStatus(peer, status));
+      }
+      case PeerMessage.Certified certified -> parts.writer.offerProof(certified.proof());
+      case PeerMessage.Updates updates -> parts.synchronizer.onUpdates(peer, updates);
+      case PeerMessage.SnapshotChunk chunk -> parts.download.onChunk(peer, chunk);
+      case PeerMessage.History history -> parts.backfill.onHistory(peer, history);
+      case PeerMessage.Announce announce ->
+          parts
+              .sessions
+              .listSessions()
+              .forEach(session -> session.viewChanger.offerView(announce.justification()));
+      case PeerMessage.Attest attest ->
+          routeToEpoch(
+              peer,
+              attest.attestation().attestation().update().epoch(),
+              session -> session.onAttestation(peer, attest));
+      case PeerMessage.Beacon beacon ->
+          routeToEpoch(peer, beacon.epoch(), session -> session.onBeacon(peer, beacon));
+      case PeerMessage.RequestLock request ->
+          routeToEpoch(
+              peer,
+              request.epoch(),
+              session -> session.onLockRequest(peer, request.throughHeight()));
+      case PeerMessage.Suspect suspect ->
+          routeToEpoch(
+              peer,
+              suspect.epoch(),
+              session -> session.viewChanger.onSuspicion(peer, suspect.suspicion()));
+      case PeerMessage.RequestView request ->
+          routeToEpoch(
+              peer,
+              request.epoch(),
+              session -> session.failover.onViewRequest(peer, request.view()));
+      case PeerMessage.ViewChange change ->
+          routeToEpoch(
+              peer,
+              change.justification().epoch(),
+              session -> session.viewChanger.onViewChange(peer, change));
+      case PeerMessage.NewView newView ->
+          routeToEpoch(
+              peer,
+              newView.justification().epoch(),
+              session -> session.viewChanger.onNewView(peer, newView));
+      case PeerMessage.Invalid invalid ->
+          routeToEpoch(
+              peer, invalid.update().header().epoch(), session -> session.onVerdict(peer, invalid));
+      case PeerMessage.Accuse accuse ->
+          routeToEpochs(peer, session -> session.takeover.onAccusations(accuse.accusations()));
+      case PeerMessage.Reports reports ->
+          routeToEpochs(peer, session -> session.takeover.onReports(reports.reports()));
+      case PeerMessage.Conflict(int _, Transaction.Equivocation evidence) ->
+          routeToEpochs(
+              peer, session -> session.fraud.inspectPair(evidence.first(), evidence.second()));
+      case PeerMessage.FetchUpdates _,
+          PeerMessage.FetchSnapshot _,
+          PeerMessage.FetchHistory _,
+          PeerMessage.FetchCertificate _,
+          PeerMessage.FetchBlocks _,
+          PeerMessage.FetchKey _,
+          PeerMessage.ChannelPull _,
+          PeerMessage.KeyGrant _,
+          PeerMessage.Blocks _,
+          PeerMessage.StallNotice _,
+          PeerMessage.ChannelPause _ -> {
+        // The node handles these, because they need no replica.
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void onPropose(int peer, PeerMessage.Propose propose) {
+    if (propose.certificate() != null) {
+      parts.writer.offerProof(propose.certificate());
+    }
+    parts.synchronizer.offerPushedUpdate(
+        peer, propose.update(), peer, parts.inboundTags.takeProposalTags(peer));
+    routeToEpoch(peer, propose.update().header().epoch(), session -> session.onLeaderMessage(peer));
+  }
+
+  private void routeToEpoch(int peer, int epoch, Consumer<EpochSession> handler) {
+    EpochSession session = parts.sessions.findSession(epoch);
+    if (session != null && session.peers.isParticipant(peer)) {
+      handler.accept(session);
+    }
+  }
+
+  /** For the messages whose handlers check the epoch of each signature themselves. */
+  private void routeToEpochs(int peer, Consumer<EpochSession> handler) {
+    parts.sessions.listSessions().forEach(session -> routeToEpoch(peer, session.epoch, handler));
+  }
+}
