@@ -251,7 +251,7 @@ class FailoverScenariosTest {
   /** Only member 5 signs the old leader's last updates, and it misses the view change. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void strandedMemberDropsItsSuffixAndVotesAgain(long seed) {
+  void divergedMemberDropsItsSuffixAndVotesAgain(long seed) {
     Scenario scenario = new Scenario(TOPOLOGY, seed);
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     scenario.faults.crashChain(UNTIL_HEALED);

@@ -223,7 +223,7 @@ public final class ViewChanger {
         rules.getRecord().listMembers().stream()
             .allMatch(
                 member -> suffixes.containsKey(member) || peers.findLiveStatus(member) == null);
-    // With fewer nothing could commit, and a member that is left out could be stranded for the
+    // With fewer nothing could commit, and a member that is left out could stay diverged for the
     // epoch.
     return base.supportCount() >= thresholds.voteThreshold()
         && (haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR);
