@@ -46,3 +46,7 @@ The first two changes against renewals were not enough. Every signer's first ren
 The price is fixed for a whole block. With a token bucket the flood would take each free token as it appears, and only others would pay. A payout pays a share of its amount, so withdrawals of 1 cannot make a small honest one lose the whole fee, while outranking an amount costs half of it per block of 50 slots. At the default stake, filling every block with orders burns 0.43 stakes a day. These figures are arithmetic.
 
 Anchors, top-ups and the urgent classes stay free. Each has a bounded number of entries per ledger or operator, and those paid to register.
+
+On a local cluster of 6 with 2 s blocks, 26,500 orders from one account in 100 s kept the mempool full and burned 2,348,000. Another account's deposit command took 2.7 s meanwhile, and the audit passed. That is one run on a loaded machine.
+
+The same run suggests why the chain grew from 155 to 277 MiB in a soak with order floods. Its live heap reached 19 MB with 26,512 cached signatures, and its RSS rose from 136 to 170 MiB. The cache stops at 65,536, and `TenuredHeapLimiter` allows twice the live heap plus 64 MiB, which fits the growth. The soak was not repeated. Applied orders, payouts and epochs still accumulate without bound.

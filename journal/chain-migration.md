@@ -16,7 +16,7 @@ The released build wrote 60 random chains of 61 blocks, with a snapshot at every
 
 Format 3 changes four rules: slot fees, the redraw after a second convicting epoch, the backing of seats after a returned stake, and the challenge of newcomers. Importing would need a second derivation of state that blocks do not list, so four tests of `ChainState.isFormatTwo` keep the old rules for replay instead. Each block now carries its version.
 
-Release 0.2 wrote 60 random chains of 61 blocks, and one scripted to meet every changed rule. All replay from genesis and from each of their snapshots. The scripted one and one random one are `Format2MigrationTest`'s fixtures.
+Release 0.2 wrote 60 random chains of 61 blocks, and one scripted with floods, renewals, a redemption, a freeze and two verdicts. All replay from genesis and from each of their snapshots. The scripted one and one random one are `Format2MigrationTest`'s fixtures.
 
 ## The clock at a start
 

@@ -15,8 +15,8 @@ import org.tarnwell.settlement.Format1MigrationTest.Fixture;
 
 /**
  * Opens chains that release 0.2 wrote, with its snapshots at every twentieth block. The scripted
- * chain meets every rule that format 3 changed; the other has the random transactions of
- * ChainPropertyTest.
+ * chain has floods, renewals, a redemption, a freeze and two verdicts; the other has the random
+ * transactions of ChainPropertyTest.
  */
 class Format2MigrationTest {
   @ParameterizedTest
