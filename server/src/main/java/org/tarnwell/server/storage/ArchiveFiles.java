@@ -141,7 +141,7 @@ final class ArchiveFiles implements AutoCloseable {
     if (!isDirty) {
       return Map.of();
     }
-    openChannel().force(false);
+    DurableFiles.syncData(openChannel(), getPath(fileNumber));
     isDirty = false;
     if (fileBytes >= MAX_FILE_BYTES) {
       close();

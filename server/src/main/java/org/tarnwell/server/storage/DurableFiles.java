@@ -17,6 +17,15 @@ public final class DurableFiles {
     }
   }
 
+  /** Syncs the content and size of the file at path, which channel has open. */
+  static void syncData(FileChannel channel, Path path) throws IOException {
+    try {
+      channel.force(false);
+    } catch (IOException exception) {
+      throw new IOException("cannot sync file=" + path + ": " + exception.getMessage(), exception);
+    }
+  }
+
   public static void syncParent(Path path) throws IOException {
     syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
   }

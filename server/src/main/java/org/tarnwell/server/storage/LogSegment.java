@@ -19,7 +19,11 @@ final class LogSegment {
   static final int TOMBSTONE_LENGTH = -1;
 
   /** A log file, which stays open. */
-  record File(Path path, FileChannel channel) {}
+  record File(Path path, FileChannel channel) {
+    void syncData() throws IOException {
+      DurableFiles.syncData(channel, path);
+    }
+  }
 
   /** The position and checksum of a value in the file. */
   record Extent(long offset, int length, int checksum) {

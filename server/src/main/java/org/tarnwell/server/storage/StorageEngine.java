@@ -226,7 +226,7 @@ final class StorageEngine implements AutoCloseable {
 
   private void syncSegment(LogSegment segment) throws IOException {
     if (hasUnsyncedRecords) {
-      segment.file.channel().force(false);
+      segment.file.syncData();
       database.getMarker().setSequence(nextSequence - 1);
       hasUnsyncedRecords = false;
     }

@@ -79,7 +79,7 @@ final class WriteAheadLog implements AutoCloseable {
         throw createLossException(lastSequence, segment.firstSequence - 1);
       }
       if (segment.nextSequence > segment.firstSequence) {
-        segment.file.channel().force(false);
+        segment.file.syncData();
         freeFiles.remove(segment.file);
         recovered.add(segment);
         lastSequence = segment.nextSequence - 1;
@@ -133,7 +133,7 @@ final class WriteAheadLog implements AutoCloseable {
       for (long offset = 0; offset < segmentBytes; ) {
         offset += file.channel().write(page.clear(), offset);
       }
-      file.channel().force(false);
+      file.syncData();
       freeFiles.add(file);
     }
   }
