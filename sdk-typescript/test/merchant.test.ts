@@ -22,7 +22,7 @@ import {
   Wallet,
   WalletReader,
 } from "../src/index.js";
-import { getAttemptId } from "../src/payment-request.js";
+import { getAttemptId, getLookupId } from "../src/payment-request.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = new Cluster();
@@ -141,6 +141,20 @@ test("a request is paid once: after a rejection, and whatever strangers send", a
     assert.equal(result.credit.counterparty, customer.address);
   }
   assert.equal(await shop.getBalance(), 110n);
+
+  // Every node answers for an equal, unpaid request with the valid proof of the paid one.
+  const unpaid = createPaymentRequest({ to: shop.address, amount: 50n, reference: "order 7" });
+  const replayingClient = cluster.createClient({
+    fetch: (url, init) =>
+      fetch(url, {
+        ...init,
+        body: init?.body?.toString().replace(getLookupId(unpaid.id), getLookupId(request.id)),
+      }),
+  });
+  const viewKey = createKeyForWallet(shop.address, "view");
+  await shop.addViewKey(viewKey);
+  const reader = new WalletReader(replayingClient, viewKey);
+  assert.equal((await reader.getRequestStatus(unpaid, { timeoutMs: 1500 })).status, "unknown");
 });
 
 test("only the ledger's clock expires a request", async (context) => {

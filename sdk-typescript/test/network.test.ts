@@ -4,6 +4,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import type { Readable } from "node:stream";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { hashRecord } from "../src/hashing.js";
@@ -20,6 +21,7 @@ import {
   NetworkClient,
   parseJson,
   parseKeyFile,
+  parsePaymentUri,
   type Request,
   type RequestResult,
   Wallet,
@@ -133,6 +135,14 @@ test("the examples run on the packed SDK, and the command line accepts their rec
   } finally {
     merchant.kill();
   }
+  const checkout = runProgram(
+    process.execPath,
+    ["checkout.mjs", cluster.networkFile, "view.json", "30"],
+    { ...options, timeout: 60_000 },
+  );
+  const [uri] = await once(checkout.child.stdout as Readable, "data");
+  await payer.payRequest(parsePaymentUri(uri));
+  assert.equal((await checkout).stdout, `${uri}paid by ${payer.address}\n`);
   const receiptFile = join(projectDirectory, "receipt.json");
   await runTarnwell("receipt", "verify", "--network", cluster.networkFile, receiptFile);
   const { sender, recipient, amount } = await client.verifyReceipt(

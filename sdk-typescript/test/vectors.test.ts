@@ -12,10 +12,14 @@ import {
   decryptKeyFile,
   formatAccountAddress,
   formatJson,
+  FormatError,
+  formatPaymentUri,
   parseAccountAddress,
+  parsePaymentUri,
   type SignedRequest,
   VerificationError,
 } from "../src/index.js";
+import { getAttemptId, getLookupId, getRequestTerms } from "../src/payment-request.js";
 import { RequestSigner } from "../src/request-signer.js";
 import {
   derivePublicKey,
@@ -171,4 +175,26 @@ test("client-formats.json", async () => {
     await Promise.all(expectedBatch.map(({ request }) => signer.signRequest(request))),
     expectedBatch,
   );
+});
+
+test("payment requests", () => {
+  const { valid, invalid_uris } = readVectors("payment-requests");
+  for (const vector of valid) {
+    const { uri, id, recipient: to, reference, nonce } = vector;
+    const expiresAt = new Date(Number(vector.expires) * 1000);
+    const request = { id, to, amount: BigInt(vector.amount), reference, expiresAt, nonce };
+    for (const text of [uri, ...vector.equivalent_uris])
+      assert.deepEqual(parsePaymentUri(text), request);
+    assert.equal(formatPaymentUri(request), uri);
+    assert.equal(getLookupId(id), vector.lookup_id);
+    assert.deepEqual(
+      [0, 1, 254].map((attempt) => getAttemptId(id, attempt)),
+      vector.attempt_ids,
+    );
+    const payment = decodeJson("Request", vector.payment);
+    assert.deepEqual("terms" in payment.action && payment.action.terms, getRequestTerms(request));
+    assert.equal(hex.encode(encodeBinary("Request", payment)), vector.payment_encoding);
+    assert.equal(hashResult(decodeJson("Result", vector.result)), vector.result_hash);
+  }
+  for (const uri of invalid_uris) assert.throws(() => parsePaymentUri(uri), FormatError, uri);
 });

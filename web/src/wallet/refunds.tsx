@@ -2,7 +2,7 @@ import type { Posting, RefundList, WalletEntry } from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { Form } from "../form.js";
 import { formatExact } from "../formatting.js";
-import { InputError } from "../messages.js";
+import { InputError, isUnauthorized } from "../messages.js";
 import type { StartAttempt } from "./attempts.js";
 import { AMOUNT_FIELD, parseAmount } from "./inputs.js";
 import { Review } from "./review.js";
@@ -36,7 +36,10 @@ export function useRefunds(
     const controller = new AbortController();
     const { signal } = controller;
     async function readRefunds(credit: Posting, isFirstRead: boolean) {
-      const newList = await wallet.listRefunds(credit, { signal }).catch(() => undefined);
+      const newList = await wallet.listRefunds(credit, { signal }).catch((error) => {
+        if (isUnauthorized(error)) controller.abort();
+        return undefined;
+      });
       if (signal.aborted) return;
       if (newList) setList(newList);
       // The members may learn of a commit a moment after the history has shown it.
