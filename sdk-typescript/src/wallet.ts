@@ -54,9 +54,9 @@ export interface RotationOptions extends CallOptions {
 }
 
 export interface Refund {
-  /** The credit to return: a history entry, the `credit` of an incoming result, or its id. */
+  /** The credit to return: a history entry, the `credit` of an incoming result, a paid request's id, or its own id. */
   payment: Posting | string;
-  /** The sender's address. Needed with an id, because any wallet can pay under any id. */
+  /** The sender's address. Needed with a payment's id, because any wallet can pay under any id. */
   payer?: string;
   /** Defaults to the whole amount. The refunds of a payment add up to at most that. */
   amount?: bigint;
@@ -191,15 +191,21 @@ export class Wallet extends WalletReader {
     const { payment, payer, amount, refundId, maxFee, ...remainder } = refund;
     refuseUnknownProperties(remainder);
     const payerAddress = payer === undefined ? undefined : formatAddress(parseAddress(payer));
-    const findCredit = (signal: AbortSignal) => {
+    const findCredit = async (signal: AbortSignal) => {
       if (typeof payment !== "string")
         return !payerAddress || payment.counterparty === payerAddress ? payment : undefined;
       if (payerAddress) return this.outcomes.findCredit(parseId(payment), payerAddress, signal);
-      throw new FormatError("a payment's id needs payer; or pass the credit itself as payment");
+      const paid = await this.outcomes.findRequestPayment(parseId(payment), 0n, signal);
+      return paid && this.outcomes.fetchRequestCredit(paid, signal);
     };
     return this.#runCheckout({ ...options, maxFee }, async (context) => {
       const credit = await findCredit(context.signal);
-      if (!credit) throw new ProblemError("not_found", `wallet has no such credit from ${payer}`);
+      if (!credit) {
+        const detail = payer
+          ? `wallet has no such credit from payer=${payerAddress}`
+          : `wallet has no paid request with id=${payment}; the id of a payment needs payer`;
+        throw new ProblemError("not_found", detail);
+      }
       return sendRefund(context, credit, { amount, refundId });
     });
   }

@@ -141,6 +141,9 @@ test("a request is paid once: after a rejection, and whatever strangers send", a
     assert.equal(result.credit.counterparty, customer.address);
   }
   assert.equal(await shop.getBalance(), 110n);
+  const refund = await shop.refundPayment({ payment: request.id });
+  assert.ok(refund.status === "completed" && refund.receipt);
+  assert.equal((await client.verifyReceipt(refund.receipt)).recipient, customer.address);
 
   // Every node answers for an equal, unpaid request with the valid proof of the paid one.
   const unpaid = createPaymentRequest({ to: shop.address, amount: 50n, reference: "order 7" });

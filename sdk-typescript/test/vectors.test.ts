@@ -4,15 +4,15 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { hex } from "@scure/base";
 import { encodeBinary } from "../src/binary.js";
-import { hashRecord, isValidPath } from "../src/hashing.js";
+import { hashRecord, hashResult, isValidPath } from "../src/hashing.js";
 import { computeRefundId, computeRowId } from "../src/ids.js";
 import {
   ConflictError,
   decodeJson,
   decryptKeyFile,
+  FormatError,
   formatAccountAddress,
   formatJson,
-  FormatError,
   formatPaymentUri,
   parseAccountAddress,
   parsePaymentUri,
