@@ -196,7 +196,7 @@ export class BatchPayer {
   }
 
   async #findResult({ id, tree }: Slot, signal: AbortSignal) {
-    const saved = await this.context.outcomes.findResult(id, signal);
+    const saved = await this.context.outcomes.findResult(id, 0n, signal);
     return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 

@@ -40,7 +40,7 @@ export async function sendRequestPayment(
   for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
     const id = getAttemptId(request.id, attempt);
     try {
-      const saved = await outcomes.findResult(id, signal);
+      const saved = await outcomes.findResult(id, "current", signal);
       if (saved && isLastAttempt(saved.result))
         checkContent({ wallet: address, id, action }, saved.outcome);
       const result =

@@ -39,6 +39,12 @@ export type RequestResult = {
   | { status: "unknown"; request?: SignedRequest; cause?: unknown }
 );
 
+/**
+ * The chain height through which a majority must state an id's absence. With "current", the leader
+ * is also asked, because the members learn of a commit after its client does.
+ */
+export type AbsenceBound = bigint | "current";
+
 export class OutcomeReader {
   readonly #ledger: number;
   readonly #walletKey: string;
@@ -63,20 +69,20 @@ export class OutcomeReader {
     };
   }
 
-  /** Returns undefined only on proof that the id has no outcome through minChainHeight. */
+  /** Returns undefined only on proof that the id has no outcome through `bound`. */
   findOutcome(
     id: string,
-    minChainHeight: bigint,
+    bound: AbsenceBound,
     signal: AbortSignal,
   ): Promise<Answer_Outcome | undefined> {
     const verifyAnswer = (outcome: Answer_Outcome) =>
       this.client.verifier.verifyOutcome(this.address, id, outcome);
-    return this.#findAnswer(id, minChainHeight, verifyAnswer, signal);
+    return this.#findAnswer(id, bound, verifyAnswer, signal);
   }
 
   /** Follows a saved outcome to its final status, whatever its content. */
-  async findResult(id: string, signal: AbortSignal) {
-    const outcome = await this.findOutcome(id, 0n, signal);
+  async findResult(id: string, bound: AbsenceBound, signal: AbortSignal) {
+    const outcome = await this.findOutcome(id, bound, signal);
     if (!outcome) return undefined;
     const result = await this.completeOutcome(id, outcome, signal).then(
       (final): RequestResult => ({ ...final, isRepeat: true }),
@@ -85,8 +91,8 @@ export class OutcomeReader {
     return { outcome, result };
   }
 
-  /** Returns undefined only on proof that this wallet's request is unpaid through minChainHeight. */
-  async findRequestPayment(requestId: string, minChainHeight: bigint, signal: AbortSignal) {
+  /** Returns undefined only on proof that this wallet's request is unpaid through `bound`. */
+  async findRequestPayment(requestId: string, bound: AbsenceBound, signal: AbortSignal) {
     const verifyAnswer = async ({ proof }: Answer_Outcome) => {
       const { result } = proof;
       requireProof(
@@ -98,13 +104,13 @@ export class OutcomeReader {
       await this.client.verifier.verifyResult(this.#ledger, proof);
     };
     const id = getLookupId(requestId);
-    const outcome = await this.#findAnswer(id, minChainHeight, verifyAnswer, signal);
+    const outcome = await this.#findAnswer(id, bound, verifyAnswer, signal);
     return outcome?.proof.result as Result_RequestPayment | undefined;
   }
 
   #findAnswer(
     id: string,
-    minChainHeight: bigint,
+    bound: AbsenceBound,
     verifyAnswer: (outcome: Answer_Outcome) => Promise<void>,
     parent: AbortSignal,
   ): Promise<Answer_Outcome | undefined> {
@@ -113,21 +119,34 @@ export class OutcomeReader {
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
         let isRequested = false;
-        const onOmitted = () => {
+        let isAbsent = false;
+        let awaitsLeader = bound === "current";
+        const resolveIfAbsent = () => isAbsent && !awaitsLeader && resolve(undefined);
+        const onAbsent = () => {
+          isAbsent = true;
+          resolveIfAbsent();
+        };
+        const onFailure = () => {
+          awaitsLeader = false;
+          resolveIfAbsent();
+        };
+        const requestOutcome = () => {
           if (isRequested) return;
           isRequested = true;
           this.client.dispatcher
             .sendUntilVerified(
-              { ...this.specifyOutcomeCall(call, id), getCredential, verifyAnswer },
+              { ...this.specifyOutcomeCall(call, id), getCredential, verifyAnswer, onFailure },
               signal,
             )
             .then(resolve, reject);
         };
         addAbortCallback(signal, () => reject(signal.reason));
+        const minChainHeight = bound === "current" ? 0n : bound;
         this.#absenceProver.startQuery(
-          { id, minChainHeight, onAbsent: () => resolve(undefined), onOmitted, onError: reject },
+          { id, minChainHeight, onAbsent, onOmitted: requestOutcome, onError: reject },
           signal,
         );
+        if (awaitsLeader) requestOutcome();
       });
     });
   }

@@ -57,7 +57,7 @@ export class RefundSlots implements RefundList {
   /** Stops at a slot without an outcome, or after one that is unknown or has `lastMemo`. */
   async readSlots(signal: AbortSignal, lastMemo?: string): Promise<void> {
     while (this.#slotIndex < SLOT_COUNT) {
-      const saved = await this.outcomes.findResult(this.nextId, signal);
+      const saved = await this.outcomes.findResult(this.nextId, "current", signal);
       if (!saved) return;
       this.#slotIndex++;
       const { result, outcome } = saved;

@@ -43,7 +43,7 @@ export class RequestWatcher {
     const page = await this.history.readPage(NEWEST_ENTRIES, 0, signal);
     return hasExpired(request, page)
       ? this.#findOutcomeThrough(request, page, signal)
-      : this.outcomes.findRequestPayment(request.id, 0n, signal);
+      : this.outcomes.findRequestPayment(request.id, "current", signal);
   }
 
   waitForOutcome(request: PaymentRequest, parent: AbortSignal): Promise<RequestOutcome> {

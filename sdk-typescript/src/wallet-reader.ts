@@ -146,7 +146,7 @@ export class WalletReader {
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
     return this.#lookUp(id, options, async (signal) => {
-      const outcome = await this.outcomes.findOutcome(id, 0n, signal);
+      const outcome = await this.outcomes.findOutcome(id, "current", signal);
       return outcome && this.outcomes.completeOutcome(id, outcome, signal);
     });
   }
@@ -214,7 +214,7 @@ export class WalletReader {
   async #findLastAttempt(request: PaymentRequest, signal: AbortSignal) {
     for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       const id = getAttemptId(request.id, attempt);
-      const outcome = await this.outcomes.findOutcome(id, 0n, signal);
+      const outcome = await this.outcomes.findOutcome(id, "current", signal);
       if (!outcome) break;
       const result = await this.outcomes.completeOutcome(id, outcome, signal);
       if (isLastAttempt(result)) return { ...result, id: request.id };

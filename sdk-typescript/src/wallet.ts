@@ -195,7 +195,7 @@ export class Wallet extends WalletReader {
       if (typeof payment !== "string")
         return !payerAddress || payment.counterparty === payerAddress ? payment : undefined;
       if (payerAddress) return this.outcomes.findCredit(parseId(payment), payerAddress, signal);
-      const paid = await this.outcomes.findRequestPayment(parseId(payment), 0n, signal);
+      const paid = await this.outcomes.findRequestPayment(parseId(payment), "current", signal);
       return paid && this.outcomes.fetchRequestCredit(paid, signal);
     };
     return this.#runCheckout({ ...options, maxFee }, async (context) => {

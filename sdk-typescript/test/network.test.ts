@@ -13,6 +13,7 @@ import {
   createKey,
   createKeyForWallet,
   createRequestId,
+  type EpochRecord,
   FormatError,
   formatAccountAddress,
   formatKeyFile,
@@ -204,6 +205,18 @@ test("concurrent and later calls with one id make one payment, which the payee f
   assert.ok(Math.abs(Date.now() - Number(time)) < 120_000);
   for (const { result } of [received.receipt.debit, received.receipt.credit])
     assert.equal(result.kind, "redacted_entry");
+});
+
+test("a lookup finds a payment that only the leader knows to be committed", async () => {
+  const { id } = await payer.sendPayment({ to: payer.address, amount: 1n });
+  const { chainHeight } = await payer.getHistory();
+  const laggingClient = cluster.createClient();
+  laggingClient.dispatcher.pollMembers = ({ onStatement }) => {
+    const epoch = { epoch: 1, members: [{}] } as EpochRecord;
+    onStatement({ kind: "absence", wallet: payer.address, ids: [id], chainHeight }, 1, epoch);
+    return new Promise(() => {});
+  };
+  assert.equal((await new Wallet(laggingClient, payerKey).getStatus(id)).status, "completed");
 });
 
 test("an id is not signed again while only a minority says that it is unused", async () => {

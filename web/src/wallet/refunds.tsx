@@ -35,19 +35,17 @@ export function useRefunds(
     if (!credit) return undefined;
     const controller = new AbortController();
     const { signal } = controller;
-    async function readRefunds(credit: Posting, isFirstRead: boolean) {
+    async function readRefunds(credit: Posting) {
       const newList = await wallet.listRefunds(credit, { signal }).catch((error) => {
         if (isUnauthorized(error)) controller.abort();
         return undefined;
       });
       if (signal.aborted) return;
       if (newList) setList(newList);
-      // The members may learn of a commit a moment after the history has shown it.
-      const mayBeStale = isFirstRead && newestRefund !== undefined;
-      if (!newList || mayBeStale || hasUnconfirmedRefund(newList))
-        setTimeout(() => readRefunds(credit, false), RETRY_DELAY_MS);
+      if (!newList || hasUnconfirmedRefund(newList))
+        setTimeout(() => readRefunds(credit), RETRY_DELAY_MS);
     }
-    readRefunds(credit, true);
+    readRefunds(credit);
     return () => controller.abort();
   }, [credit?.id, newestRefund?.sequence]);
   return list;
