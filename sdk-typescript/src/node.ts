@@ -3,12 +3,16 @@ import { open } from "node:fs/promises";
 import { dirname } from "node:path";
 import { FormatError } from "./errors.js";
 import {
+  createKeysForNewWallet,
   decryptKeyFile,
   encryptKeyFile,
   formatKeyFile,
   parseKeyFile,
   type WalletKey,
 } from "./keys.js";
+import type { NetworkClient } from "./network-client.js";
+import type { CallOptions } from "./timeouts.js";
+import { Wallet } from "./wallet.js";
 
 const HAS_POSIX_MODES = process.platform !== "win32";
 
@@ -44,4 +48,25 @@ export async function writeKeyFile(
   if (!HAS_POSIX_MODES) return;
   const directory = await open(dirname(path));
   await directory.sync().finally(() => directory.close());
+}
+
+/**
+ * Writes a new wallet's key to keyFile and its recovery key to keyFile.recovery, and opens it. If
+ * the opening fails, read both files and call Wallet.openWallet({ recoveryKey }).
+ */
+export async function createWallet(
+  client: NetworkClient,
+  keyFile: string,
+  ledger: number,
+  passphrase: string | null,
+  options: CallOptions = {},
+): Promise<Wallet> {
+  if (!(await client.hasLedger(ledger, options)))
+    throw new FormatError(`the network has no ledger=${ledger}`);
+  const { key, recoveryKey } = createKeysForNewWallet(ledger);
+  await writeKeyFile(keyFile, key, passphrase);
+  await writeKeyFile(`${keyFile}.recovery`, recoveryKey, passphrase);
+  const wallet = new Wallet(client, key);
+  await wallet.openWallet({ ...options, recoveryKey });
+  return wallet;
 }

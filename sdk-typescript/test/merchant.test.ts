@@ -1,5 +1,6 @@
 // Batches, payment requests, keys and statements on one real cluster.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import {
@@ -7,7 +8,6 @@ import {
   computeRefundId,
   createKey,
   createKeyForWallet,
-  createKeysForNewWallet,
   createPaymentRequest,
   createRequestId,
   formatPaymentUri,
@@ -22,6 +22,7 @@ import {
   Wallet,
   WalletReader,
 } from "../src/index.js";
+import { createWallet, readKeyFile } from "../src/node.js";
 import { getAttemptId, getLookupId } from "../src/payment-request.js";
 import { Cluster } from "./cluster.js";
 
@@ -308,11 +309,14 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
 });
 
 test("a new wallet gets its recovery key, and opening and rotating can be repeated", async () => {
-  const { key, recoveryKey } = createKeysForNewWallet(4);
-  const wallet = new Wallet(client, key);
-  for (const _ of [1, 2]) await wallet.openWallet({ recoveryKey });
+  const keyFile = join(cluster.directory, "new.key");
+  const wallet = await createWallet(client, keyFile, 4, null);
+  await assert.rejects(createWallet(client, keyFile, 4, null), { code: "EEXIST" });
+  assert.equal(getKeyAddress(await readKeyFile(keyFile)), wallet.address);
+  const recoveryKey = await readKeyFile(`${keyFile}.recovery`);
   const { keys, sequence } = await wallet.getHistory();
   assert.deepEqual([keys.recoveryKey, sequence], [getKeyInfo(recoveryKey).publicKey, 2n]);
+  await wallet.openWallet({ recoveryKey });
   await assert.rejects(
     wallet.openWallet({ recoveryKey: createKeyForWallet(wallet.address, "recovery") }),
     { name: "UnexpectedRecoveryKeyError" },
