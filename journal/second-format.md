@@ -24,5 +24,5 @@ takes missing fields from an array of zeros. No per-type default logic is genera
 - `WalletEntry` starts with a public key, where one value in 256 starts with the prefix. The prefix therefore follows
   leading keys, hashes and ids.
 
-Execution rules switch on the header's time being non-zero. `FormatOneTest` holds the head hashes that the released build
+Execution rules switch on the header's time being non-zero. `EarlierFormatsTest` holds the head hashes that the released build
 computes for 600 random entries.

@@ -29,7 +29,7 @@ final class AcknowledgementPolicy {
 
   /** Returns at most limit peers, those with the largest unacknowledged value first. */
   static List<Integer> listDuePeers(LedgerState state, int limit) {
-    Totals totals = state.books.getTotals();
+    Totals totals = state.accounting.getTotals();
     long liquidity = totals.getHeadroom() + totals.netPosition();
     boolean isHeadroomShort = totals.netPosition() > liquidity / SHORT_HEADROOM_DIVISOR;
     return state.channels.getChannels().stream()

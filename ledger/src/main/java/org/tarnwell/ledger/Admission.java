@@ -14,7 +14,7 @@ public enum Admission {
   INVALID,
   /** The request's signer may not sign this action for the wallet. */
   UNAUTHORIZED,
-  /** The request would move no money, and the ration of such results is used up. */
+  /** The request would move no money, and the quota of such results is used up. */
   RATIONED,
   /** The delivery was proven at a later time than this update's. */
   DEFERRED

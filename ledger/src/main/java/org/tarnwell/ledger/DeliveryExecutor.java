@@ -52,7 +52,7 @@ final class DeliveryExecutor {
     Reason reason = checkCredit(channel.peer, recipientIndex, credit);
     if (reason != null) {
       if (reason == Reason.NO_HEADROOM) {
-        state.books.recordRefusedCredit(credit.amount(), state.chainHeight);
+        state.accounting.recordRefusedCredit(credit.amount(), state.chainHeight);
       }
       context.log.appendResult(new Result.Refusal(channel.peer, sequence, reason));
       if (AcknowledgementPolicy.canAnswer(channel)) {
@@ -60,7 +60,7 @@ final class DeliveryExecutor {
       }
       return;
     }
-    state.books.bookCredit(credit.amount());
+    state.accounting.bookCredit(credit.amount());
     channel.oweAcknowledgement(credit.amount(), state.chainHeight);
     context.log.postEntry(
         recipientIndex,
@@ -102,7 +102,7 @@ final class DeliveryExecutor {
             ? null
             : state.paidRequests.checkPayment(
                 terms, computeRequestId(terms, credit), source, state.timeMillis);
-    return requestReason != null ? requestReason : state.books.checkCredit(credit.amount());
+    return requestReason != null ? requestReason : state.accounting.checkCredit(credit.amount());
   }
 
   /** A refund of anything but an unacknowledged credit moves no value. */
@@ -116,7 +116,7 @@ final class DeliveryExecutor {
     releaseAcknowledged(channel, creditSequence - 1);
     if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
       long fee = context.ledger.fee();
-      state.books.bookRefund(credit.amount() + fee);
+      state.accounting.bookRefund(credit.amount() + fee);
       context.log.postEntry(
           state.wallets.findIndex(credit.sender()),
           EntryType.REFUND,
@@ -132,7 +132,7 @@ final class DeliveryExecutor {
   private void releaseAcknowledged(Channel channel, long throughSequence) {
     while (channel.getBacklog() > 0 && channel.getAcknowledgedSequence() < throughSequence) {
       if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
-        state.books.bookAcknowledgement(credit.amount(), context.ledger.fee());
+        state.accounting.bookAcknowledgement(credit.amount(), context.ledger.fee());
         context.earnFee(context.ledger.fee());
       }
     }

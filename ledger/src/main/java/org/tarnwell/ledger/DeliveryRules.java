@@ -75,7 +75,7 @@ final class DeliveryRules {
       long overdueSequence,
       long creditLimit) {
     long limit = creditLimit;
-    long liquidity = state.books.getCreditLimit() + state.books.getTotals().netPosition();
+    long liquidity = state.accounting.getCreditLimit() + state.accounting.getTotals().netPosition();
     Channel channel = state.channels.getChannel(source);
     Iterator<ChannelMessage> outbox = channel.iterateOutbound();
     long acknowledged = channel.getAcknowledgedSequence();

@@ -86,7 +86,7 @@ public final class Ledger {
   }
 
   public Totals getTotals() {
-    return state.books.getTotals();
+    return state.accounting.getTotals();
   }
 
   public int getWalletCount() {
@@ -206,14 +206,14 @@ public final class Ledger {
 
   /**
    * As {@link #checkRequest}, but APPLIED only if the other requests of one update cannot use up a
-   * ration or a channel's backlog before an honest leader adds signed.
+   * quota or a channel's backlog before an honest leader adds signed.
    */
   public Admission checkEscalation(SignedRequest signed, ChainReader chain) {
     Admission admission = checkRequest(signed, chain);
     if (admission != Admission.APPLIED) {
       return admission;
     }
-    if (state.rations.isContended(signed)) {
+    if (state.quotas.isContended(signed)) {
       return Admission.RATIONED;
     }
     return RequestRules.countPendingCredits(state, signed.request()) + Limits.MAX_UPDATE_ENTRIES
@@ -241,7 +241,7 @@ public final class Ledger {
 
   /** Returns the liquidity that provider has posted and not released. */
   public long getLiquidity(PublicKey provider) {
-    return state.books.getDebt(provider);
+    return state.accounting.getDebt(provider);
   }
 
   /** Returns the headroom that the ledger's traffic needs, below which no liquidity is released. */
@@ -249,17 +249,18 @@ public final class Ledger {
     LedgerRecord record = Objects.requireNonNull(chain.findLedger(state.ledgerId));
     EpochRecord epoch = Objects.requireNonNull(chain.findEpoch(record.id(), record.currentEpoch()));
     return Math.max(
-        RequestRules.getMinimumHeadroom(chain, record, epoch), state.books.getRequiredHeadroom(0));
+        RequestRules.getMinimumHeadroom(chain, record, epoch),
+        state.accounting.getRequiredHeadroom(0));
   }
 
   /** Returns the headroom that the ledger has once its net position is settled. */
   public long getTotalLiquidity() {
-    return state.books.getCreditLimit() + state.books.getTotals().netPosition();
+    return state.accounting.getCreditLimit() + state.accounting.getTotals().netPosition();
   }
 
   /** Returns the liquidity that is missing for a repeat of the largest recently refused credit. */
   public long getRefusedCreditShortfall() {
-    return Math.max(0, state.books.getRefusedCredit(state.chainHeight) - getTotalLiquidity());
+    return Math.max(0, state.accounting.getRefusedCredit(state.chainHeight) - getTotalLiquidity());
   }
 
   /**
@@ -270,14 +271,19 @@ public final class Ledger {
   public int countReadyMessages(
       int source, List<ChannelMessage> messages, long chainHeight, long overdueSequence) {
     return DeliveryRules.countReadyMessages(
-        state, source, messages, chainHeight, overdueSequence, state.books.getCreditLimit());
+        state, source, messages, chainHeight, overdueSequence, state.accounting.getCreditLimit());
   }
 
   /** As {@link #countReadyMessages}, with the lowest headroom during the newest update. */
   public int countMessagesReadyThroughoutUpdate(
       int source, List<ChannelMessage> messages, long chainHeight, long overdueSequence) {
     return DeliveryRules.countReadyMessages(
-        state, source, messages, chainHeight, overdueSequence, state.books.getLowestCreditLimit());
+        state,
+        source,
+        messages,
+        chainHeight,
+        overdueSequence,
+        state.accounting.getLowestCreditLimit());
   }
 
   /**

@@ -35,8 +35,8 @@ final class LedgerState {
   final WalletTable wallets = new WalletTable();
   final ChannelTable channels = new ChannelTable();
   final ReplayWindow replayWindow = new ReplayWindow();
-  final Books books = new Books();
-  final Rations rations = new Rations(this);
+  final LedgerAccounting accounting = new LedgerAccounting();
+  final Quotas quotas = new Quotas(this);
   final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS);
   long chainHeight;
 
@@ -70,16 +70,16 @@ final class LedgerState {
             new Summary(
                 ledgerId,
                 chainHeight,
-                books.getTotals(),
-                books.getDrawLimit(),
+                accounting.getTotals(),
+                accounting.getDrawLimit(),
                 wallets.getWalletCount(),
                 wallets.computeEnrollmentRoot(),
                 channels.computeRoot(),
                 replayWindow.computeDigest(),
-                books.computeDebtsDigest(),
-                rations.unpaidResultCount,
-                rations.workCount,
-                books.getPeakNetPosition(),
+                accounting.computeDebtsDigest(),
+                quotas.unpaidResultCount,
+                quotas.workCount,
+                accounting.getPeakNetPosition(),
                 upgradeFormat,
                 paidRequests.computeDigest()));
     return Hashing.combineHashes(wallets.computeRoot(), summaryHash);

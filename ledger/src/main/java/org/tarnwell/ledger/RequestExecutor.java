@@ -35,7 +35,7 @@ final class RequestExecutor {
     Request request = signed.request();
     Reason reason = context.rules.findRejection(signed);
     if (reason != null || request.action() instanceof Action.KeyChange) {
-      state.rations.chargeResult(signed);
+      state.quotas.chargeResult(signed);
     }
     state.replayWindow.addFingerprint(
         fingerprint, state.chainHeight + ReplayWindow.RETENTION_BLOCKS);
@@ -56,7 +56,7 @@ final class RequestExecutor {
   }
 
   private void openWallet(Request request) {
-    state.rations.chargeWallet();
+    state.quotas.chargeWallet();
     int walletIndex =
         wallets.appendWallet(
             new WalletState(request.wallet().key(), 0, 0, Hash.ZERO, null, !state.isFormatOne()));
@@ -69,7 +69,7 @@ final class RequestExecutor {
     Address recipient = transfer.recipient();
     String memo = transfer.memo();
     UUID id = request.id();
-    state.rations.restoreResults(1);
+    state.quotas.restoreResults(1);
     if (recipient.ledger() == state.ledgerId) {
       log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, 0, memo);
       log.postEntry(
@@ -105,13 +105,13 @@ final class RequestExecutor {
                 memo,
                 state.isFormatOne() ? 0 : state.chainHeight,
                 transfer.terms()));
-    state.books.bookDebit(amount + fee);
+    state.accounting.bookDebit(amount + fee);
     log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
   }
 
   private void applyWithdrawal(Request request, int walletIndex, Action.Withdraw withdrawal) {
     long amount = withdrawal.amount();
-    state.books.bookWithdrawal(amount);
+    state.accounting.bookWithdrawal(amount);
     Address account = new Address(state.ledgerId, withdrawal.account());
     log.postEntry(walletIndex, EntryType.WITHDRAWAL, amount, 0, request.id(), account, 0, "");
   }
@@ -127,7 +127,7 @@ final class RequestExecutor {
   }
 
   private void applyRelease(Request request, int walletIndex, long amount) {
-    state.books.bookRelease(request.wallet().key(), amount);
+    state.accounting.bookRelease(request.wallet().key(), amount);
     log.postEntry(walletIndex, EntryType.LIQUIDITY_RELEASE, amount, 0, request.id(), null, 0, "");
   }
 

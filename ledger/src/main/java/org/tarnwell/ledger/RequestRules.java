@@ -54,7 +54,7 @@ final class RequestRules {
     if (isBacklogFull(state, request)) {
       return Admission.DESTINATION_UNAVAILABLE;
     }
-    return isWithinRations(signed, fingerprint) ? Admission.APPLIED : Admission.RATIONED;
+    return isWithinQuotas(signed, fingerprint) ? Admission.APPLIED : Admission.RATIONED;
   }
 
   /**
@@ -130,16 +130,16 @@ final class RequestRules {
         : 0;
   }
 
-  private boolean isWithinRations(SignedRequest signed, UUID fingerprint) {
-    Rations rations = state.rations;
-    if (rations.hasFreeResult() && rations.hasFreeWallet()) {
+  private boolean isWithinQuotas(SignedRequest signed, UUID fingerprint) {
+    Quotas quotas = state.quotas;
+    if (quotas.hasFreeResult() && quotas.hasFreeWallet()) {
       return true;
     }
     Action action = signed.request().action();
     if (action instanceof Action.KeyChange || findRejection(signed) != null) {
-      return rations.canStoreResult(signed, fingerprint);
+      return quotas.canStoreResult(signed, fingerprint);
     }
-    return !(action instanceof Action.Open) || rations.canOpenWallet(fingerprint);
+    return !(action instanceof Action.Open) || quotas.canOpenWallet(fingerprint);
   }
 
   private @Nullable Reason checkOpen() {
@@ -174,7 +174,7 @@ final class RequestRules {
     if (destination == null || destination.createdAt() > state.chainHeight) {
       return Reason.UNKNOWN_LEDGER;
     }
-    return state.books.canSend(transfer.amount()) ? null : Reason.AMOUNT_OVERFLOW;
+    return state.accounting.canSend(transfer.amount()) ? null : Reason.AMOUNT_OVERFLOW;
   }
 
   /**
@@ -197,7 +197,7 @@ final class RequestRules {
     if (amount > balance) {
       return Reason.INSUFFICIENT_FUNDS;
     }
-    return state.books.canWithdraw(amount) ? null : Reason.AMOUNT_OVERFLOW;
+    return state.accounting.canWithdraw(amount) ? null : Reason.AMOUNT_OVERFLOW;
   }
 
   private @Nullable Reason checkEnrollment(long balance, Action.Enroll enrollment) {
@@ -213,7 +213,7 @@ final class RequestRules {
   }
 
   private @Nullable Reason checkRelease(PublicKey provider, long balance, long amount) {
-    if (amount > state.books.getDebt(provider)) {
+    if (amount > state.accounting.getDebt(provider)) {
       return Reason.INSUFFICIENT_FUNDS;
     }
     long requiredHeadroom =
@@ -221,8 +221,8 @@ final class RequestRules {
             state.hasFormatThreeRules()
                 ? getMinimumHeadroom(chain, ledger, epoch)
                 : ledger.minimumHeadroom(),
-            state.isFormatOne() ? 0 : state.books.getRequiredHeadroom(balance));
-    return state.books.getHeadroom() - amount < requiredHeadroom ? Reason.NO_HEADROOM : null;
+            state.isFormatOne() ? 0 : state.accounting.getRequiredHeadroom(balance));
+    return state.accounting.getHeadroom() - amount < requiredHeadroom ? Reason.NO_HEADROOM : null;
   }
 
   /** A ledger's minimum binds only the operator that chose it, and no successor. */

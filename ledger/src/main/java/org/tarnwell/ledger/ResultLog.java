@@ -28,7 +28,7 @@ final class ResultLog {
   private final List<Result> results = new ArrayList<>();
   private final List<Hash> leaves = new ArrayList<>();
 
-  /** The wallets' net change, which must equal that of the books' balances. */
+  /** The wallets' net change, which must equal that of the accounted balances. */
   private long balanceChange;
 
   ResultLog(LedgerState state, @Nullable Hash salt) {

@@ -75,15 +75,15 @@ public final class SnapshotReader {
   private void readItem(SnapshotChunk.Item item) {
     switch (item) {
       case SnapshotChunk.DrawLimit limit ->
-          state.books.restoreTotals(header.totals(), limit.value());
+          state.accounting.restoreTotals(header.totals(), limit.value());
       case SnapshotChunk.Counters counters -> {
-        state.rations.unpaidResultCount = counters.unpaidResultCount();
-        state.rations.workCount = counters.workCount();
-        state.books.raisePeak(counters.peakNetPosition());
+        state.quotas.unpaidResultCount = counters.unpaidResultCount();
+        state.quotas.workCount = counters.workCount();
+        state.accounting.raisePeak(counters.peakNetPosition());
       }
       case SnapshotChunk.UpgradeFormat format -> state.upgradeFormat = format.value();
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
-      case SnapshotChunk.Debt debt -> state.books.setDebt(debt.provider(), debt.amount());
+      case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
       case SnapshotChunk.ChannelStart channel -> {
         declaredChannels.add(channel.state());
@@ -154,7 +154,7 @@ public final class SnapshotReader {
     for (Channel channel : state.channels.getChannels()) {
       requireEqual("channel", declaredChannels.get(channel.index), channel.getState());
     }
-    requireEqual("totals", header.totals(), state.books.getTotals());
+    requireEqual("totals", header.totals(), state.accounting.getTotals());
     requireEqual("sum of balances", header.totals().balances(), balanceSum);
     requireEqual("stateRoot", header.stateRoot(), state.computeRoot());
   }

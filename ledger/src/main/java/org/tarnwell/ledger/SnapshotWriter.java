@@ -32,12 +32,12 @@ public final class SnapshotWriter {
   private SnapshotChunk.@Nullable Item nextItem;
 
   SnapshotWriter(LedgerState state) {
-    nextItem = new SnapshotChunk.DrawLimit(state.books.getDrawLimit());
+    nextItem = new SnapshotChunk.DrawLimit(state.accounting.getDrawLimit());
     SnapshotChunk.Counters counters =
         new SnapshotChunk.Counters(
-            state.rations.unpaidResultCount,
-            state.rations.workCount,
-            state.books.getPeakNetPosition());
+            state.quotas.unpaidResultCount,
+            state.quotas.workCount,
+            state.accounting.getPeakNetPosition());
     if (!counters.equals(new SnapshotChunk.Counters(0, 0, 0))) {
       addSource(Stream.of(counters));
     }
@@ -45,7 +45,7 @@ public final class SnapshotWriter {
       addSource(Stream.of(new SnapshotChunk.UpgradeFormat(state.upgradeFormat)));
     }
     addSource(
-        state.books.listDebts().stream()
+        state.accounting.listDebts().stream()
             .map(debt -> new SnapshotChunk.Debt(debt.provider(), debt.amount())));
     sources.add(state.wallets.openCursor());
     for (Channel channel : state.channels.getChannels()) {

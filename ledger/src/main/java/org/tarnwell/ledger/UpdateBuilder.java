@@ -148,7 +148,7 @@ public final class UpdateBuilder {
             resultsTree.getRoot(),
             knownStateRoot == null ? state.computeRoot() : knownStateRoot,
             readsTree.getRoot(),
-            state.books.getTotals(),
+            state.accounting.getTotals(),
             handoverEpoch,
             state.timeMillis);
     ledger.setHead(header);
@@ -215,7 +215,7 @@ public final class UpdateBuilder {
       total += wallet.balance();
       if (wallet.balance() < 0
           || total < 0
-          || !state.books.canDeposit(total)
+          || !state.accounting.canDeposit(total)
           || !keys.add(wallet.key())
           || state.wallets.findIndex(wallet.key()) != WalletTable.ABSENT) {
         return Admission.INVALID;
@@ -224,7 +224,7 @@ public final class UpdateBuilder {
     for (Entry.OpeningBalance wallet : allocation.wallets()) {
       state.wallets.appendWallet(new WalletState(wallet.key(), wallet.balance(), 0, Hash.ZERO));
     }
-    state.books.bookDeposit(total);
+    state.accounting.bookDeposit(total);
     return Admission.APPLIED;
   }
 

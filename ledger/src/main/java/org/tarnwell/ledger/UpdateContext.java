@@ -40,16 +40,16 @@ final class UpdateContext {
     ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch);
-    openingBalances = state.books.getTotals().balances();
-    state.books.beginUpdate();
+    openingBalances = state.accounting.getTotals().balances();
+    state.accounting.beginUpdate();
   }
 
   void advanceChainHeight(long chainHeight) {
     long previousHeight = state.chainHeight;
     state.chainHeight = chainHeight;
     state.replayWindow.removeExpired(chainHeight);
-    state.rations.advanceBlocks(chainHeight - previousHeight);
-    state.books.decayPeak(chainHeight - previousHeight);
+    state.quotas.advanceBlocks(chainHeight - previousHeight);
+    state.accounting.decayPeak(chainHeight - previousHeight);
     chain.listVaultEvents(state.ledgerId, previousHeight, chainHeight).forEach(this::bookEvent);
   }
 
@@ -74,7 +74,7 @@ final class UpdateContext {
   }
 
   /**
-   * Pays the fees, proves the channel heads and closes the books.
+   * Pays the fees, proves the channel heads and closes the accounting.
    *
    * @param scansChannels true once per block and epoch; other updates touch only their own channels
    */
@@ -94,11 +94,11 @@ final class UpdateContext {
           new Result.ChannelHead(
               channel.peer, channel.getOutboundSequence(), channel.getOutboundHead()));
     }
-    state.books.closeUpdate();
+    state.accounting.closeUpdate();
     if (!state.isFormatOne()) {
-      state.books.raisePeak(state.books.getTotals().netPosition());
+      state.accounting.raisePeak(state.accounting.getTotals().netPosition());
     }
-    long bookedChange = state.books.getTotals().balances() - openingBalances;
+    long bookedChange = state.accounting.getTotals().balances() - openingBalances;
     if (log.getBalanceChange() != bookedChange) {
       throw new IllegalStateException(
           "expected wallets to change by " + bookedChange + ", actual " + log.getBalanceChange());
@@ -119,14 +119,14 @@ final class UpdateContext {
     switch (event.kind()) {
       case DEPOSIT -> {
         int walletIndex = state.wallets.openIfAbsent(Objects.requireNonNull(event.wallet()));
-        state.books.bookDeposit(event.amount());
+        state.accounting.bookDeposit(event.amount());
         Address depositor = new Address(state.ledgerId, getAccount(event));
         UUID id = event.orderId() == null ? ResultLog.NO_ID : event.orderId();
         log.postEntry(walletIndex, EntryType.DEPOSIT, event.amount(), 0, id, depositor, 0, "");
       }
-      case ADD_LIQUIDITY -> state.books.bookLiquidity(getAccount(event), event.amount());
-      case FORFEIT_LIQUIDITY -> state.books.setDebt(getAccount(event), 0);
-      case DRAW -> state.books.bookDraw(event.amount());
+      case ADD_LIQUIDITY -> state.accounting.bookLiquidity(getAccount(event), event.amount());
+      case FORFEIT_LIQUIDITY -> state.accounting.setDebt(getAccount(event), 0);
+      case DRAW -> state.accounting.bookDraw(event.amount());
     }
   }
 

@@ -134,10 +134,10 @@ final class ChannelTest {
 
   @Test
   void rejectsDebitsThatWouldOverflowACumulativeCounter() {
-    Books books = new Books();
-    books.restoreTotals(new Totals(100, 20, 120, 0, Long.MAX_VALUE - 50, 0, 0), 10);
-    assertThat(books.canSend(20)).isTrue();
-    assertThat(books.canSend(21)).isFalse();
+    LedgerAccounting accounting = new LedgerAccounting();
+    accounting.restoreTotals(new Totals(100, 20, 120, 0, Long.MAX_VALUE - 50, 0, 0), 10);
+    assertThat(accounting.canSend(20)).isTrue();
+    assertThat(accounting.canSend(21)).isFalse();
   }
 
   @Test

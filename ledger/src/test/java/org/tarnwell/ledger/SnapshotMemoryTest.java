@@ -68,7 +68,7 @@ final class SnapshotMemoryTest {
     }
     Hash root = state.computeRoot();
     Header header =
-        new Header(0, 1, 1, root, 0, root, root, root, root, state.books.getTotals(), 0);
+        new Header(0, 1, 1, root, 0, root, root, root, root, state.accounting.getTotals(), 0);
 
     SnapshotReader reader = new SnapshotReader(header, chunks.size());
     chunks.forEach(reader::readChunk);

@@ -15,7 +15,7 @@ import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** A client without funds floods ledger 0 with the requests that cost it nothing. */
-final class RationsTest {
+final class QuotasTest {
   private final TestChain chain = new TestChain();
   private final TestLedger ledger = new TestLedger(0, chain, 2, 1000, 200);
   private final Address funded = ledger.getAddress(0);
@@ -50,8 +50,8 @@ final class RationsTest {
 
   @Test
   void boundsFreeWalletsAndStillOpensAFirstWallet() {
-    assertThat(floodLedger(Rations.FREE_WALLETS + 2000, _ -> createFreeRequest(new Action.Open())))
-        .isBetween(Rations.FREE_WALLETS, Rations.FREE_WALLETS + 8);
+    assertThat(floodLedger(Quotas.FREE_WALLETS + 2000, _ -> createFreeRequest(new Action.Open())))
+        .isBetween(Quotas.FREE_WALLETS, Quotas.FREE_WALLETS + 8);
     ledger.restoreMember();
     chain.advanceBlocks(1);
     assertThat(floodLedger(2000, _ -> createFreeRequest(new Action.Open()))).isBetween(1, 4);
@@ -71,8 +71,8 @@ final class RationsTest {
   void boundsRejectionsAndKeepsFundedWalletsWorking() {
     PublicKey recovery = TestChain.createKey("recovery");
     ledger.applyEntries(ledger.createRequest(funded, new Action.SetRecoveryKey(recovery)));
-    assertThat(floodLedger(Rations.FREE_RESULTS + 2000, _ -> createFreeRequest(overdraft)))
-        .isBetween(Rations.FREE_RESULTS, Rations.FREE_RESULTS + 4);
+    assertThat(floodLedger(Quotas.FREE_RESULTS + 2000, _ -> createFreeRequest(overdraft)))
+        .isBetween(Quotas.FREE_RESULTS, Quotas.FREE_RESULTS + 4);
     ledger.restoreMember();
     assertThat(floodLedger(100, _ -> createFreeRequest(new Action.Cancel())))
         .isLessThanOrEqualTo(1);
@@ -80,7 +80,7 @@ final class RationsTest {
     SignedRequest payment = ledger.createTransfer(0, funded, 1).request();
     assertThat(ledger.member.checkEscalation(payment, chain)).isEqualTo(Admission.APPLIED);
     assertThat(floodLedger(100, _ -> ledger.createRequest(funded, overdraft)))
-        .isBetween(Rations.WALLET_SLOTS, Rations.WALLET_SLOTS + 1);
+        .isBetween(Quotas.WALLET_SLOTS, Quotas.WALLET_SLOTS + 1);
     assertThat(ledger.member.checkEscalation(payment, chain)).isEqualTo(Admission.RATIONED);
     Action change = new Action.SetSigningKey(TestChain.createKey("next"));
     assertThat(ledger.offerEntry(ledger.createRequest(funded, change)))

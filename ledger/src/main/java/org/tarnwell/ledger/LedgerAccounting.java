@@ -16,7 +16,7 @@ import org.tarnwell.protocol.wallet.Reason;
  * an update, so that credits and acknowledgements in one update offset each other; {@link
  * #closeUpdate} books the remainder as payable.
  */
-final class Books {
+final class LedgerAccounting {
   /** Liquidity that a provider posted and has not released. */
   record Debt(PublicKey provider, long amount) {}
 
@@ -224,7 +224,7 @@ final class Books {
     return cachedDebtsDigest;
   }
 
-  /** Books a negative net position as payable and checks solvency. */
+  /** LedgerAccounting a negative net position as payable and checks solvency. */
   void closeUpdate() {
     if (netPosition < 0) {
       paidToPool = Math.subtractExact(paidToPool, netPosition);

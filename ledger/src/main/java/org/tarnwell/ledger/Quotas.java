@@ -15,7 +15,7 @@ import org.tarnwell.protocol.wallet.WalletState;
  * Limits what a client can make the ledger store without paying: wallets that never hold money, and
  * unpaid results (rejections and key changes). See journal/rations.md.
  */
-final class Rations {
+final class Quotas {
   /** Never-funded wallets that open without work, beyond one for each funded wallet. */
   static final int FREE_WALLETS = 65_536;
 
@@ -25,7 +25,7 @@ final class Rations {
   /** A funded wallet's own unpaid results per replay window, once the shared ones are gone. */
   static final int WALLET_SLOTS = 16;
 
-  /** Each request that a block admits past the rations needs this much more work. */
+  /** Each request that a block admits past the quotas needs this much more work. */
   static final int WORK_STEP_BITS = 4;
 
   /** A slot is in use while its fingerprint is in the replay window. */
@@ -36,7 +36,7 @@ final class Rations {
   int unpaidResultCount;
   int workCount;
 
-  Rations(LedgerState state) {
+  Quotas(LedgerState state) {
     this.state = state;
   }
 
@@ -62,7 +62,7 @@ final class Rations {
   }
 
   /**
-   * Returns whether the other requests of one update could use up a ration that signed may need. It
+   * Returns whether the other requests of one update could use up a quota that signed may need. It
    * ignores the action and the balance, since those requests can turn any action into a rejection.
    */
   boolean isContended(SignedRequest signed) {
