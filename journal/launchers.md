@@ -16,6 +16,12 @@ A rebuild took 8 to 13 s on a shared 32-core machine when only the protocol modu
 
 The first version unpacked every jar with `linux` in its name, and shipped libraries for four other architectures.
 
+## The key of an AOT cache
+
+JDK 25.0.3 runs a cached class after its jar was replaced, and the key covered one jar's inode and time. It is now a checksum of every jar
+and of the JDK's `release` file, which also survives a copy. Later JDKs compare modification times, so the launcher sets a fixed one;
+that was not tested. One shell function records both caches. The node's is in [node-jvm.md](node-jvm.md).
+
 ## Start-up of a command
 
 `wallet pay` on a busy 32-core machine, two or three runs each:

@@ -7,14 +7,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
@@ -23,6 +20,7 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.server.runtime.ClassPreloader;
 import picocli.CommandLine;
 
 /**
@@ -30,17 +28,16 @@ import picocli.CommandLine;
  * uses a temporary key, and contacts only its own loopback server, whose answers are all invalid.
  */
 public final class CommandTraining {
-  private static final String CLASS_SUFFIX = ".class";
-
   private CommandTraining() {}
 
   /** The one argument is an empty directory. */
   public static void main(String[] arguments) throws Exception {
     WarmUp.startThreads();
-    loadClassesBeside(NetworkDescriptor.class);
-    loadClassesBeside(NetworkClient.class);
-    loadClassesBeside(CommandLine.class);
-    loadClassesBeside(AmazonCorrettoCryptoProvider.class);
+    // Covers the classes that only a successful answer would load.
+    ClassPreloader.loadClassesBeside(NetworkDescriptor.class, false);
+    ClassPreloader.loadClassesBeside(NetworkClient.class, false);
+    ClassPreloader.loadClassesBeside(CommandLine.class, false);
+    ClassPreloader.loadClassesBeside(AmazonCorrettoCryptoProvider.class, false);
     NetworkTrust.createContext(null).createSSLEngine();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -83,20 +80,6 @@ public final class CommandTraining {
           discarded,
           discarded,
           Stream.concat(Stream.of(command.split(" ")), options.stream()).toArray(String[]::new));
-    }
-  }
-
-  /** Covers the classes that only a successful answer would load. */
-  private static void loadClassesBeside(Class<?> type)
-      throws IOException, URISyntaxException, ClassNotFoundException {
-    Path path = Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
-    try (JarFile jar = new JarFile(path.toFile())) {
-      for (String name : jar.stream().map(JarEntry::getName).toList()) {
-        if (name.endsWith(CLASS_SUFFIX) && !name.contains("-")) {
-          Class.forName(
-              name.replace(CLASS_SUFFIX, "").replace('/', '.'), false, type.getClassLoader());
-        }
-      }
     }
   }
 }

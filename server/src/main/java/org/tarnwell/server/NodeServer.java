@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
@@ -23,6 +24,7 @@ import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.node.NodeRuntime;
+import org.tarnwell.server.runtime.ClassPreloader;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
@@ -34,6 +36,12 @@ import org.tarnwell.server.storage.RocksStore;
 
 /** Runs a node process. */
 public final class NodeServer {
+  /**
+   * If true, the node initializes its classes at the start. A JVM with an AOT cache can then
+   * compile the payment path before the first payment arrives (journal/node-jvm.md).
+   */
+  public static final String PRELOAD_PROPERTY = "tarnwell.preloadClasses";
+
   private static final String STORE_DIRECTORY = "store";
   private static final String RESTORED_FILE = "restored";
   private static final int WAKES_PER_UPDATE_PERIOD = 16;
@@ -72,6 +80,12 @@ public final class NodeServer {
    * halts the process.
    */
   public static void runServer(Path configFile, NodeFactory factory) throws IOException {
+    if (Boolean.getBoolean(PRELOAD_PROPERTY)) {
+      for (Class<?> type :
+          List.of(Signer.class, Ledger.class, NodeFactory.class, NodeServer.class)) {
+        ClassPreloader.loadClassesBeside(type, true);
+      }
+    }
     ProcessLifecycle.runProcess(
         runLoop ->
             new NodeServer(configFile, factory).serveNode(runLoop, ProcessLifecycle::haltProcess));
