@@ -18,6 +18,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.message.PeerMessage;
@@ -73,6 +74,25 @@ class RestoreScenariosTest {
         .isInstanceOfSatisfying(
             Answer.Problem.class,
             problem -> assertThat(problem.code().isRetryable()).as("%s", problem).isTrue());
+  }
+
+  @Test
+  void leaderDeniesNoWalletFromAnUncommittedUpdate() {
+    Scenario scenario = new Scenario(5, 1);
+    Call read =
+        new Call.Read(scenario.wallets.getAddress(0, 7).key(), new UUID(1, 1), Call.Read.LATEST, 0);
+    scenario.listMembers().forEach(member -> scenario.faults.slowDisk(member, 100_000, 0.1));
+    List<Answer> answers = new ArrayList<>();
+    scenario.world.getNode(0).receiveCall(new LedgerCall(0, false, read), answers::add);
+    scenario.simulation.runBlocks(0.008);
+    assertThat(answers).isEmpty();
+
+    scenario.simulation.runBlocks(0.5);
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Answer.Problem.class,
+            problem -> assertThat(problem.code()).isEqualTo(ProblemCode.NOT_FOUND));
   }
 
   /** Dropped History messages model a backfill that outlasts the loss of every member's disk. */

@@ -77,7 +77,14 @@ public final class PendingCalls {
   private final Waiters<ReadNonce, Call.Read> nonces = new Waiters<>();
   private final Waiters<PublicKey, Call.Watch> watches = new Waiters<>();
   private final Waiters<Long, CapturedRead> captured = new Waiters<>();
-  private final List<Waiters<?, ?>> tables = List.of(requests, credits, nonces, watches, captured);
+
+  /**
+   * Reads of a wallet that the update at a height lacks. A deposed leader's update never commits.
+   */
+  private final Waiters<Long, Call.Read> denials = new Waiters<>();
+
+  private final List<Waiters<?, ?>> tables =
+      List.of(requests, credits, nonces, watches, captured, denials);
 
   /** Cheapest first, so that a flood of full pages delays no balance. */
   private final PriorityQueue<DuePage> duePages =
@@ -161,9 +168,9 @@ public final class PendingCalls {
     List<ReadNonce> included = execution.body().nonces();
     for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
       for (Waiter<Call.Read> waiter : nonces.takeWaiters(included.get(index))) {
-        // Only an update that is newer than the read shows that this node does not merely lag.
+        // Only a commit that is newer than the read shows that this node does not merely lag.
         if (Objects.requireNonNull(log.findLedger()).findWallet(waiter.value().wallet()) == null) {
-          waiter.reply().accept(createWalletNotFound());
+          denials.addWaiter(execution.id().height(), waiter);
         } else {
           readAtHead(waiter.value(), waiter.reply(), execution.readsTree().getPath(index));
         }
@@ -192,6 +199,13 @@ public final class PendingCalls {
         Result result = results.get(index);
         answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), execution, index);
         answerWaiters(credits.takeWaiters(CreditKey.findForResult(result)), execution, index);
+      }
+    }
+    for (long height : denials.listKeys()) {
+      if (height <= log.getCertifiedHeight()) {
+        denials
+            .takeWaiters(height)
+            .forEach(waiter -> waiter.reply().accept(createWalletNotFound()));
       }
     }
     for (long height : captured.listKeys()) {
