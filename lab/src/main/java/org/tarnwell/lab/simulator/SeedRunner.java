@@ -79,9 +79,10 @@ public final class SeedRunner {
   private void runSeed(long seed) {
     ThreadMXBean threadBean = ManagementFactory.getThreadMXBean();
     long startNanos = threadBean.getCurrentThreadCpuTime();
-    Simulation simulation = Simulation.createSimulation(seed);
+    Simulation simulation = null;
     Failure failure = null;
     try {
+      simulation = Simulation.createSimulation(seed);
       simulation.runRandomFaults();
     } catch (InvariantViolation violation) {
       failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
@@ -96,17 +97,19 @@ public final class SeedRunner {
   }
 
   private synchronized void recordSeed(
-      Simulation simulation, @Nullable Failure failure, long seedCpuNanos) {
+      @Nullable Simulation simulation, @Nullable Failure failure, long seedCpuNanos) {
     seedCount++;
     cpuNanos += seedCpuNanos;
-    FaultModel model = simulation.getModel();
-    capturedSeedCount += Math.min(1, model.countCapturedLedgers());
-    stalledSeedCount += Math.min(1, model.countStalledLedgers());
-    ledgerCount += simulation.getWorld().getChainLedgerCount();
-    capturedLedgerCount += model.countCapturedLedgers();
-    simulation
-        .getReachedPoints()
-        .forEach(coveragePoint -> coveragePoints.merge(coveragePoint.name(), 1, Integer::sum));
+    if (simulation != null) {
+      FaultModel model = simulation.getModel();
+      capturedSeedCount += Math.min(1, model.countCapturedLedgers());
+      stalledSeedCount += Math.min(1, model.countStalledLedgers());
+      ledgerCount += simulation.getWorld().getChainLedgerCount();
+      capturedLedgerCount += model.countCapturedLedgers();
+      simulation
+          .getReachedPoints()
+          .forEach(coveragePoint -> coveragePoints.merge(coveragePoint.name(), 1, Integer::sum));
+    }
     if (failure != null) {
       failures.add(failure);
       failureListener.accept(failure);

@@ -135,15 +135,15 @@ class FailoverScenariosTest {
 
   @ParameterizedTest
   @CsvSource({
-    "5,false,false",
-    "5,true,false",
-    "5,false,true",
-    "5,true,true",
-    "3,false,false",
-    "7,false,false"
+    "5,false,false,9",
+    "5,true,false,10",
+    "5,false,true,11",
+    "5,true,true,12",
+    "3,false,false,9",
+    "7,false,false,9"
   })
   void vanishedOperatorIsReplacedWithoutAnOutage(
-      int quorumSize, boolean withholdsReveal, boolean crashesWinner) {
+      int quorumSize, boolean withholdsReveal, boolean crashesWinner, int reassignmentBlocks) {
     Scenario scenario = new Scenario(createTopology(quorumSize).withSilenceBlocks(4), 1);
     List<StakeEvent> forfeitures = scenario.recordStakeEvents(StakeEvent.Kind.FORFEITED);
     if (withholdsReveal) {
@@ -160,7 +160,9 @@ class FailoverScenariosTest {
                 scenario.faults.crashNode(member, 3);
               });
     }
-    assertThat(measureLongestWait(scenario, 14, () -> scenario.faults.terminateNode(0)))
+    assertThat(
+            measureLongestWait(
+                scenario, reassignmentBlocks, () -> scenario.faults.terminateNode(0)))
         .isLessThanOrEqualTo(2000);
     assertThat(scenario.getEpoch().operator()).isNotZero();
     scenario.simulation.runUntil("the forfeiture", 30, () -> !forfeitures.isEmpty());
