@@ -22,6 +22,8 @@ Format 2 closed that gap with the members' signed statements of absence, and the
 
 ## Batches
 
+[batch-identity.md](batch-identity.md) replaced this design.
+
 The SDK derives each row's id from a batch id, the recipient and the row's rank among that recipient's rows. The command
 must therefore find the same batch id on a repeat, without the user having chosen one.
 
