@@ -183,15 +183,23 @@ public final class SigningRules {
       return false;
     }
     return switch (stage) {
-      case Stage.ChangingView(LogSuffix adopted) ->
-          adopted != null && update.hash().equals(adopted.findHash(update.height()));
-      case Stage.InView(LogSuffix inherited) ->
-          proposer == getLeader()
-              || (inherited != null && update.hash().equals(inherited.findHash(update.height())));
+      case Stage.ChangingView _ -> isInherited(update);
+      case Stage.InView _ -> proposer == getLeader() || isInherited(update);
       // Reports that name the same head close the report window sooner.
       case Stage.Frozen _, Stage.Reported _ -> true;
       case Stage.Closed _ -> false;
     };
+  }
+
+  /** Returns whether the view starts from update, which an earlier view may have made long ago. */
+  public boolean isInherited(UpdateId update) {
+    LogSuffix suffix =
+        switch (stage) {
+          case Stage.ChangingView changing -> changing.adopted();
+          case Stage.InView started -> started.inherited();
+          case Stage.Frozen _, Stage.Reported _, Stage.Closed _ -> null;
+        };
+    return suffix != null && update.hash().equals(suffix.findHash(update.height()));
   }
 
   /** Returns the log's uncommitted updates of this epoch. */

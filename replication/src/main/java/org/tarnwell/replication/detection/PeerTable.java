@@ -241,6 +241,13 @@ public final class PeerTable {
     return getPeer(participant).isUnreachable ? null : findRecentStatus(participant);
   }
 
+  /** Returns whether a live peer reports a queue, which lengthens the round trips to it. */
+  public boolean hasQueuedPeer() {
+    return peers.stream()
+        .anyMatch(
+            peer -> peer.status != null && isRecent(peer) && peer.status.capacity().hasQueue());
+  }
+
   /** Returns how many members match. This node always does. */
   private int countMembers(Predicate<Peer> isMatch) {
     int count = 0;

@@ -21,7 +21,7 @@ import org.tarnwell.replication.message.ViewCertificate;
 public final class LeadPolicy {
   private static final int MAX_GRANT_DOUBLINGS = 10;
 
-  /** Long round trips of a busier node may be its own queues, which {@link LoadPolicy} handles. */
+  /** Long round trips to or from a busier node may be queues, which {@link LoadPolicy} handles. */
   private static final int MAX_IDLE_LOAD_PERCENT = 50;
 
   private final NodeContext context;
@@ -193,8 +193,9 @@ public final class LeadPolicy {
     Capacity own = measureCapacity();
     boolean hasHighLatency =
         context.host().getLoadPercent() <= MAX_IDLE_LOAD_PERCENT
+            && isHighLatency(peers.getMinRoundTripMicros(), peers.getPeersRoundTripMicros())
             && !own.hasQueue()
-            && isHighLatency(peers.getMinRoundTripMicros(), peers.getPeersRoundTripMicros());
+            && !peers.hasQueuedPeer();
     Integer successor = (own.hasQueue() || hasHighLatency) && !isLeadDue() ? findSuccessor() : null;
     Capacity offered = successor == null || isImpaired(successor) ? null : getCapacity(successor);
     boolean isTransferDue = load.pollTransfer(own, offered, meter.getResultsPerSecond());

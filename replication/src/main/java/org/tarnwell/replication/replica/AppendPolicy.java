@@ -29,8 +29,10 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     Header head = parts.log.findHeader(parts.log.getHeight());
     long parentMillis = head == null ? 0 : head.timeMillis();
     long nowMillis = parts.context.clock().getEpochMillis();
+    // Other members already hold an inherited update, so refusing it for its age would stall the
+    // view.
     boolean isTimely =
-        rules.isFrozen()
+        rules.isFrozen() || rules.isInherited(proposal.attestation().update())
             ? !TimeBounds.isAhead(update, parentMillis, nowMillis)
             : parts.timeBounds.isTimely(update, parentMillis, nowMillis);
     // This bounds what a dishonest leader can make this node store. It must not depend on the

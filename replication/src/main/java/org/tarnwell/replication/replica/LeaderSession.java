@@ -85,6 +85,7 @@ final class LeaderSession implements Role {
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
     pacer = new Pacer(context);
+    window.setExecutionCost(parts.meter.getMinNanosPerResult());
     parts.queue.setWindowSize(window.getSize());
     chainHeight = context.chain().getHeight();
   }
@@ -266,6 +267,7 @@ final class LeaderSession implements Role {
         execution,
         SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),
         executionMicros);
+    window.setExecutionCost(parts.meter.getMinNanosPerResult());
     scheduleProposal();
   }
 
