@@ -35,7 +35,7 @@ A dishonest source member can tag an invalid signature of its own, and a dishone
 3. **The audit** would have failed such a ledger for good. It now allows a minority of invalid signatures per delivery.
    Its channel check compares the delivered header with the source's history, which no signature can replace.
 
-`deliveryTags` therefore only decides whether a member sends tags. Every node accepts and relays them.
+The switch `deliveryTags`, since deleted, therefore only decided whether a member sent tags. Every node accepts and relays them.
 
 ## Measurements
 

@@ -93,7 +93,9 @@ public final class FailureDetector {
   }
 
   public void onViewEntered(int nextView, int nextLeader) {
-    if (leaderSilence.isExpired() || !stableView.isExpired()) {
+    // The others' timers may have expired just before this one, and all must double alike.
+    boolean wasSilent = leaderSilence.getRemainingMicros() < timeouts.getPollMicros();
+    if (wasSilent || !stableView.isExpired()) {
       setDoublingCount(doublingCount + 1);
     }
     view = nextView;

@@ -31,8 +31,10 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     long nowMillis = parts.context.clock().getEpochMillis();
     // Other members already hold an inherited update, so refusing it for its age would stall the
     // view.
+    boolean isAnyAgeAllowed =
+        rules.isFrozen() || rules.isInherited(proposal.attestation().update());
     boolean isTimely =
-        rules.isFrozen() || rules.isInherited(proposal.attestation().update())
+        isAnyAgeAllowed
             ? !TimeBounds.isAhead(update, parentMillis, nowMillis)
             : parts.timeBounds.isTimely(update, parentMillis, nowMillis);
     // This bounds what a dishonest leader can make this node store. It must not depend on the
