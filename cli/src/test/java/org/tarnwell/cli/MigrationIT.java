@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -25,7 +26,10 @@ import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.AccountAddress;
+import org.tarnwell.protocol.wallet.Address;
 
 /**
  * Starts this build on networks that commits 0acc51e (format 1) and 3baa6b2 (format 2) wrote and
@@ -176,9 +180,25 @@ class MigrationIT {
       assertThat(expected).isNotEmpty();
       for (int index = 0; index < expected.size(); index++) {
         assertThat(Map.<Object, Object>copyOf((Map<?, ?>) history.getValue("entries", index)))
-            .containsAllEntriesOf((Map<?, ?>) expected.get(index));
+            .containsAllEntriesOf(convertCounterparty((Map<?, ?>) expected.get(index)));
       }
     }
+  }
+
+  /** Earlier releases printed a chain account and a view key as the address of a wallet. */
+  private static Map<Object, Object> convertCounterparty(Map<?, ?> entry) {
+    Map<Object, Object> converted = new HashMap<>(entry);
+    if (entry.get("counterparty") instanceof String address) {
+      PublicKey key = Address.parseAddress(address).key();
+      converted.put(
+          "counterparty",
+          switch ((String) entry.get("type")) {
+            case "deposit", "withdrawal" -> new AccountAddress(key).toString();
+            case "view_key_added" -> key.toString();
+            default -> address;
+          });
+    }
+    return converted;
   }
 
   private void requireOldReceipts(Map<String, String> amounts) {

@@ -33,10 +33,10 @@ final class ArchiveFiles implements AutoCloseable {
   /**
    * An update repeats many keys and hashes of its neighbors. A read decompresses all of a group.
    */
-  private static final int GROUP_BYTES = 48 * 1024;
+  private static final int GROUP_BYTES = 16 * 1024;
 
   private static final int GROUP_HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int CACHED_GROUPS = 32;
+  private static final int CACHED_GROUPS = 64;
   private static final int POINTER_BYTES = 5 * Integer.BYTES;
   private static final LZ4Factory LZ4 = LZ4Factory.nativeInstance();
 

@@ -23,6 +23,7 @@ import org.rocksdb.DBOptions;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.DescriptorBudget;
+import org.tarnwell.server.runtime.Log;
 
 /**
  * The flushed part of a store: one RocksDB instance, and the {@link ArchiveFiles} to which its
@@ -131,6 +132,7 @@ final class Database implements AutoCloseable {
 
   /** Moves the updates of formats 1 and 2 into the archive. It resumes after a crash. */
   private void migrateOldRows(ColumnFamilyHandle oldFamily) throws IOException {
+    Log.logInfo("store_migrating", "store=" + directory + " is converted to format 3");
     try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
       for (Table table : Table.values()) {
         byte[] prefix = {(byte) table.ordinal()};
