@@ -1,5 +1,7 @@
 # Storing results and indexing history
 
+The sections from "Sorted runs" on describe format 3, which replaced the indexes and the blob files of the earlier ones.
+
 ## Problem
 
 Every replica wrote two RocksDB rows with random keys per result, one of them a second copy of the entry. An update's
@@ -49,3 +51,40 @@ Blob files for the whole store were rejected, because overwritten snapshots woul
 
 Together with the new request key, compaction fell from 4.0% of server CPU to 0.5% in one pair of profiles, and to 4 to
 8 µs per transfer (2%) on the idle machine. The two changes were not measured separately.
+
+## Sorted runs
+
+To keep the earliest result of a reused id, every replica read the row before writing it: 8 reads and 47 µs per transfer, and the
+cause of a lower saturated rate than the first release's. The verdict above against an index of our own missed that the store can hold the
+filters, keyed by their page's last key, so that its own order finds them and memory holds only a bounded cache.
+
+| option | verdict |
+| --- | --- |
+| The location in the row's key | No read, but a row per entry. In the prototype, removing only the reads gained -5 to 31%, and the rows too 29 to 36%. |
+| A 64-bit hash of the id as the key | Smallest, but time-ordered and sequential ids would lose their locality. Not built. |
+| Merging on another thread | A one-core node has none to spare, and the simulator would not run it. Not built. |
+| One log-structured multimap for requests, incoming payments, histories and credits, merged in slices | Chosen. |
+
+An entry is the whole id (or a sequence number), a seeded hash of the wallet, and a location. **An entry is only a candidate**, which a lookup
+compares with the stored result. That one rule handles hash collisions, rollbacks (nothing is removed), repeats after a restart, and reused
+ids (the earliest match wins).
+
+The newest 8 to 12 memtables of 8,192 entries stay in memory, and a restart rebuilds them from the results. Four at a time become a run, and
+four runs of one size class a larger one. A slice of about 2,048 entries runs every 4 ms. If merging falls behind, each update pays for a part in
+proportion to its size. A restart discards an unfinished merge. Backfilled updates become runs at once, since no restart would replay them. A
+young index has smaller memtables, so that simulations flush and merge without a special setting.
+
+A leader keeps its last 8,192 committed results with their trees, and 65,536 for a while after a call has missed a recent one. Always keeping that
+many would promote every result to the old generation. This was reasoned, not measured.
+
+An old store is indexed again from its results at the first start. Reading the old rows as an oldest run would have kept two indexes for ever.
+
+Three alternating runs against the parent commit, as in [storage.md](storage.md#a-log-of-our-own). The host was contended in the first two pairs.
+
+| | before | after |
+| --- | --- | --- |
+| `efficiency.json`, saturated /s | 15,225; 18,000; 25,538 | 24,020; 28,898; 33,990 |
+| Its server µs per transfer | 642, 561, 412 | 427, 368, 334 |
+| Its median node's RSS, MiB | 475, 486, 514 | 555, 571, 598 |
+| Its p99 at 25,000/s in the third pair, ms | 1,221 | 2,394 |
+| Tiny updates, cores of all nodes | 6.42, 6.47, 6.02 | 6.39, 6.47, 6.14 |

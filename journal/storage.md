@@ -1,5 +1,8 @@
 # Storage
 
+The sections from "A log of our own" on describe format 3. The earlier ones explain the group commit and the loss detection that it
+kept, and the design around RocksDB's log that it replaced.
+
 ## Problem
 
 A node syncs before each signature, so syncs are on the critical path, and 400 nodes may share one
@@ -86,3 +89,73 @@ Median time to sync 8 rows (2 KiB), with the process on one core of a machine th
 
 RocksDB adds about 0.3 ms and the hand-off up to 0.3 ms. The rest is the core thread's other work, which a vote mostly needs anyway, so
 reordering it was not tried. The path is unchanged.
+
+## A log of our own
+
+A profile of one-core nodes with tiny updates put RocksDB at a tenth of the CPU, on the path of every sync. Its blob files were one per
+8 MiB and never merged. And a transfer stored 12.6 KB over all replicas.
+
+| option | verdict |
+| --- | --- |
+| The log is the permanent home of updates, as in the prototype | Snapshots, index pages and state rows would stay in it as garbage, nothing could be compressed, and every block would be allocated under a sync. Not built. |
+| Updates inline in RocksDB, with block compression | Compactions rewrite all history. Not built. |
+| Unflushed values on the heap | They live for seconds, so all are promoted. Not built. |
+| `O_DIRECT` with `O_DSYNC` | On one-core machines 0.6 to 0.85 ms a sync against 0.7 to 1.0, but every read of a recent value would go to the disk. Not built. |
+| Recycled log files, and a flusher that moves updates into compressed archive files | Chosen. |
+
+A commit is one `pwrite` and one `fdatasync`, for the buffers of all threads. The first two files are filled with zeros, because on those
+machines a sync that appends took 1.1 to 1.6 ms. Memory holds only each unflushed key's offset and checksum. At 4 MiB the flusher sorts a
+segment by ledger and height, appends headers, bodies, certificates and results to an archive file of up to 1 GiB, and writes the pointers,
+the other rows and the sequence number to RocksDB in one synced batch. Only then is the file reused.
+
+A recycled file holds old records, whose memos a client chose, so each use has a random salt in its checksums. A restart never appends to a
+recovered segment, where a record behind a torn one could become valid again. A segment is synced before the next starts, so a gap is
+corruption. `SYNCED` now holds this log's sequence number, which also exposes a loss in RocksDB's own log.
+
+The flusher runs at nice 5, a quarter of a contended core. The lowest priority could starve it on a saturated node, and at 16 unflushed
+segments commits wait. RocksDB's flushes keep their priority for the same reason. The effect on latency was not measured by itself.
+
+A checkpoint seals the segment and the archive file, and links the archive files. The first start on an old store copies its updates into
+the archive and drops the blob files, so no read has an old path.
+
+Three alternating runs against the parent commit, on 32 cores of a shared host. `efficiency.json` had 16 of them. Beside it ran 12 nodes
+with quorums of 5 at 600 transfers a second, with C1 only and one processor reported to each JVM.
+
+| | before | after |
+| --- | --- | --- |
+| Tiny updates, cores of all nodes | 6.62, 6.42, 6.20 | 6.20, 6.10, 6.00 |
+| Their p50, ms | 23, 23, 22 | 19, 19, 19 |
+| Their p99, ms | 48, 46, 46 | 39, 41, 40 |
+| `efficiency.json`, saturated /s | 23,285; 29,193; 31,912 | 27,464; 30,146; 31,735 |
+| Its server µs per transfer | 441, 385, 356 | 393, 375, 360 |
+| Wall time of a run with its promise check, s | 63, 63, 63 | 73, 69, 79 |
+
+The saturated rate did not change beyond the noise. The longer runs are probably the check reading every history, where each entry
+decompressed a group of 48 KiB. Groups now have 16 KiB; that was not timed again.
+
+## Bytes per transfer
+
+The goal was to halve them, and it is **missed**: they fell by a fifth to a third. The figures are for groups of 48 KiB, and leave out
+the logs, whose size is bounded.
+
+| workload | replicas | before | after |
+| --- | --- | --- | --- |
+| 8 ledgers at 200 transfers a second, 109,262 transfers, one run each; before is with the old index | 6 | 9.0 KB | 5.8 KB |
+| The tiny updates above | 6 | 11.2 KB | 8.8 KB |
+| `efficiency.json` | 4 | 3.6 KB | 2.4 KB |
+
+The first row ran on a busy machine, whose updates are larger than those behind the 12.6 KB. Each figure lacks the unflushed data: up to 16 MiB
+a node before and 4 MiB after, which understates the second row's "before" most.
+
+In a store of the first workload, a transfer had 4,073 bytes of bodies, 2,831 of results, 870 of headers, 807 of certificates and 961 of index
+rows. The first four, 8,581 bytes, compress to:
+
+| method | bytes |
+| --- | --- |
+| LZ4 in groups of about 6, 14 and 48 KB | 6,180; 5,957; 5,754 |
+| LZ4 HC, level 3, 48 KB | 5,397 |
+| Deflate, level 6, 48 KB | 5,297 |
+| LZ4, 48 KB, keeping the certificates of every eighth height | 5,356 |
+
+What remains is signatures, hashes and salts. Fewer certificates would lengthen the proofs of late calls for 7%, and were not built. A
+halving needs a change of protocol: proofs of deliveries outside the hashed body, or fewer replicas of old history.
