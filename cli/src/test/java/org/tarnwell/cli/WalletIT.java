@@ -212,10 +212,13 @@ class WalletIT {
             .requireSuccess()
             .getString("id");
     Path receipt = directory.resolve("receipt.json");
+    String from = cluster.runWallet("address", payer).getString("address");
+    cluster.runWallet("status", payee, "--id", id).requireFailure("--from");
     CommandRun status =
-        cluster.runWallet("status", payee, "--id", id, "--receipt", receipt).requireSuccess();
-    assertThat(status.getString("from"))
-        .isEqualTo(cluster.runWallet("address", payer).getString("address"));
+        cluster
+            .runWallet("status", payee, "--id", id, "--from", from, "--receipt", receipt)
+            .requireSuccess();
+    assertThat(status.getString("from")).isEqualTo(from);
     assertThat(status.getString("memo")).isEqualTo("rent");
     assertThat(cluster.verifyReceipt(receipt).getString("amount")).isEqualTo("70");
     assertThat(receipt).content().doesNotContain("\"balance\"");
