@@ -20,7 +20,7 @@ Never yielding also leaves a large ledger on whichever machine a failover chose.
 ## Design
 
 - **The signal is a queue that lasts 3 s.** Admission keeps a backlog in the clients, so a refusal counts as a queue too, but only while the
-  leader's own thread is saturated. Otherwise its members are the limit, and they remain so under any leader.
+  leader's own thread is at least 60% busy. Otherwise its members are the limit, and they remain so under any leader.
 - **The successor's spare capacity must be 1.25 times the leader's whole capacity.** Spare capacity is cores, times speed, times the share of the
   thread that other work leaves. Equal machines therefore never trade ledgers.
 - **Speed counts as 1.5 at most.** Execution is timed by the wall clock, and a saturated one-core machine preempts its own executions for signature
@@ -36,3 +36,6 @@ The thresholds were chosen by reasoning and checked in unit tests and overload s
 
 The yield for long round trips remained, for a leader with a slow link. In overload seeds an idle leader saw long round trips because its *peers*
 queued, and the lead moved five times in 25 s. That yield now needs a quorum without any queue.
+
+A refusal first counted only from 85% busy. A simulated leader with a quarter of its members' speed then never yielded: its commit window kept it
+between 67 and 90% busy while it refused 70% of the requests.

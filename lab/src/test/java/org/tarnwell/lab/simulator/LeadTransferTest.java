@@ -2,6 +2,8 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -30,6 +32,30 @@ class LeadTransferTest {
     scenario.simulation.runBlocks(0.1);
 
     assertThat(scenario.getReplica(1).leader()).isEqualTo(4);
+  }
+
+  @Test
+  void saturatedLeaderYieldsToTheLargestMemberUntilTheLoadEnds() {
+    IntStream.range(1, 8).forEach(node -> enlargeNode(node, node == 3 ? 8 : 4));
+    scenario.simulation.runBlocks(1);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.simulation.startLoad(List.of(0), 0.5, 1.5);
+    scenario.simulation.runBlocks(1.4);
+    assertThat(scenario.getReplica(1).leader()).isEqualTo(3);
+
+    scenario.simulation.runBlocks(3);
+    assertThat(scenario.getReplica(1).leader()).isZero();
+    assertThat(events).containsOnlyOnce("yield").doesNotContain("accusation");
+  }
+
+  @Test
+  void saturatedLeaderKeepsTheLeadAmongEqualMachines() {
+    scenario.simulation.runBlocks(1);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.simulation.startLoad(List.of(0), 3, 1.5);
+    scenario.simulation.runBlocks(2);
+
+    assertThat(events).doesNotContain("yield", "leader_change", "accusation");
   }
 
   @Test

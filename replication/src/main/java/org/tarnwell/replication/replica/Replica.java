@@ -26,8 +26,11 @@ import org.tarnwell.replication.message.ViewCertificate;
  * can change the log or the signing rules ends with {@link #finishEvent}.
  */
 public final class Replica {
-  /** A leader with a less busy thread refuses requests because of its members. */
-  private static final int SATURATED_LOAD_PERCENT = 85;
+  /**
+   * A leader with a less busy thread refuses requests because of its members. One that is itself
+   * the limit still waits for commits a fourth of the time.
+   */
+  private static final int MIN_LIMITING_LOAD_PERCENT = 60;
 
   final ReplicaParts parts;
   private final NodeContext context;
@@ -124,7 +127,8 @@ public final class Replica {
     parts.clock.onTimer();
     // A request that is refused for lack of room queues in its client instead.
     boolean isRefusing =
-        parts.queue.takeHasRefused() && context.host().getLoadPercent() >= SATURATED_LOAD_PERCENT;
+        parts.queue.takeHasRefused()
+            && context.host().getLoadPercent() >= MIN_LIMITING_LOAD_PERCENT;
     parts.meter.onPoll(context.getTimeMicros(), isRefusing ? Long.MAX_VALUE : hostDelayMicros);
     sessions.listSessions().forEach(EpochSession::onPoll);
     parts.inbound.onPoll();
