@@ -1,0 +1,89 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** A ledger whose credits alone exceed its capacity pauses its sources. */
+class ChannelPauseTest {
+  @Test
+  void onlyTheDestinationsLeaderPausesASourceAndOnlyBriefly() {
+    Scenario scenario = new Scenario(5, 1);
+    List<Answer> answers = new ArrayList<>();
+    scenario.injectMessage(2, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+    submitAndWait(scenario, answers, 0.1);
+    scenario.injectMessage(0, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+    submitAndWait(scenario, answers, 0.1);
+    submitAndWait(scenario, answers, 0.5);
+
+    assertThat(answers)
+        .extracting(answer -> answer instanceof Answer.Problem problem ? problem.code() : null)
+        .containsExactly(null, ProblemCode.DESTINATION_UNAVAILABLE, null);
+  }
+
+  @Test
+  void threeTimesTheCapacityInCreditsLeavesNoBacklogAndNoFreeze() {
+    int ledgerCount = 12;
+    Scenario scenario =
+        new Scenario(
+            Topology.createTopology(ledgerCount, 3).withEncoding(false),
+            1,
+            world ->
+                world.getNode(0).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(4000)));
+    List<PeerMessage.ChannelPause> pauses = scenario.recordMessages(PeerMessage.ChannelPause.class);
+    List<Integer> sources = new ArrayList<>();
+    for (int ledger = 1; ledger < ledgerCount; ledger++) {
+      if (!scenario.world.getChain().listParticipants(ledger).contains(0)) {
+        sources.add(ledger);
+      }
+    }
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.RequestView);
+    List<Answer> answers = new ArrayList<>();
+    for (int round = 0; round < 200; round++) {
+      for (int index = 0; index < 75; index++) {
+        submitTransfer(scenario, sources.get(index % sources.size()), answers);
+      }
+      scenario.simulation.runBlocks(0.01);
+    }
+    scenario.awaitOutcome(scenario.sendPayment(sources.getFirst(), 0, 1), 1);
+    scenario.finishScenario();
+
+    assertThat(pauses).isNotEmpty();
+    assertThat(answers.stream().filter(Answer.Outcome.class::isInstance).count())
+        .isBetween(3500L, 7000L);
+    assertThat(scenario.listOutcomes()).isEmpty();
+  }
+
+  private static void submitAndWait(Scenario scenario, List<Answer> answers, double delayBlocks) {
+    scenario.simulation.runBlocks(delayBlocks);
+    submitTransfer(scenario, 1, answers);
+    scenario.simulation.runBlocks(0.1);
+  }
+
+  /** Submits a transfer to ledger 0 once, from a wallet that neither retries nor escalates. */
+  private static void submitTransfer(Scenario scenario, int source, List<Answer> answers) {
+    SignedRequest request =
+        scenario.wallets.signRequest(
+            scenario.getWallet(source),
+            new Action.Transfer(scenario.getWallet(0), 1, 10, ""),
+            Limits.MAX_EXPIRY_BLOCKS / 2);
+    scenario
+        .world
+        .getNode(source)
+        .postInput(
+            node ->
+                node.onCall(new LedgerCall(source, false, new Call.Submit(request)), answers::add));
+  }
+}
