@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -13,6 +15,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.verification.VerificationException;
@@ -24,6 +27,10 @@ import org.tarnwell.protocol.wallet.Address;
  * Thread-safe.
  */
 final class ReplicaPageReader {
+  private static final int MAX_ATTEMPTS = 20;
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS);
+
   private final BiFunction<Integer, LedgerCall, CompletableFuture<Answer>> caller;
   private final ProofVerifier proofs;
   private final IntFunction<List<Integer>> replicaLookup;
@@ -60,14 +67,28 @@ final class ReplicaPageReader {
     }
     Integer node = nodes.get(replicas.readCount().getAndIncrement() % nodes.size());
     Call.Read read = new Call.Read(wallet.key(), null, after, HistoryJob.PAGE_ENTRIES);
-    return caller
-        .apply(node, new LedgerCall(wallet.ledger(), true, read, credentialsByNode.apply(node)))
+    return sendWhileOverloaded(
+            node, new LedgerCall(wallet.ledger(), true, read, credentialsByNode.apply(node)), 1)
         .thenApply(answer -> verifyPage(wallet.ledger(), read, answer))
         .exceptionallyCompose(
             _ -> {
               replicas.failedNodes().add(node);
               return readPage(wallet, credentialsByNode, after);
             });
+  }
+
+  private CompletableFuture<Answer> sendWhileOverloaded(int node, LedgerCall call, int attempt) {
+    return caller
+        .apply(node, call)
+        .thenCompose(
+            answer ->
+                answer instanceof Answer.Problem problem
+                        && problem.code() == ProblemCode.OVERLOADED
+                        && attempt < MAX_ATTEMPTS
+                    ? CompletableFuture.completedFuture(call)
+                        .thenComposeAsync(
+                            _ -> sendWhileOverloaded(node, call, attempt + 1), RETRY_EXECUTOR)
+                    : CompletableFuture.completedFuture(answer));
   }
 
   /** Returns how many replicas have failed, counting a node once per ledger. */

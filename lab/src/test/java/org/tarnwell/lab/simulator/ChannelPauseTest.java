@@ -40,8 +40,7 @@ class ChannelPauseTest {
         new Scenario(
             Topology.createTopology(ledgerCount, 3).withEncoding(false),
             1,
-            world ->
-                world.getNode(0).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(4000)));
+            world -> world.getNode(0).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(4000)));
     List<PeerMessage.ChannelPause> pauses = scenario.recordMessages(PeerMessage.ChannelPause.class);
     List<Integer> sources = new ArrayList<>();
     for (int ledger = 1; ledger < ledgerCount; ledger++) {
@@ -50,8 +49,9 @@ class ChannelPauseTest {
       }
     }
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.RequestView);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<Answer> answers = new ArrayList<>();
-    for (int round = 0; round < 200; round++) {
+    for (int round = 0; round < 100; round++) {
       for (int index = 0; index < 75; index++) {
         submitTransfer(scenario, sources.get(index % sources.size()), answers);
       }
@@ -60,9 +60,10 @@ class ChannelPauseTest {
     scenario.awaitOutcome(scenario.sendPayment(sources.getFirst(), 0, 1), 1);
     scenario.finishScenario();
 
+    assertThat(events).doesNotContain("suspicion", "accusation");
     assertThat(pauses).isNotEmpty();
     assertThat(answers.stream().filter(Answer.Outcome.class::isInstance).count())
-        .isBetween(3500L, 7000L);
+        .isBetween(1750L, 3500L);
     assertThat(scenario.listOutcomes()).isEmpty();
   }
 

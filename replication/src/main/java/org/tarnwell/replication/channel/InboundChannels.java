@@ -15,7 +15,6 @@ import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.ledger.UpdateTimes;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -126,7 +125,8 @@ public final class InboundChannels {
       return;
     }
     sourceCertificates.addCertificate(delivery);
-    messageCount = Math.min(Limits.MAX_UPDATE_ENTRIES, messageCount + received.messages().size());
+    int newCount = (int) (getLastSequence(delivery) - sequence);
+    messageCount += leadership.isLeading() ? newCount : 0;
     if (earlier == null) {
       held.put(source, new HeldDelivery(delivery));
     } else {
@@ -242,14 +242,11 @@ public final class InboundChannels {
     return addedCount;
   }
 
-  /** Asks the sources of the deliveries among entries to send no new credits for micros. */
-  public void pauseSources(List<Entry> entries, long micros) {
+  /** Asks the sources of the held deliveries to send no new credits for micros. */
+  public void pauseSources(long micros) {
     PeerMessage pause = new PeerMessage.ChannelPause(log.getLedgerId(), micros);
-    for (Entry entry : entries) {
-      if (entry instanceof Entry.Delivery delivery) {
-        context.sendMessage(context.leaders().getLeader(delivery.getSource()), pause);
-      }
-    }
+    held.keySet()
+        .forEach(source -> context.sendMessage(context.leaders().getLeader(source), pause));
   }
 
   /** Notes that source should have messages up to sequence. preferredPeer may be -1. */

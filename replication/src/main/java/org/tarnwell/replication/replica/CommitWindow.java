@@ -27,6 +27,9 @@ final class CommitWindow {
    */
   private static final int SMALL_SIZE_DIVISOR = 12;
 
+  /** Credits cost less in large updates, so only a long commit justifies pausing their sources. */
+  private static final long MAX_CREDIT_COMMIT_MICROS = 1_000_000;
+
   private static final int GROWTH_DIVISOR = 16;
   private static final long NOT_LATE = Long.MAX_VALUE;
 
@@ -66,9 +69,13 @@ final class CommitWindow {
     return Math.max(updateSize - messageCount, updateSize / 4);
   }
 
-  /** Returns the estimated time that the quorum needs for count items. */
-  long estimateMicros(int count) {
-    return getToleratedDelayMicros() * count / size;
+  /** Returns how long the sources of messageCount waiting credits should pause, or 0. */
+  long computePauseMicros(int messageCount) {
+    long executionMicros = MAX_EXECUTION_NANOS / 1000 * messageCount / maxSize;
+    long commitMicros = getToleratedDelayMicros() * messageCount / size;
+    return executionMicros > TARGET_DELAY_MICROS || commitMicros > MAX_CREDIT_COMMIT_MICROS
+        ? Math.max(2 * executionMicros, commitMicros)
+        : 0;
   }
 
   private long getToleratedDelayMicros() {

@@ -24,9 +24,6 @@ import org.tarnwell.replication.message.PeerMessage;
 final class LeaderSession implements Role {
   private static final int MAX_UPDATES_IN_FLIGHT = 12;
 
-  /** Sources pause when the credits of one update alone take the quorum longer than this. */
-  private static final long MAX_CREDIT_WORK_MICROS = 1_000_000;
-
   /** Members verify only every so many certificates; that keeps their voting window open. */
   private static final int CERTIFICATE_STRIDE = 12;
 
@@ -63,6 +60,10 @@ final class LeaderSession implements Role {
 
   private long chainHeight;
   private long scheduledAtMicros = Long.MAX_VALUE;
+
+  /** The pause that the sources have been sent since the last update. */
+  private long pauseMicros;
+
   private long passedOnHeight;
   private long lockRequestedHeight;
   private long minCosignedHeight = 1;
@@ -164,6 +165,12 @@ final class LeaderSession implements Role {
   /** Schedules the next update, at the earliest after the events that are already queued. */
   @Override
   public void scheduleProposal() {
+    // The sources must pause before the execution of a large update, which blocks this thread.
+    long duePauseMicros = window.computePauseMicros(parts.inbound.getMessageCount());
+    if (duePauseMicros > pauseMicros * 3 / 2) {
+      pauseMicros = duePauseMicros;
+      parts.inbound.pauseSources(pauseMicros);
+    }
     long now = context.getTimeMicros();
     long delayMicros =
         pacer.getDelayMicros(
@@ -247,10 +254,7 @@ final class LeaderSession implements Role {
     long executionMicros = context.getTimeMicros() - startMicros;
     long height = execution.id().height();
     window.onProposed(height, messageCount + requestCount);
-    long creditWorkMicros = window.estimateMicros(messageCount);
-    if (creditWorkMicros > MAX_CREDIT_WORK_MICROS) {
-      parts.inbound.pauseSources(execution.body().entries(), creditWorkMicros);
-    }
+    pauseMicros = 0;
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
     idleTickCount = 0;

@@ -20,11 +20,6 @@ final class Pacer {
   private static final int MIN_PERIODS_PER_TICK = 4;
   private static final long MAX_INTERVAL_MICROS = 300_000;
 
-  /**
-   * Reads alone wait this many intervals, so that they seldom cost an update or delay a payment.
-   */
-  private static final int READ_INTERVALS = 2;
-
   /** The locked path takes three times the packets, so a short pause of a member is waited out. */
   private static final long MIN_TIMEOUT_MICROS = 150_000;
 
@@ -66,7 +61,6 @@ final class Pacer {
             + (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100;
     // Falling back must not triple the packets of a member that is only overloaded.
     intervalMicros *= isLocking ? 2 : 1;
-    intervalMicros *= queueLength == 0 ? READ_INTERVALS : 1;
     intervalMicros = Math.min(intervalMicros, MAX_INTERVAL_MICROS);
     intervalMicros =
         intervalMicros

@@ -74,6 +74,13 @@ class CommitWindowTest {
   }
 
   @Test
+  void sourcesPauseOnlyForCreditsThatTakeLong() {
+    window.setExecutionCost(100_000);
+    assertThat(window.computePauseMicros(1400)).isZero();
+    assertThat(window.computePauseMicros(3000)).isEqualTo(600_000);
+  }
+
+  @Test
   void creditsLeaveRoomForSomeRequests() {
     assertThat(window.getRequestLimit(1_000_000)).isEqualTo(window.getRequestLimit(0) / 4);
   }
