@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.tarnwell.cli.cluster.ClusterBuilder;
 import org.tarnwell.cli.cluster.ClusterKeys;
@@ -37,21 +39,27 @@ public final class NodeTraining {
   private static final int BLOCK_INTERVAL_MS = 2000;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  /** Bounds the build on a slow machine. */
+  private static final Duration MAX_STAGE_DURATION = Duration.ofSeconds(10);
+
   private NodeTraining() {}
 
   /** The one argument is an empty directory. */
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws Exception {
     // The servers' threads end only with the JVM.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> {
           failure.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
-    try {
-      runNetwork(Path.of(arguments[0], "network"));
-    } catch (IOException | InterruptedException failure) {
-      throw new IllegalStateException("the training run failed", failure);
-    }
+    FutureTask<Boolean> run =
+        new FutureTask<>(
+            () -> {
+              runNetwork(Path.of(arguments[0], "network"));
+              return true;
+            });
+    Thread.ofPlatform().daemon().start(run);
+    run.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     System.exit(0);
   }
 
@@ -113,7 +121,8 @@ public final class NodeTraining {
     Random random = new Random(paymentCount);
     Semaphore permits = new Semaphore(maxInFlight);
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (int index = 0; index < paymentCount; index++) {
+    long deadlineNanos = System.nanoTime() + MAX_STAGE_DURATION.toNanos();
+    for (int index = 0; index < paymentCount && System.nanoTime() - deadlineNanos < 0; index++) {
       permits.acquire();
       int senderIndex = random.nextInt(wallets.size());
       Wallet sender = wallets.get(senderIndex);

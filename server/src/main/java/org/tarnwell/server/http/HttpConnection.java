@@ -103,6 +103,11 @@ final class HttpConnection {
         event.run();
       } catch (ApiException exception) {
         refuseConnection(exception);
+      } catch (IllegalArgumentException exception) {
+        // Netty parses some headers only when they are read.
+        refuseConnection(
+            new ApiException(
+                ProblemCode.MALFORMED, "invalid HTTP request: " + exception.getMessage()));
       }
     }
   }

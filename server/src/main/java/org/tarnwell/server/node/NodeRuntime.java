@@ -43,6 +43,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.SocketThreads;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.RocksStore;
 
@@ -68,6 +69,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final NodeEvents node;
   private final ChainFollower follower;
   private final CallQueue calls;
+  private final SocketThreads apiThreads;
   private final HttpListener api;
   private final Router apiRouter = new Router();
   private final Router adminRouter;
@@ -110,10 +112,12 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
+    // Apart from those of the peers, whose messages must not wait for the encoding of answers.
+    this.apiThreads = SocketThreads.createThreads(loop, limits.getPeerThreads(), "api-");
     this.api =
         new HttpListener(
             loop,
-            transport.getSocketThreads(),
+            apiThreads.group(),
             new HttpListener.Settings(
                 config.apiListen(),
                 tls,
@@ -364,5 +368,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   public void close() {
     verifier.close();
     transport.close();
+    apiThreads.close();
   }
 }

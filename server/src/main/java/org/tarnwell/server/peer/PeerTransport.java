@@ -1,8 +1,6 @@
 package org.tarnwell.server.peer;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.util.BitSet;
@@ -12,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -25,6 +22,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.HandshakeThrottle;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.SocketThreads;
 import org.tarnwell.server.runtime.Sockets;
 
 /** Authenticated, encrypted, ordered messages between operators. Confined to the core loop. */
@@ -65,7 +63,7 @@ public final class PeerTransport implements AutoCloseable {
       long rejections) {}
 
   private final CoreLoop loop;
-  private final EventLoopGroup socketThreads;
+  private final SocketThreads socketThreads;
   private final Signer signer;
   private final Verifier verifier;
   private final Listener listener;
@@ -94,13 +92,7 @@ public final class PeerTransport implements AutoCloseable {
       CoreLoop loop, int threadCount, Signer signer, Verifier verifier, Listener listener)
       throws IOException {
     this.loop = loop;
-    this.socketThreads =
-        threadCount == 0
-            ? loop.getEventLoop()
-            : new MultiThreadIoEventLoopGroup(
-                threadCount,
-                Thread.ofPlatform().daemon().name("socket-", 0).factory(),
-                EpollIoHandler.newFactory());
+    this.socketThreads = SocketThreads.createThreads(loop, threadCount, "peer-");
     this.signer = signer;
     this.verifier = verifier;
     this.listener = listener;
@@ -113,7 +105,7 @@ public final class PeerTransport implements AutoCloseable {
   public int startListening(String address) throws IOException {
     return Sockets.openListener(
         loop,
-        socketThreads,
+        socketThreads.group(),
         address,
         channel -> {
           // Input must wait until the connection has added its handlers.
@@ -284,16 +276,13 @@ public final class PeerTransport implements AutoCloseable {
     }
   }
 
-  /** Closes the sockets of the transport's own threads. The core loop closes those that it owns. */
   @Override
   public void close() {
-    if (socketThreads instanceof MultiThreadIoEventLoopGroup) {
-      socketThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    }
+    socketThreads.close();
   }
 
-  public EventLoopGroup getSocketThreads() {
-    return socketThreads;
+  EventLoopGroup getSocketThreads() {
+    return socketThreads.group();
   }
 
   CoreLoop getLoop() {

@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
 public final class Sockets {
   /** An arena for each socket thread, of 1 MiB chunks: Netty's default is far larger. */
   public static final PooledByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 1, 4, 8192, 7, 64, 16, true);
+      new PooledByteBufAllocator(true, 1, 5, 8192, 7, 64, 16, true);
 
   private static final int CONNECT_TIMEOUT_MS = 2500;
   private static final int IPV6_PREFIX_BYTES = 8;
