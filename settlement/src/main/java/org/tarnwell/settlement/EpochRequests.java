@@ -74,6 +74,7 @@ final class EpochRequests {
               + (renewedAt + RENEWAL_INTERVAL_BLOCKS));
     }
     boolean isRepeat = renewedAt != null && height < renewedAt + REPEAT_PERIOD_BLOCKS;
+    int retentionBlocks = state.isFormatTwo ? RENEWAL_INTERVAL_BLOCKS : REPEAT_PERIOD_BLOCKS;
     return Effect.createEffect(
             isRepeat ? Priority.REPEATED_RENEWAL : Priority.ROTATION,
             0,
@@ -82,10 +83,7 @@ final class EpochRequests {
                 state.burnAvailableFee(
                     state.getAccountKey(request.signer()), SlotFees.getSlotFee(state));
               }
-              ledger
-                  .renewals
-                  .values()
-                  .removeIf(previous -> height >= previous + REPEAT_PERIOD_BLOCKS);
+              ledger.renewals.values().removeIf(previous -> height >= previous + retentionBlocks);
               ledger.renewals.put(request.signer(), height);
               ledger.isRenewalDue = true;
             })

@@ -82,7 +82,9 @@ final class Mempool {
     if (effect == null) {
       return;
     }
-    if (queued != null && !Deduplication.isReplacement(queued.transaction(), merged)) {
+    if (queued != null
+        && (!Deduplication.isReplacement(queued.transaction(), merged)
+            || isDemotion(queued.effect(), effect))) {
       return;
     }
     putEntry(
@@ -97,6 +99,12 @@ final class Mempool {
               + " earlier transactions of priority="
               + effect.priority());
     }
+  }
+
+  /** A ledger's renewals share one entry, whose rank another signer's repeat must not lower. */
+  private static boolean isDemotion(Effect queued, Effect replacement) {
+    return replacement.priority() == Priority.REPEATED_RENEWAL
+        && queued.priority() != Priority.REPEATED_RENEWAL;
   }
 
   /**

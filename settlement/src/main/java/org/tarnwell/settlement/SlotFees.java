@@ -29,8 +29,9 @@ final class SlotFees {
       blockCount++;
     }
 
-    private void finishBlock() {
-      usage = Math.clamp(usage + blockCount - USAGE_DECAY, 0, MAX_USAGE);
+    /** A snapshot of format 2 has no usage, so a replay of that format must not create any. */
+    private void finishBlock(boolean isFormatTwo) {
+      usage = isFormatTwo ? 0 : Math.clamp(usage + blockCount - USAGE_DECAY, 0, MAX_USAGE);
       blockCount = 0;
     }
   }
@@ -54,7 +55,7 @@ final class SlotFees {
   }
 
   static void finishBlock(ChainState state) {
-    state.orderMeter.finishBlock();
-    state.ledgers.forEach(ledger -> ledger.payoutMeter.finishBlock());
+    state.orderMeter.finishBlock(state.isFormatTwo);
+    state.ledgers.forEach(ledger -> ledger.payoutMeter.finishBlock(state.isFormatTwo));
   }
 }

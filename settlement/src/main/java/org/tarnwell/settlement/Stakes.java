@@ -164,15 +164,16 @@ final class Stakes {
     long stakeAmount = state.parameters.stakeAmount();
     for (int id : List.copyOf(state.accountBackedOperators)) {
       OperatorRecord operator = state.operators.get(id);
-      if (operator.seatCount() == 0 || operator.stakedLedgerCount() > 0) {
+      if (!needsAccountBacking(operator)) {
         state.accountBackedOperators.remove(id);
-      } else if (operator.convicted()) {
-        state.accountBackedOperators.remove(id);
-        state.burnAvailableFee(operator.getAccountKey(), stakeAmount);
       } else if (state.getAccount(operator.getAccountKey()).balance() < stakeAmount) {
         seats.vacateUnstakedSeats(id);
       }
     }
+  }
+
+  static boolean needsAccountBacking(OperatorRecord operator) {
+    return operator.seatCount() > 0 && operator.stakedLedgerCount() == 0;
   }
 
   private void forfeitStake(LedgerState ledger, HeldStake held) {

@@ -81,6 +81,26 @@ class BlockSpaceTest {
     assertThat(network.getBalance(3)).isEqualTo(TestNetwork.ACCOUNT_BALANCE - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheRankOfAFirstRenewalBesideAnotherSignersRepeat(boolean isRepeatEarlier) {
+    TestNetwork network = new TestNetwork(12, 5, 2, 1);
+    network.commitTransactions(network.createRequest(0, 3, EpochRequest.Kind.RENEW));
+    network.createBlocks(EpochRequests.RENEWAL_INTERVAL_BLOCKS);
+    Transaction first = network.createRequest(0, 4, EpochRequest.Kind.RENEW);
+    Transaction repeat = network.createRequest(0, 3, EpochRequest.Kind.RENEW);
+
+    assertThat(
+            network
+                .commitTransactions(
+                    isRepeatEarlier ? repeat : first,
+                    isRepeatEarlier ? first : repeat,
+                    network.createAnchor(1, 1, 5, 0, 1000),
+                    network.createAnchor(2, 1, 5, 0, 1000))
+                .transactions())
+        .contains(first);
+  }
+
   /** Submits what honest nodes submit for each pending epoch. */
   private static void submitHandovers(TestNetwork network) {
     for (int ledger = 0; ledger < LEDGER_COUNT; ledger++) {

@@ -10,6 +10,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.settlement.Format1MigrationTest.Fixture;
 
@@ -43,6 +44,25 @@ class Format2MigrationTest {
       Block next = network.createBlock();
       assertThat(next.version()).isEqualTo(Block.VERSION);
       assertThat(next.parent()).isEqualTo(Hashing.hashRecord(blocks.getLast().block()));
+    }
+  }
+
+  /** Fees follow from this state, so a chain that recovers from an older snapshot needs it too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"scripted", "1"})
+  void replayReachesTheStateOfEachLaterSnapshot(String name) throws IOException {
+    Fixture fixture = Format1MigrationTest.readFixture("/format2/chain-" + name + ".bin.gz");
+    TestNetwork network = Format1MigrationTest.createNetwork(fixture);
+    Chain replayed =
+        Chain.createChain(
+            network.genesis, network.chainSigner, new Verifier(network.scheme, network.networkId));
+    for (Bytes snapshot : fixture.snapshots()) {
+      Chain restored = Format1MigrationTest.restoreChain(network, snapshot);
+      fixture
+          .blocks()
+          .subList((int) replayed.getReader().getHeight(), (int) restored.getReader().getHeight())
+          .forEach(replayed::replayBlock);
+      assertThat(replayed.createSnapshot()).isEqualTo(restored.createSnapshot());
     }
   }
 

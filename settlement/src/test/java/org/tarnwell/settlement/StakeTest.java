@@ -180,4 +180,15 @@ class StakeTest {
 
     assertThat(network.getBalance(0)).isEqualTo(TestNetwork.ACCOUNT_BALANCE);
   }
+
+  @Test
+  void burnsTheBackingStakeBeforeAnOrderOfTheSameBlockMovesIt() {
+    TestNetwork network = returnRedeemedStake();
+    long burned = network.chain.getSummary().burned();
+    network.commitTransactions(
+        network.createOrder(0, 0, new AccountOrder.Pay(network.getKey(50), network.getBalance(0))),
+        network.createEquivocation(11, 1, 0, Attestation.Kind.VOTE));
+
+    assertThat(network.chain.getSummary().burned()).isEqualTo(burned + STAKE);
+  }
 }
