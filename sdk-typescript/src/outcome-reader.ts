@@ -2,7 +2,8 @@
 import { AbsenceProver } from "./absence-prover.js";
 import { formatAddress, parseAddress } from "./address.js";
 import { createPaymentCredential } from "./credentials.js";
-import { hasProblemCode, requireProof } from "./errors.js";
+import { ConflictError, hasProblemCode, requireProof } from "./errors.js";
+import { hashRecord } from "./hashing.js";
 import type { HistoryReader } from "./history-reader.js";
 import type { NetworkClient } from "./network-client.js";
 import { getLookupId } from "./payment-request.js";
@@ -18,7 +19,13 @@ import type {
   SignedRequest,
 } from "./schema.generated.js";
 import { addAbortCallback, runWithTimeout } from "./timeouts.js";
-import { getDebit, isPosting, type Posting, RECEIPT_VERSION } from "./verification.js";
+import {
+  getDebit,
+  getProvenHeader,
+  isPosting,
+  type Posting,
+  RECEIPT_VERSION,
+} from "./verification.js";
 
 export type RequestResult = {
   id: string;
@@ -44,6 +51,14 @@ export type RequestResult = {
  * is also asked, because the members learn of a commit after its client does.
  */
 export type AbsenceBound = bigint | "current";
+
+function isDirectlyBefore(first: ResultProof, second: ResultProof): boolean {
+  return (
+    hashRecord("Header", getProvenHeader(first.header)) ===
+      hashRecord("Header", getProvenHeader(second.header)) &&
+    first.path.index + 1 === second.path.index
+  );
+}
 
 export class OutcomeReader {
   readonly #ledger: number;
@@ -105,7 +120,7 @@ export class OutcomeReader {
     };
     const id = getLookupId(requestId);
     const outcome = await this.#findAnswer(id, bound, verifyAnswer, signal);
-    return outcome?.proof.result as Result_RequestPayment | undefined;
+    return outcome?.proof;
   }
 
   #findAnswer(
@@ -167,10 +182,17 @@ export class OutcomeReader {
   }
 
   /** The credit exists, so not_found only means that a node is behind. */
-  async fetchRequestCredit(payment: Result_RequestPayment, signal: AbortSignal): Promise<Posting> {
-    const specification = this.#specifyIncomingCall(payment.paymentId, "credit", payment.payer);
-    return (await this.client.dispatcher.sendUntilVerified(specification, signal)).proof
-      .result as Posting;
+  async fetchRequestCredit(payment: ResultProof, signal: AbortSignal): Promise<Posting> {
+    const { requestId, paymentId, payer } = payment.result as Result_RequestPayment;
+    const specification = this.#specifyIncomingCall(paymentId, "credit", payer);
+    const { proof } = await this.client.dispatcher.sendUntilVerified(specification, signal);
+    // A payer with a dishonest leader can apply an id twice, and its other credit has any amount.
+    if (!isDirectlyBefore(proof, payment)) {
+      throw new ConflictError(
+        `request id=${requestId} is paid, but payer=${payer} used id=${paymentId} for several payments; take the credit from the history`,
+      );
+    }
+    return proof.result as Posting;
   }
 
   /** `outcome` must be verified, and belong to this wallet. */

@@ -2,7 +2,7 @@
 import type { HistoryReader } from "./history-reader.js";
 import type { OutcomeReader } from "./outcome-reader.js";
 import type { PaymentRequest } from "./payment-request.js";
-import type { Result_RequestPayment } from "./schema.generated.js";
+import type { ResultProof } from "./schema.generated.js";
 import { addAbortCallback, runWithTimeout } from "./timeouts.js";
 import { NEWEST_ENTRIES, type WalletEntry } from "./verification.js";
 
@@ -19,7 +19,8 @@ interface Stream {
   position?: Position;
 }
 
-export type RequestOutcome = Result_RequestPayment | "expired";
+/** The proof of the request's RequestPayment, or its expiry. */
+export type RequestOutcome = ResultProof | "expired";
 
 function hasExpired({ expiresAt }: PaymentRequest, { timeMillis = 0n }: Position): boolean {
   return timeMillis >= expiresAt.getTime();

@@ -10,6 +10,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
@@ -47,6 +48,7 @@ final class IncomingPayments {
             RequestTracker.mapNotFound(
                 fetchCredit(
                     id, payer, deadlineNs, ProblemCode.NOT_FOUND, ProblemCode.UNAUTHORIZED)))
+        .map(proof -> (Result.Posting) proof.result())
         .orElse(null);
   }
 
@@ -68,8 +70,23 @@ final class IncomingPayments {
       return null;
     }
     Result.RequestPayment payment = (Result.RequestPayment) outcome.get().proof().result();
-    return Scheduler.awaitResult(
-        fetchCredit(payment.paymentId(), payment.payer(), deadlineNs, ProblemCode.UNAUTHORIZED));
+    ResultProof credit =
+        Scheduler.awaitResult(
+            fetchCredit(
+                payment.paymentId(), payment.payer(), deadlineNs, ProblemCode.UNAUTHORIZED));
+    // A payer with a dishonest leader can apply an id twice, and its other credit has any amount.
+    if (!isDirectlyBefore(credit, outcome.get().proof())) {
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "request id=%s is paid, but payer=%s used id=%s for several payments; take the credit from the history"
+              .formatted(requestId, payment.payer(), payment.paymentId()));
+    }
+    return (Result.Posting) credit.result();
+  }
+
+  private static boolean isDirectlyBefore(ResultProof first, ResultProof second) {
+    return first.header().getHeader().equals(second.header().getHeader())
+        && first.path().index() + 1 == second.path().index();
   }
 
   /** Fetches the receipt of a verified CREDIT, and returns it under id. */
@@ -107,7 +124,7 @@ final class IncomingPayments {
         id, result.status(), result.outcome(), result.decision(), result.detail(), true, false);
   }
 
-  private CompletableFuture<Result.Posting> fetchCredit(
+  private CompletableFuture<ResultProof> fetchCredit(
       UUID id, Address payer, long deadlineNs, ProblemCode... finalCodes) {
     Call.GetIncoming call =
         new Call.GetIncoming(wallet.address().key(), id, EntryType.CREDIT, payer);

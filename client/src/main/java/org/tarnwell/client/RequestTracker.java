@@ -249,9 +249,9 @@ final class RequestTracker {
    * Completes once the refund is in the balance, so that the caller can spend it. Without a key
    * that reads the wallet, the refusal has to do.
    */
-  private CompletableFuture<Optional<Result.Posting>> waitForRefund(
+  private CompletableFuture<?> waitForRefund(
       WalletReader wallet, Result.Posting debit, long deadlineNs) {
-    CompletableFuture<Result.Posting> refund;
+    CompletableFuture<?> refund;
     if (debit instanceof Result.WalletEntry entry && entry.salt() == null) {
       // Nodes do not index the refunds of format 1.
       refund =
@@ -270,16 +270,15 @@ final class RequestTracker {
     return mapFailure(refund, ProblemCode.UNAUTHORIZED);
   }
 
-  CompletableFuture<Result.Posting> fetchIncoming(
+  CompletableFuture<ResultProof> fetchIncoming(
       WalletReader wallet, Call.GetIncoming call, long deadlineNs, ProblemCode... finalCodes) {
     int ledger = wallet.address().ledger();
-    AnswerHandler<Result.Posting> handler =
-        answer ->
-            OutcomeChecks.verifyIncoming(
-                caller.getProofs(),
-                ledger,
-                call,
-                AnswerHandler.requireType(Answer.Outcome.class, answer).proof());
+    AnswerHandler<ResultProof> handler =
+        answer -> {
+          ResultProof proof = AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
+          OutcomeChecks.verifyIncoming(caller.getProofs(), ledger, call, proof);
+          return proof;
+        };
     return caller.startCall(
         ledger,
         call,

@@ -156,12 +156,13 @@ final class FakeLedger {
       Reason reason =
           transfer.memo().equals("refuse") || destination.isRefusing
               ? Reason.UNKNOWN_RECIPIENT
-              : destination.applyTerms(request, transfer);
+              : destination.checkTerms(transfer);
       boolean isRefused = reason != null;
-      Result decision = isRefused ? new Result.Refusal(id, sequence, reason) : credit;
-      destination.decisions.put(
-          sequence,
-          new Answer.Outcome(destination.saveResults(decision).getFirst().redact(), null));
+      ResultProof decision =
+          isRefused
+              ? destination.saveResults(new Result.Refusal(id, sequence, reason)).getFirst()
+              : destination.saveCredit(credit, request, transfer);
+      destination.decisions.put(sequence, new Answer.Outcome(decision.redact(), null));
       if (isRefused) {
         saveResults(
             createEntry(
@@ -181,26 +182,39 @@ final class FakeLedger {
     return outcomes.get(request.id());
   }
 
-  /** Returns why transfer cannot pay its payment request, or saves its payment and returns null. */
-  private Reason applyTerms(Request request, Action.Transfer transfer) {
-    RequestTerms terms = transfer.terms();
-    if (terms == null) {
+  /** Returns why transfer cannot pay its payment request, or null. */
+  private Reason checkTerms(Action.Transfer transfer) {
+    if (transfer.terms() == null) {
       return null;
     }
-    if (terms.isExpiredAt(timeMillis)) {
+    if (transfer.terms().isExpiredAt(timeMillis)) {
       return Reason.REQUEST_EXPIRED;
     }
-    UUID requestId =
-        terms.computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
-    UUID lookupId = RequestTerms.computeLookupId(requestId);
-    if (outcomes.containsKey(lookupId)) {
-      return Reason.ALREADY_PAID;
+    return outcomes.containsKey(RequestTerms.computeLookupId(computeRequestId(transfer)))
+        ? Reason.ALREADY_PAID
+        : null;
+  }
+
+  /** Saves credit, followed by the payment of transfer's payment request if it has one. */
+  private ResultProof saveCredit(Result credit, Request request, Action.Transfer transfer) {
+    if (transfer.terms() == null) {
+      return saveResults(credit).getFirst();
     }
-    saveOutcome(
-        lookupId,
-        new Result.RequestPayment(
-            transfer.recipient().key(), requestId, request.wallet(), request.id()));
-    return null;
+    UUID requestId = computeRequestId(transfer);
+    List<ResultProof> saved =
+        saveResults(
+            credit,
+            new Result.RequestPayment(
+                transfer.recipient().key(), requestId, request.wallet(), request.id()));
+    outcomes.put(
+        RequestTerms.computeLookupId(requestId), new Answer.Outcome(saved.getLast(), null));
+    return saved.getFirst();
+  }
+
+  private static UUID computeRequestId(Action.Transfer transfer) {
+    return transfer
+        .terms()
+        .computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
   }
 
   synchronized void appendCredits(PublicKey wallet, int count) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
@@ -104,6 +106,21 @@ class RefundTest extends NetworkFixture {
     assertThat(merchant.findCredit(request.id(), stranger.getAddress()).join().amount())
         .isEqualTo(1);
     assertFailsWith(merchant.refundPayment(ID), ProblemCode.NOT_FOUND);
+  }
+
+  @Test
+  void earlierCreditWithTheIdOfARequestsPaymentIsNotRefunded() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 10);
+    UUID reusedId = RequestIds.deriveAttemptId(request.id(), 0);
+    wallet.sendPayment(reusedId, RECIPIENT, 9000, "").join();
+    // The payer's dishonest leader applies the id again once its ledger's state has forgotten it.
+    Answer.Outcome earlier = source.outcomes.remove(reusedId);
+    wallet.payRequest(request).join();
+    source.outcomes.put(reusedId, earlier);
+
+    assertFailsWith(merchant.refundPayment(request.id()), ProblemCode.CONFLICT);
+    assertFailsWith(merchant.waitForPayment(request), ProblemCode.CONFLICT);
+    assertThat(getRefundedAmount()).isEqualTo(-9001 - 11);
   }
 
   private long getRefundedAmount() {
