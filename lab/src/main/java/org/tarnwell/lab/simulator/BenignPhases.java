@@ -52,10 +52,7 @@ final class BenignPhases {
   boolean runDrawnPhase() {
     int kind = random.nextInt(PHASE_RATIO);
     // With less liquidity, the payments would wait for top-ups.
-    // The product does not yet pass the overload phase, which runs only with simulator.phaseRatio.
-    if (kind > 1
-        || (kind == 0 && System.getProperty("simulator.phaseRatio") == null)
-        || world.getTopology().liquidity() != Topology.AMPLE_LIQUIDITY) {
+    if (kind > 1 || world.getTopology().liquidity() != Topology.AMPLE_LIQUIDITY) {
       return false;
     }
     if (kind == 0) {
