@@ -8,8 +8,10 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -70,6 +72,25 @@ class OverloadScenariosTest {
     assertThat(proposals)
         .anyMatch(propose -> propose.update().body().entries().size() == Limits.MAX_UPDATE_ENTRIES);
     assertThat(scenario.awaitVacancy(0).cause()).isEqualTo(Vacancy.Cause.CENSORSHIP);
+  }
+
+  /** Ledger 0 commits without member 5, which executes only half of what it is sent. */
+  @Test
+  void backlogOfASlowMemberDoesNotDelayItsOwnLedger() {
+    Scenario scenario = new Scenario(createTopology(12), 1);
+    scenario.world.getNode(5).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(20_000));
+    for (int round = 0; round < 50; round++) {
+      submitTransfers(scenario, 0, 0, 5);
+      scenario.simulation.runBlocks(0.01);
+    }
+    SimulatedRequest payment =
+        scenario.wallets.sendPayment(scenario.getWallet(5), scenario.wallets.getAddress(5, 1), 1);
+
+    assertThat(scenario.awaitOutcome(payment, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.getReplica(5).headHeight())
+        .isLessThan(scenario.getCommittedHead().height());
+    assertThat(scenario.simulation.findReplica(6, 5).view()).isZero();
+    assertThat(payment.getWaitMicros()).isLessThan(1_500_000);
   }
 
   /** The page lets a censored sender prove that its request expired. */

@@ -31,6 +31,9 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** Verifies updates from peers, several at a time, and executes them in order. */
 public final class UpdateIngest {
+  /** After executing for this long, a replica lets the queued events of the node go first. */
+  private static final long SLICE_MICROS = 20_000;
+
   /** Candidates beyond this many count towards a byte limit. */
   private static final int UNMETERED_CANDIDATES = 6;
 
@@ -84,6 +87,9 @@ public final class UpdateIngest {
   private int lastProposer = -1;
 
   private boolean isDraining;
+
+  /** The execution time since this replica last yielded the thread. */
+  private long usedMicros;
 
   UpdateIngest(
       NodeContext context,
@@ -261,17 +267,34 @@ public final class UpdateIngest {
             });
   }
 
-  /** Executes every candidate that is ready and extends the head. */
+  /**
+   * Executes the candidates that are ready and extend the head. A quorum commits without its
+   * slowest member, so nothing else keeps that member's backlog from delaying its other ledgers.
+   */
   public void drainCandidates() {
-    if (isDraining || log.isClosed()) {
+    if (isDraining || usedMicros >= SLICE_MICROS || log.isClosed()) {
       return;
     }
     isDraining = true;
     boolean hasAdvanced = false;
-    while (executeNext()) {
+    long startMicros = context.getTimeMicros();
+    while (usedMicros < SLICE_MICROS && executeNext()) {
       hasAdvanced = true;
+      long endMicros = context.getTimeMicros();
+      usedMicros += endMicros - startMicros;
+      startMicros = endMicros;
     }
     isDraining = false;
+    if (usedMicros >= SLICE_MICROS) {
+      context
+          .host()
+          .scheduleTask(
+              0,
+              () -> {
+                usedMicros = 0;
+                drainCandidates();
+              });
+    }
     if (hasAdvanced) {
       byParent.values().removeIf(candidate -> candidate.getId().height() <= log.getHeight());
       onAdvanced.run();
@@ -356,9 +379,9 @@ public final class UpdateIngest {
     validator.onInvalidUpdate(update, proposal, isProposerOnly);
   }
 
-  /** Returns whether the update after the head has arrived and is being verified. */
+  /** Returns whether the update after the head has arrived, and waits for checks or the thread. */
   boolean isBusy() {
     Candidate next = byParent.get(log.getId().hash());
-    return next != null && next.stage == Stage.VERIFYING;
+    return next != null && (next.stage == Stage.VERIFYING || usedMicros >= SLICE_MICROS);
   }
 }
