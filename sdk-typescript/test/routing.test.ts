@@ -107,18 +107,30 @@ test("a few probes find the successor of a silent leader, and then every waiting
   assert.ok(calledNodes.length < 1020, `callCount=${calledNodes.length}`);
 });
 
-test("an outage or an overload does not multiply the load", async () => {
-  for (const behavior of [
-    "refuse_connection",
-    { code: "overloaded" },
-    { code: "unavailable" },
-  ] as const) {
+test("an outage does not multiply the load", async () => {
+  for (const behavior of ["refuse_connection", { code: "unavailable" }] as const) {
     const { calledNodes, sendCalls } = createNetwork(() => behavior);
     assert.ok((await sendCalls(2000, 2000)).every(({ status }) => status === "rejected"));
     assert.ok(calledNodes.length <= 2000 * 10, `callCount=${calledNodes.length}`);
-    if (typeof behavior === "object" && behavior.code === "overloaded")
-      assert.deepEqual([...new Set(calledNodes)], [0]);
   }
+});
+
+test("an overload neither multiplies the load nor moves it to other nodes", async (context) => {
+  // In real time, a pause of this process would look like a silent leader, and cause a probe.
+  let nowMs = 0;
+  const realNow = performance.now;
+  performance.now = () => nowMs;
+  const ticker = setInterval(() => {
+    nowMs += 5;
+  }, 5);
+  context.after(() => {
+    clearInterval(ticker);
+    performance.now = realNow;
+  });
+  const { calledNodes, sendCalls } = createNetwork(() => ({ code: "overloaded" }));
+  assert.ok((await sendCalls(2000, 2000)).every(({ status }) => status === "rejected"));
+  assert.ok(calledNodes.length <= 2000 * 10, `callCount=${calledNodes.length}`);
+  assert.deepEqual([...new Set(calledNodes)], [0]);
 });
 
 test("participants that redirect to each other cause no busy loop", async () => {
