@@ -21,14 +21,16 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * <p>A bind probe alone is not enough: another cluster could take a port between the probe and the
  * start, or between a kill and the restart. Each block of ports is therefore recorded as a symbolic
- * link to its owner's directory, and lapses when that directory is deleted. The ports lie below the
- * ephemeral range, so no outgoing connection takes one either.
+ * link to its owner's directory, and lapses when that directory is deleted. The ports lie outside
+ * the ephemeral range, so no outgoing connection takes one either.
  */
 public final class PortReservations {
   private static final int FIRST_PORT = 10_240;
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  private static final int END_PORT = 65_536;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int BLOCK_PORTS = 16;
-  private static final int BLOCK_COUNT = (FIRST_EPHEMERAL_PORT - FIRST_PORT) / BLOCK_PORTS;
+  private static final int BLOCK_COUNT = (END_PORT - FIRST_PORT) / BLOCK_PORTS;
 
   /** Independent of java.io.tmpdir, because all processes of a machine share its ports. */
   private static final String REGISTRY_PREFIX = "/tmp/tarnwell-ports-";
@@ -41,6 +43,9 @@ public final class PortReservations {
     Path owner = ownerDirectory.toRealPath();
     Path registry =
         Files.createDirectories(Path.of(REGISTRY_PREFIX + System.getProperty("user.name")));
+    String[] ephemeralRange = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\t", -1);
+    int firstEphemeralPort = Integer.parseInt(ephemeralRange[0]);
+    int lastEphemeralPort = Integer.parseInt(ephemeralRange[1]);
     List<Integer> ports = new ArrayList<>();
     try (FileChannel channel = FileChannel.open(registry.resolve("lock"), CREATE, WRITE);
         FileLock _ = channel.lock()) {
@@ -49,7 +54,8 @@ public final class PortReservations {
       for (int offset = 0; offset < BLOCK_COUNT && ports.size() < portCount; offset++) {
         int firstPort = FIRST_PORT + (origin + offset) % BLOCK_COUNT * BLOCK_PORTS;
         Path link = registry.resolve(Integer.toString(firstPort));
-        if (Files.exists(link)) {
+        if ((firstPort + BLOCK_PORTS > firstEphemeralPort && firstPort <= lastEphemeralPort)
+            || Files.exists(link)) {
           continue;
         }
         Files.deleteIfExists(link);
@@ -65,8 +71,8 @@ public final class PortReservations {
     }
     if (ports.size() < portCount) {
       throw new IOException(
-          "only %d of %d ports are free. Delete the directories of unused clusters; %s links to them."
-              .formatted(ports.size(), portCount, registry));
+          "only %d of %d ports are free. Delete the directories of unused clusters, to which %s links, or narrow the range in %s."
+              .formatted(ports.size(), portCount, registry, EPHEMERAL_RANGE_FILE));
     }
     return ports;
   }

@@ -84,6 +84,7 @@ public final class LoadShard implements AutoCloseable {
   private static final int MIN_IO_THREADS = 8;
 
   private static final Duration MIN_QUERY_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MIN_REPLICA_TIMEOUT_MS = 10_000;
   private static final int PROGRESS_INTERVAL_S = 5;
 
   /** The drained traffic's part of a report. */
@@ -335,7 +336,8 @@ public final class LoadShard implements AutoCloseable {
 
   private ReplicaPageReader createReplicaReader(FaultImpact impact) {
     ChainState state = observer.replayState();
-    Duration timeout = Duration.ofMillis(workload.network().blockIntervalMs());
+    Duration timeout =
+        Duration.ofMillis(Math.max(MIN_REPLICA_TIMEOUT_MS, workload.network().blockIntervalMs()));
     BatchCaller caller = new BatchCaller(checkTransport, timeout);
     return new ReplicaPageReader(
         (node, call) -> caller.sendCall(shared.cluster().getNode(node).getUrl(), call),
