@@ -3,6 +3,8 @@ package org.tarnwell.replication.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,14 +101,11 @@ final class RunStore {
       }
       for (Run run : replaced) {
         runs.remove(run);
-        run.filters.clear();
         putDescriptor(new Descriptor(run.descriptor.id(), seed, 0, null));
         obsoleteIds.add(run.descriptor.id());
       }
     }
   }
-
-  private record CachedFilter(Run run, IndexKey lastKey) {}
 
   private record PageId(long runId, int pageIndex) {}
 
@@ -116,7 +115,6 @@ final class RunStore {
   private final long seed;
   private final List<Run> runs = new ArrayList<>();
   private final ArrayDeque<Long> obsoleteIds = new ArrayDeque<>();
-  private final ArrayDeque<CachedFilter> cachedFilters = new ArrayDeque<>();
   private final LruCache<PageId, IndexEntries> pages = new LruCache<>(CACHED_PAGES);
   private long nextId;
 
@@ -205,13 +203,18 @@ final class RunStore {
         ByteBuffer.wrap(row.key().getArray()).position(Table.PREFIX_BYTES + Long.BYTES);
     IndexKey lastKey = new IndexKey(columns.getLong(), columns.getLong(), columns.getInt());
     Filter filter = Encoding.decodeValue(Filter.class, row.value().getArray());
+    evictFilter();
     run.filters.put(lastKey, filter);
-    cachedFilters.add(new CachedFilter(run, lastKey));
-    if (cachedFilters.size() > CACHED_FILTERS) {
-      CachedFilter oldest = cachedFilters.removeFirst();
-      oldest.run().filters.remove(oldest.lastKey());
-    }
     return filter;
+  }
+
+  /** A random id probes every run, so a full cache keeps all filters of the smaller runs. */
+  private void evictFilter() {
+    if (runs.stream().mapToInt(run -> run.filters.size()).sum() >= CACHED_FILTERS) {
+      Collections.max(runs, Comparator.comparingInt(run -> run.filters.size()))
+          .filters
+          .pollFirstEntry();
+    }
   }
 
   IndexEntries readPage(Run run, int pageIndex) {
