@@ -56,7 +56,7 @@ Together with the new request key, compaction fell from 4.0% of server CPU to 0.
 
 To keep the earliest result of a reused id, every replica read the row before writing it: 8 reads and 47 µs per transfer, and the
 cause of a lower saturated rate than the first release's. The verdict above against an index of our own missed that the store can hold the
-filters, keyed by their page's last key, so that its own order finds them and memory holds only a bounded cache.
+filters and the pages' last keys, so that its own order finds them and memory holds only bounded caches.
 
 | option | verdict |
 | --- | --- |
@@ -88,3 +88,17 @@ Three alternating runs against the parent commit, as in [storage.md](storage.md#
 | Its median node's RSS, MiB | 475, 486, 514 | 555, 571, 598 |
 | Its p99 at 25,000/s in the third pair, ms | 1,221 | 2,394 |
 | Tiny updates, cores of all nodes | 6.42, 6.47, 6.02 | 6.39, 6.47, 6.14 |
+
+### An old ledger
+
+The index alone on a real store, with C1, in thread CPU time on a busy machine; one run each. A transfer adds five entries to two ledgers.
+
+| ids | absent id at 1 million entries | at 20 million (11 runs) | adding an entry | merging, per entry | slice p50; p99; max |
+| --- | --- | --- | --- | --- | --- |
+| Time-ordered, a tenth random; first version | 2.5 µs | 1.8 µs | 84 ns | 1.3 µs | 0.5; 1.5; 6.2 ms |
+| Random; first version | 10 µs | 183 µs | 78 ns | 2.0 µs | 0.6; 3.9; 8.6 ms |
+| Random; a full cache evicts from the run with most filters | 6 µs | 173 µs | 89 ns | 2.0 µs | 0.6; 3.9; 10.9 ms |
+| Random; and directory blocks | 9 µs | 98 µs | 83 ns | 1.9 µs | 0.6; 4.1; 8.3 ms |
+
+The first version found each filter with a range scan. Cached blocks of 64 pages' last keys make that a point read. **Random ids still cost a read
+per large run** once their filters outgrow the cache, at 2 million entries. The old index was not measured on this case.

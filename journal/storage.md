@@ -131,7 +131,8 @@ with quorums of 5 at 600 transfers a second, with C1 only and one processor repo
 | Wall time of a run with its promise check, s | 63, 63, 63 | 73, 69, 79 |
 
 The saturated rate did not change beyond the noise. The longer runs are probably the check reading every history, where each entry
-decompressed a group of 48 KiB. Groups now have 16 KiB; that was not timed again.
+decompressed a group of 48 KiB. Groups now have 16 KiB. A random result block of an old update still costs 19 to 37 µs of CPU, against 11 before:
+it opens a file and decompresses a group.
 
 ## Bytes per transfer
 
@@ -159,3 +160,9 @@ rows. The first four, 8,581 bytes, compress to:
 
 What remains is signatures, hashes and salts. Fewer certificates would lengthen the proofs of late calls for 7%, and were not built. A
 halving needs a change of protocol: proofs of deliveries outside the hashed body, or fewer replicas of old history.
+
+## Faults on real processes
+
+Eight nodes at 600 transfers a second, with a kill, a wiped disk, a rolled-back disk, a corrupt disk and a kill of all nodes, passed the promise
+check in two runs. A third, on a starved machine, missed P2's deadline from before the first fault, and broke no other promise. One node's store of
+137 MB was converted and indexed in 16 s on that machine.

@@ -36,7 +36,7 @@ public final class LedgerHead implements LogView {
   /** How far the head may pass the highest proof, and the most updates in one response. */
   public static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  /** Index maintenance then takes at most a fifth of the thread, unless it falls behind. */
+  /** Index maintenance then takes about a fifth of the thread, unless it falls behind. */
   private static final long MAINTENANCE_PAUSE_MICROS = 4000;
 
   private final NodeContext context;

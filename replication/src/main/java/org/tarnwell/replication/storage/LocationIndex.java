@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * and merges runs of similar size. No entry is ever removed, so the caller checks each location.
  */
 final class LocationIndex {
-  /** Sorting a full memtable takes about a millisecond. */
+  /** Sorting a full memtable takes a few milliseconds at most. */
   private static final int MAX_MEMTABLE_CAPACITY = 8192;
 
   /** Memtables grow with the index, so that short simulations also write and merge runs. */

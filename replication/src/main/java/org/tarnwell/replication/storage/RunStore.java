@@ -3,32 +3,39 @@ package org.tarnwell.replication.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.host.Store;
 
 /**
  * One ledger's immutable sorted runs of index entries. A run is a descriptor and a sequence of
- * pages. Each page has a Bloom filter, stored under the page's last key, so the store's own order
- * finds it and memory holds only bounded caches.
+ * pages, each with a Bloom filter. The pages' last keys form directory blocks, each stored under
+ * its own last key, so the store's order finds it and memory holds only bounded caches.
  */
 final class RunStore {
   static final int PAGE_ENTRIES = 512;
+  static final int DIRECTORY_PAGES = 64;
 
   /** 16 bits per entry, for 0.4% false positives. */
   private static final int ENTRIES_PER_FILTER_WORD = 4;
 
   private static final int FILTER_PROBES = 6;
   private static final int CACHED_FILTERS = 4096;
+  private static final int CACHED_DIRECTORIES = 2048;
   private static final int CACHED_PAGES = 16;
   private static final int DELETED_PAGES_PER_STEP = 16;
+
+  /** The kinds of row in {@link Table#INDEX_FILTER}. The keys of both end with a page index. */
+  private static final byte FILTER_ROW = 0;
+
+  private static final byte DIRECTORY_ROW = 1;
 
   /**
    * The stored state of a run.
@@ -37,13 +44,17 @@ final class RunStore {
    */
   public record Descriptor(long id, long seed, long entryCount, @Nullable IndexKey lastKey) {}
 
-  /** The filter of the page whose keys follow previousKey, the last key of the preceding page. */
-  public record Filter(int pageIndex, @Nullable IndexKey previousKey, Bytes words) {}
+  /** The encoded last keys of consecutive pages, and that of the page before them. */
+  public record DirectoryRow(int firstPageIndex, @Nullable IndexKey previousKey, Bytes lastKeys) {}
 
-  /** A complete run, and its cached filters by their pages' last keys. */
+  private record Directory(
+      int firstPageIndex, @Nullable IndexKey previousKey, IndexEntries lastKeys) {}
+
+  /** A complete run, and its cached directory blocks by last key and filters by page index. */
   static final class Run {
     final Descriptor descriptor;
-    private final TreeMap<IndexKey, Filter> filters = new TreeMap<>();
+    private final TreeMap<IndexKey, Directory> directories = new TreeMap<>();
+    private final LinkedHashMap<Integer, ByteBuffer> filters = new LinkedHashMap<>();
 
     private Run(Descriptor descriptor) {
       this.descriptor = descriptor;
@@ -58,6 +69,8 @@ final class RunStore {
   final class Writer {
     private final long id = nextId++;
     private final IndexEntries page = new IndexEntries(PAGE_ENTRIES);
+    private final IndexEntries lastKeys = new IndexEntries(1);
+    private @Nullable IndexKey previousKey;
     private long entryCount;
     private int pageIndex;
     private @Nullable IndexKey lastKey;
@@ -81,18 +94,34 @@ final class RunStore {
       }
       ByteBuffer bytes = ByteBuffer.allocate(words.length * Long.BYTES);
       bytes.asLongBuffer().put(words);
-      Filter filter = new Filter(pageIndex, lastKey, Bytes.wrapArray(bytes.array()));
-      lastKey = page.getKey(page.getCount() - 1);
-      rows.putRow(Filter.class, createFilterKey(id, lastKey, pageIndex), filter);
+      store.putValue(createFilterKey(id, pageIndex), bytes.array());
       store.putValue(createPageKey(id, pageIndex++), page.encodeEntries());
       entryCount += page.getCount();
+      lastKey = page.getKey(page.getCount() - 1);
+      lastKeys.addEntry(lastKey, 0, 0);
       page.clearEntries();
+      if (lastKeys.getCount() == DIRECTORY_PAGES) {
+        storeDirectory();
+      }
+    }
+
+    private void storeDirectory() {
+      int firstPageIndex = pageIndex - lastKeys.getCount();
+      rows.putRow(
+          DirectoryRow.class,
+          createDirectoryKey(id, Objects.requireNonNull(lastKey), firstPageIndex),
+          new DirectoryRow(firstPageIndex, previousKey, Bytes.wrapArray(lastKeys.encodeEntries())));
+      previousKey = lastKey;
+      lastKeys.clearEntries();
     }
 
     /** Makes the run visible in place of replaced. */
     void finishRun(List<Run> replaced) {
       if (page.getCount() > 0) {
         storePage();
+      }
+      if (lastKeys.getCount() > 0) {
+        storeDirectory();
       }
       if (entryCount > 0) {
         Descriptor descriptor = new Descriptor(id, seed, entryCount, lastKey);
@@ -161,11 +190,12 @@ final class RunStore {
       if (key.compareTo(Objects.requireNonNull(run.descriptor.lastKey())) > 0) {
         continue;
       }
-      Filter filter = loadFilter(run, key);
-      int wordIndex = getWordIndex(keyHash, filter.words().getLength() / Long.BYTES);
-      long word = ByteBuffer.wrap(filter.words().getArray()).getLong(wordIndex * Long.BYTES);
-      if ((word & mask) == mask) {
-        visitPages(run, filter.pageIndex(), key, visitor);
+      Directory directory = loadDirectory(run, key);
+      int pageIndex = directory.firstPageIndex() + directory.lastKeys().findLowerBound(key);
+      ByteBuffer filter = loadFilter(run, pageIndex);
+      int wordIndex = getWordIndex(keyHash, filter.capacity() / Long.BYTES);
+      if ((filter.getLong(wordIndex * Long.BYTES) & mask) == mask) {
+        visitPages(run, pageIndex, key, visitor);
       }
     }
   }
@@ -185,9 +215,9 @@ final class RunStore {
     }
   }
 
-  /** Returns the filter of the first page whose last key is at least key. */
-  private Filter loadFilter(Run run, IndexKey key) {
-    Map.Entry<IndexKey, Filter> cached = run.filters.ceilingEntry(key);
+  /** Returns the first block whose last key is at least key. */
+  private Directory loadDirectory(Run run, IndexKey key) {
+    Map.Entry<IndexKey, Directory> cached = run.directories.ceilingEntry(key);
     if (cached != null) {
       IndexKey previousKey = cached.getValue().previousKey();
       if (previousKey == null || previousKey.compareTo(key) < 0) {
@@ -195,36 +225,56 @@ final class RunStore {
       }
     }
     long id = run.descriptor.id();
-    Store.Row row =
-        store
-            .scanRange(createFilterKey(id, key, 0), Table.INDEX_FILTER.createKey(ledger, id + 1), 1)
+    DirectoryRow row =
+        rows.scanRows(
+                DirectoryRow.class,
+                createDirectoryKey(id, key, 0),
+                Table.INDEX_FILTER.createKey(ledger, id + 1),
+                1)
             .getFirst();
-    ByteBuffer columns =
-        ByteBuffer.wrap(row.key().getArray()).position(Table.PREFIX_BYTES + Long.BYTES);
-    IndexKey lastKey = new IndexKey(columns.getLong(), columns.getLong(), columns.getInt());
-    Filter filter = Encoding.decodeValue(Filter.class, row.value().getArray());
-    evictFilter();
-    run.filters.put(lastKey, filter);
+    IndexEntries lastKeys = IndexEntries.decodeEntries(row.lastKeys().getArray());
+    Directory directory = new Directory(row.firstPageIndex(), row.previousKey(), lastKeys);
+    evictEntry(other -> other.directories, CACHED_DIRECTORIES);
+    run.directories.put(lastKeys.getKey(lastKeys.getCount() - 1), directory);
+    return directory;
+  }
+
+  private ByteBuffer loadFilter(Run run, int pageIndex) {
+    ByteBuffer filter = run.filters.get(pageIndex);
+    if (filter == null) {
+      filter = ByteBuffer.wrap(getValue(run, createFilterKey(run.descriptor.id(), pageIndex)));
+      evictEntry(other -> other.filters, CACHED_FILTERS);
+      run.filters.put(pageIndex, filter);
+    }
     return filter;
   }
 
-  /** A random id probes every run, so a full cache keeps all filters of the smaller runs. */
-  private void evictFilter() {
-    if (runs.stream().mapToInt(run -> run.filters.size()).sum() >= CACHED_FILTERS) {
-      Collections.max(runs, Comparator.comparingInt(run -> run.filters.size()))
-          .filters
-          .pollFirstEntry();
+  /** A random id probes every run, so a full cache keeps all entries of the smaller runs. */
+  private void evictEntry(Function<Run, SequencedMap<?, ?>> cacheFunction, int capacity) {
+    SequencedMap<?, ?> largest = cacheFunction.apply(runs.getFirst());
+    int entryCount = 0;
+    for (Run run : runs) {
+      SequencedMap<?, ?> cache = cacheFunction.apply(run);
+      entryCount += cache.size();
+      largest = cache.size() > largest.size() ? cache : largest;
+    }
+    if (entryCount >= capacity) {
+      largest.pollFirstEntry();
     }
   }
 
   IndexEntries readPage(Run run, int pageIndex) {
-    byte[] bytes = store.getValue(createPageKey(run.descriptor.id(), pageIndex));
-    if (bytes == null) {
+    return IndexEntries.decodeEntries(getValue(run, createPageKey(run.descriptor.id(), pageIndex)));
+  }
+
+  private byte[] getValue(Run run, byte[] key) {
+    byte[] value = store.getValue(key);
+    if (value == null) {
       throw new IllegalStateException(
-          "ledger=%d lacks pageIndex=%d of index run=%s"
-              .formatted(ledger, pageIndex, run.descriptor));
+          "ledger=%d lacks key=%s of index run=%s"
+              .formatted(ledger, Bytes.wrapArray(key), run.descriptor));
     }
-    return IndexEntries.decodeEntries(bytes);
+    return value;
   }
 
   boolean hasObsoleteRuns() {
@@ -269,10 +319,20 @@ final class RunStore {
     return mask;
   }
 
-  private byte[] createFilterKey(long runId, IndexKey lastKey, int pageIndex) {
+  private byte[] createFilterKey(long runId, int pageIndex) {
     return Table.INDEX_FILTER
-        .beginKey(ledger, 3 * Long.BYTES + 2 * Integer.BYTES)
+        .beginKey(ledger, Long.BYTES + 1 + Integer.BYTES)
         .putLong(runId)
+        .put(FILTER_ROW)
+        .putInt(pageIndex)
+        .array();
+  }
+
+  private byte[] createDirectoryKey(long runId, IndexKey lastKey, int pageIndex) {
+    return Table.INDEX_FILTER
+        .beginKey(ledger, 3 * Long.BYTES + 1 + 2 * Integer.BYTES)
+        .putLong(runId)
+        .put(DIRECTORY_ROW)
         .putLong(lastKey.high())
         .putLong(lastKey.low())
         .putInt(lastKey.owner())

@@ -27,7 +27,7 @@ final class LocationIndexTest {
     SplittableRandom random = new SplittableRandom(keyCount);
     List<List<IndexKey>> updates = new ArrayList<>();
     Map<IndexKey, Set<Long>> expected = new HashMap<>();
-    for (int height = 1; height <= 400; height++) {
+    for (int height = 1; height <= 900; height++) {
       List<IndexKey> keys = new ArrayList<>();
       for (int count = random.nextInt(500); count > 0; count--) {
         IndexKey key = createKey(random.nextInt(keyCount));
@@ -56,7 +56,12 @@ final class LocationIndexTest {
     finishMaintenance();
     int pageCount = runs.listRuns().stream().mapToInt(RunStore.Run::getPageCount).sum();
     assertThat(listRows(Table.INDEX_RUN)).hasSameSizeAs(runs.listRuns()).isNotEmpty();
-    assertThat(listRows(Table.INDEX_FILTER)).hasSize(pageCount);
+    int directoryCount =
+        runs.listRuns().stream()
+            .mapToInt(run -> Math.ceilDiv(run.getPageCount(), RunStore.DIRECTORY_PAGES))
+            .sum();
+    assertThat(directoryCount).isGreaterThan(runs.listRuns().size());
+    assertThat(listRows(Table.INDEX_FILTER)).hasSize(pageCount + directoryCount);
     assertThat(listRows(Table.INDEX_PAGE)).hasSize(pageCount);
   }
 
