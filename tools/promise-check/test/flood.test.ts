@@ -138,7 +138,8 @@ for (const [name, createCall] of Object.entries(FLOODS)) {
     }
     await session.waitForRecovery();
     const metrics = await (await fetch(`${chain.getApiUrl(operator)}/metrics`)).text();
-    assert.match(metrics, /"429"/, "the flood reached no limit");
+    const refusals = `{call="${createCall().kind}",code="overloaded"}`;
+    assert.ok(metrics.includes(refusals), `the flood reached no limit: no ${refusals}`);
     const seizures = session.record.blocks
       .flatMap((block) => block.stake_events)
       .filter((event) => event.kind === "seized");
