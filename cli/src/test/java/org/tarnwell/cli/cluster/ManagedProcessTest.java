@@ -66,7 +66,17 @@ class ManagedProcessTest {
   void reservationsOfDifferentDirectoriesAreDisjoint(@TempDir Path otherDirectory)
       throws IOException {
     List<Integer> ports = PortReservations.reservePorts(directory, 1500);
-    assertThat(ports).hasSize(1500).doesNotHaveDuplicates().allMatch(port -> port < 32_768);
+    String[] ephemeralRange =
+        Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+            .getFirst()
+            .split("\t", -1);
+    assertThat(ports)
+        .hasSize(1500)
+        .doesNotHaveDuplicates()
+        .allMatch(
+            port ->
+                port < Integer.parseInt(ephemeralRange[0])
+                    || port > Integer.parseInt(ephemeralRange[1]));
     assertThat(PortReservations.reservePorts(otherDirectory, 1500))
         .doesNotContainAnyElementsOf(ports);
   }
