@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import org.tarnwell.server.NodeServer;
 
 /** The JVM options of a node that has a machine or container to itself (journal/node-jvm.md). */
 public final class NodeJvmOptions {
@@ -54,7 +55,11 @@ public final class NodeJvmOptions {
                 "-XX:+UseTransparentHugePages",
                 // Growth of the code cache or the metaspace would trigger full collections.
                 "-XX:-UseCodeCacheFlushing",
-                "-XX:MetaspaceSize=128m"));
+                "-XX:MetaspaceSize=128m",
+                // Compiles what the AOT cache's training run compiled before the first payment.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:+AOTCompileEagerly",
+                "-D" + NodeServer.PRELOAD_PROPERTY + "=true"));
     if (coreCount == 1) {
       // The optimizing compiler would save a twentieth of the core, and slow the first minute.
       options.add("-XX:TieredStopAtLevel=1");

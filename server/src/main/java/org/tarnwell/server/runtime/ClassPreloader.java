@@ -12,11 +12,15 @@ public final class ClassPreloader {
 
   private ClassPreloader() {}
 
-  /** Loads every class in the jar of type, which must be a top-level class. */
+  /**
+   * Loads every class in the jar of type, a top-level class. Classes in a directory are skipped.
+   */
   public static void loadClassesBeside(Class<?> type, boolean initialize) throws IOException {
     // A class from an AOT cache that was recorded in another directory has no code source.
     URL location = Objects.requireNonNull(type.getResource(type.getSimpleName() + CLASS_SUFFIX));
-    JarURLConnection jar = (JarURLConnection) location.openConnection();
+    if (!(location.openConnection() instanceof JarURLConnection jar)) {
+      return;
+    }
     try {
       for (String name : jar.getJarFile().stream().map(JarEntry::getName).toList()) {
         if (name.endsWith(CLASS_SUFFIX) && !name.contains("-")) {
