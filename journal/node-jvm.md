@@ -1,0 +1,93 @@
+# A node's JVM and threads
+
+## Problem
+
+A node's first seconds had a p99 of 0.7 to 1.2 s. `nproc` gave a one-CPU container the options of a large machine. Nodes of two cores had no
+optimizing compiler, and on a shared machine it took 49% of a node's CPU time after 30 s of load, with its default settings.
+
+## Method
+
+`benchmarks/pinned-nodes` on an idle machine of 32 virtual cores, with 40 ms of simulated round trip. The variants of a table ran at the same time
+on separate cores, three times, and changed cores between runs. Every listed run passed the promise check. The generator started cold too, and
+was up to 62 ms late in the first second. CPU is in cores, summed over the servers. "No cache" is `-XX:AOTMode=off`, which also drops the JDK's
+default archive.
+
+## Cold start
+
+Six nodes of one core, with C1, at 600 transfers and reads a second.
+
+| variant | p99 ms: first second | next 2 s | CPU in the first second | seconds until ready |
+| --- | --- | --- | --- | --- |
+| No cache | 466; 503; 476 | 399; 358; 430 | 4.4; 4.4; 4.2 | 10; 6; 5 |
+| AOT cache | 639; 549; 514 | 292; 281; 260 | 4.6; 4.3; 4.4 | 11; 5; 4 |
+| And `AOTCompileEagerly` | 2,451; 2,185; 1,881 | 1,708; 1,414; 907 | 3.9; 3.5; 3.8 | 12; 6; 6 |
+| **And classes initialized at the start** | 482; 360; 282 | 217; 213; 213 | 3.0; 2.9; 3.0 | 12; 9; 8 |
+
+We expected the cache's profiles to be enough. But JDK 25 compiles a method only when it is called, and C1 took 39% of the core in the first
+2 s of load. The experimental flag compiles a method once the classes that it uses are initialized, so the node initializes all of its own.
+The start takes about 3 s longer on one core, while another participant leads. We did not find the cause of the third row's tail.
+
+`bin/build` records the cache, in about 15 s and 58 MB, from six nodes that are threads of one JVM. Recording on first start was rejected: it would
+compete with a one-core node for a minute, on each of 400 machines. The cache holds no adapters, because they are machine code for the
+recording processor. A node also collects once after loading its state, which the first young collection otherwise copied for 80 to 190 ms;
+that was not timed by itself.
+
+## Compiler
+
+"Light" is C2 with little inlining and few loop optimizations. All variants had the cache, and none compiled eagerly.
+
+| six nodes of one core, 300/s | p99 ms, seconds 1 to 10 | CPU, seconds 25 to 45 | p50 ms then | CPU at 900/s |
+| --- | --- | --- | --- | --- |
+| **C1** | 269; 235; 238 | 2.13; 2.05; 2.09 | 178 | 2.88; 2.97; 2.87 |
+| Light | 315; 289; 273 | 2.03; 2.00; 1.99 | 179 | 2.74; 2.79; 2.73 |
+| Light, waking at most every 2 ms | 336; 336; 302 | 1.70; 1.65; 1.73 | 208 | 2.44; 2.41; 2.31 |
+
+| four nodes of two cores | CPU at 3,000/s, seconds 10 to 25 | p99 ms at 6,000/s, from second 45 | CPU then |
+| --- | --- | --- | --- |
+| C1 | 2.73; 2.76; 2.66 | 303; 274; 272 | 4.37; 4.17; 4.15 |
+| **Light** | 2.73; 2.64; 2.71 | 254; 231; 245 | 3.92; 3.73; 3.73 |
+| Default C2 | 3.68; 3.76; 3.74 | 251; 233; 229 | 4.00; 3.69; 3.68 |
+
+On one core of a busy machine, default C2 took over half of the core for 20 s and a fifth after a minute. Larger inlining limits for C1 were within
+the noise of one run. The wake interval is the switch `-Dtarnwell.wakeMicros`. Its 29 ms include the lab's delay timers, which wait for the same wake-ups.
+
+## Shared machines
+
+`efficiency.json` on 16 cores from a cold start, two variants at a time on the 32. The third run of two variants hit the script's 65 s limit and has no result.
+
+| variant | p99 ms at 15,000/s, seconds 4 to 11 | completed/s at 30,000/s, next 8 s | saturated/s, from second 23 |
+| --- | --- | --- | --- |
+| Default C2, no cache | 3,506; 11,272; 7,934 | 17,312; 16,896; 20,117 | 22,411; 23,109; 25,960 |
+| **Light, cache** | 615; 1,531 | 20,583; 19,946 | 22,460; 23,042 |
+| And parallel collector, 512 MiB young, pre-touched | 5,796; 639 | 20,079; 23,134 | 22,898; 23,126 |
+| That heap and the cache, with default C2 | 7,123; 5,919; 5,177 | 14,824; 17,232; 16,840 | 22,256; 25,721; 27,203 |
+
+The larger heap showed no gain. Default C2 may overtake the light one in runs longer than these 31 s. Alone on the machine, a later build with the
+defaults saturated at 28,193, 30,094 and 33,473/s, at 308 to 338 µs, with about three cores idle.
+
+## Threads
+
+With four or more cores, socket threads now also serve the API: system calls, TLS, HTTP framing and the encoding of small answers. One profile of
+a hot ledger's operator on a busy machine, at 4,000 transfers and reads a second, in percent of the process:
+
+| thread | share | of which |
+| --- | --- | --- |
+| Core | 47 | history pages 22, proposing 6, certificates and answers 6, members' updates 4 |
+| Verifiers | 22 | |
+| Collector | 13 | |
+| Sockets | 12 | encoding answers 2, writing 2, reading 5 |
+
+The rate was not compared with and without the API's threads. Batches are still decoded on the core thread, where that is under 1%.
+
+**Ledgers are not sharded over threads.** In this profile nearly all of the core thread's work belongs to one ledger, which a shard cannot split;
+reading history on other threads would gain more. With eight ledgers on 16 cores, the idle cores suggest a gain of up to a quarter. It was not built, so
+it has no measurement.
+
+## Plumbing that stays
+
+| candidate | reason |
+| --- | --- |
+| `PeerScheduler` with `PeerThrottle` | One shares idle time and the other limits a rate. They already share `RoundRobinQueue`. |
+| `netty-resolver-dns` | It bypasses the system's resolver, and so `nsswitch.conf`. |
+| Prometheus's `Histogram` | It synchronizes every sample, and there is one per call on one thread. |
+| The JDK's HTTP client | It adds threads to a one-core node, and cannot refuse an address after resolving it. |
