@@ -52,3 +52,16 @@ silence timer, and three members restarting in turn kept a dead operator in plac
 | A member that awaited its restart handshake suspected nobody, so two members that ignored it could censor. | A suspicion needs only a connected majority. |
 | Disputed report windows rose from 1 to 8 in 300 seeds. The first guess was view changes among members that lack a vote threshold. | Wrong: the old detector had 14 under the same, newer simulator. In the traced seed an unanswered fetch deferred the one before the report. Frozen members now fetch at once; two later runs had 8 and 3. |
 | A leader stamped a chain height at the edge of the age bound. One member of three refused it, also when an honest leader inherited it. | Inherited updates have no age bound. |
+
+## On real processes
+
+Eight operators and the chain on two cores, 5,000 transfers/s for 60 s, one run each. Neither backlog had drained when the lab stopped waiting, so both runs
+fail its check of final outcomes; the second also missed P2's deadline.
+
+| blocks | cores | completed | freezes | accusations of censorship |
+| --- | --- | --- | --- | --- |
+| 2 s | reserved | about 1,400/s throughout | 0 | 0 |
+| 1 s | shared with builds, at a load average near 50 on 32 cores | about 900/s | 1 | 0 |
+
+In the second run, overdue escalations caused two view changes in a row, and an update stayed uncommitted across them for the 8 s floor. Restarting
+that timer with each view would let dishonest leaders postpone the stall for ever, so it was left.

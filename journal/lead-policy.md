@@ -39,3 +39,5 @@ queued, and the lead moved five times in 25 s. That yield now needs a quorum wit
 
 A refusal first counted only from 85% busy. A simulated leader with a quarter of its members' speed then never yielded: its commit window kept it
 between 67 and 90% busy while it refused 70% of the requests.
+
+A rolling restart of 7 operators that share 8 cores, one every 9 s at 300 transfers/s, had a longest wait of 495 ms in one run.
