@@ -95,7 +95,10 @@ public final class FailureDetector {
   public void onViewEntered(int nextView, int nextLeader) {
     // The others' timers may have expired just before this one, and all must double alike.
     boolean wasSilent = leaderSilence.getRemainingMicros() < timeouts.getPollMicros();
-    if (wasSilent || !stableView.isExpired()) {
+    // A saturated operator must lead now and then, and would lose the lead as it did before.
+    PeerMessage.Status status = peers.findRecentStatus(nextLeader);
+    boolean hasQueue = status != null && status.capacity().hasQueue();
+    if (wasSilent || hasQueue || !stableView.isExpired()) {
       setDoublingCount(doublingCount + 1);
     }
     view = nextView;
