@@ -5,12 +5,16 @@ import { createAuthorizationHeaders } from "./api/credentials.js";
 import { formatAddress } from "./api/encoding.js";
 import type { Signer } from "./api/signatures.js";
 import type { Credential, WalletEntry, WalletPage } from "./api/types.js";
+import { MerchantLoad } from "./merchants.js";
 import { executeRequest, type RequestOptions, type Wallet } from "./requests.js";
+import { queryOldResults } from "./statements.js";
 import { groupBy, requireValue, type SeededRandom } from "./support.js";
 
 export const DEPOSIT_AMOUNT = 50_000_000n;
 const MAX_IN_FLIGHT = 600;
 const MAX_PROBES_IN_FLIGHT = 3;
+/** Exceeds the free usage of 100 by more than one block's transactions. */
+const FLOOD_TRANSACTION_COUNT = 180;
 const MEMOS = ["", "", "invoice 17", "=SUM(A1) <b>ü€😀</b>"];
 
 /** Open-loop, skewed traffic: payments of every kind, reads, liveness probes and an event stream. */
@@ -18,6 +22,7 @@ export class LoadGenerator {
   private readonly inFlight = new Set<Promise<unknown>>();
   private readonly senders: Wallet[];
   private readonly recipients: Wallet[];
+  private readonly merchants: MerchantLoad;
   private isStopped = false;
   private isDrained = false;
 
@@ -30,6 +35,7 @@ export class LoadGenerator {
   ) {
     this.senders = random.shuffleItems(wallets);
     this.recipients = random.shuffleItems(wallets);
+    this.merchants = new MerchantLoad(client, random, this.senders);
   }
 
   /** Resolves when `stopLoad` has been called and every operation has ended. */
@@ -50,6 +56,24 @@ export class LoadGenerator {
 
   stopLoad(): void {
     this.isStopped = true;
+  }
+
+  /** Exceeds the free block space with one ledger's withdrawals, and then with orders. */
+  startChainFlood(): void {
+    const { client, random, payoutSigner } = this;
+    const wallet = random.drawItem(this.senders);
+    const floodChain = async () => {
+      await Promise.all(
+        Array.from({ length: FLOOD_TRANSACTION_COUNT }, () => {
+          const amount = String(Math.ceil(random.drawBetween(10_000, 150_000)));
+          const action = { kind: "withdraw", account: payoutSigner.key, amount } as const;
+          return executeRequest(client, wallet, action);
+        }),
+      );
+      const payment = { kind: "pay", recipient: wallet.signer.key, amount: "1" };
+      await client.chain.executeOrders(payoutSigner, Array(FLOOD_TRANSACTION_COUNT).fill(payment));
+    };
+    this.trackOperation(floodChain());
   }
 
   private trackOperation(operation: Promise<unknown>): void {
@@ -104,9 +128,13 @@ export class LoadGenerator {
     if (percentile < 15) return sendTransfer(recipient, amount, { isConflicted: true });
     if (percentile < 25) return sendTransfer(recipient, amount, { expiryBlocks: 1 });
     if (percentile < 35) return client.readPage(recipient, -1, random.drawItem([0, 0, 20]));
+    if (percentile < 40)
+      return this.merchants.issueRequest(random.drawSkewedItem(this.recipients), amount);
+    if (percentile < 42) return this.merchants.payOldRequest();
+    if (percentile < 46) return queryOldResults(client, random, sender.address);
     await sendTransfer(recipient, amount);
     if (percentile > 90) return attemptAccess(client, random, this.payoutSigner);
-    return percentile < 55 && client.readPage(random.drawItem([sender.address, recipient]), 0, 0);
+    return percentile < 63 && client.readPage(random.drawItem([sender.address, recipient]), 0, 0);
   }
 
   /** Shows when the ledger commits. One censored read does not hold up the next. */

@@ -5,7 +5,7 @@ export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--opera
        bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--absent I,I]
                          [--resigning I,I] [--partitions F]
 Checks the promises of docs/promises.md on a temporary network under faults.
-  --minutes N      Rolling faults for N minutes (default: two rounds)
+  --minutes N      Every kind of fault once, and more until N minutes have passed (default: two rounds)
   --seed N         Seeds the keys, traffic and faults (default: random)
   --operators N    6 or more (default: 6, or 12 with --minutes)
   --block-ms N     The block interval (default: 2000, or 3000 with --minutes)

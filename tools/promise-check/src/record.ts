@@ -2,6 +2,7 @@ import type {
   Block,
   Header,
   Request,
+  RequestPayment,
   Result,
   Summary,
   WalletEntry,
@@ -19,6 +20,8 @@ export interface SavedResult {
   /** The heights of the header that holds the result. */
   height: number;
   chainHeight: number;
+  /** The Unix time of that header. */
+  timeMs: number;
   endMs: number;
 }
 
@@ -75,6 +78,27 @@ export interface LongAbsence {
   endHeight: number;
 }
 
+/** A member's signed statement that `ids` have no result up to its header at `chainHeight`. */
+export interface AbsenceRecord {
+  node: number;
+  address: string;
+  chainHeight: number;
+  ids: string[];
+}
+
+/** An admission refusal with the code `destination_unavailable`. */
+export interface DeferredSubmission {
+  node: number;
+  request: Request;
+  timeMs: number;
+}
+
+/** A fault whose cost the pages bound. No other fault overlaps an `overload` or a `one_way`. */
+export interface BoundedFault extends Interval {
+  kind: "overload" | "one_way" | "silence";
+  ledger: number;
+}
+
 /** Everything that the clients sent and verified. The checks read nothing else. */
 export class RunRecord {
   blockIntervalMs = 0;
@@ -98,6 +122,14 @@ export class RunRecord {
   accessAttempts: AccessAttempt[] = [];
   /** The leaf hashes of the withdrawals that the chain paid before the checker sent any proof. */
   paidLeaves = new Set<string>();
+  /** The proofs with which merchants saw their payment requests paid. */
+  requestPayments: RequestPayment[] = [];
+  absences: AbsenceRecord[] = [];
+  deferredSubmissions: DeferredSubmission[] = [];
+  boundedFaults: BoundedFault[] = [];
+  /** One operator index per damaged disk, and per `store_corrupt` event in a log. */
+  damagedStores: number[] = [];
+  discardedStores: number[] = [];
   /** Declared by whoever injects faults from outside. */
   partitions: Partition[] = [];
   /** Timeouts, unexpected exits and other failures of the run itself. */
@@ -105,6 +137,7 @@ export class RunRecord {
   initialRemainders: LedgerRemainder[] = [];
   finalRemainders: LedgerRemainder[] = [];
   finalHistories = new Map<string, WalletEntry[]>();
-  /** The final balance of the chain account that receives every withdrawal. */
+  /** The chain account that receives every withdrawal, and its final balance. */
+  payoutAccount = "";
   payoutBalance: bigint | undefined;
 }

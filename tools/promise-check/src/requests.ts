@@ -17,7 +17,10 @@ export interface Wallet {
 }
 
 export interface RequestOptions {
+  id?: string;
   expiryBlocks?: number;
+  /** Is signed under the same id and submitted at once. The record gets whichever applied. */
+  rivalAction?: Action;
   /** Submits the same bytes twice at once. */
   isDuplicated?: boolean;
   /** After the outcome, signs the id again with another amount. */
@@ -30,6 +33,7 @@ function toSavedResult(proof: ResultProof): SavedResult {
     result: proof.result,
     height: Number(header.height),
     chainHeight: Number(header.chain_height),
+    timeMs: Number(header.time_millis),
     endMs: performance.now(),
   };
 }
@@ -53,6 +57,8 @@ async function submitRequest(
         if (answer.kind !== "problem")
           return client.verifyOutcome(wallet.address, request.id, answer);
         if (answer.code === "overloaded") record.overloadedNodes.add(node);
+        if (answer.code === "destination_unavailable")
+          client.record.deferredSubmissions.push({ node, request, timeMs: performance.now() });
         return !isInHistory && client.chain.getHeight() > expiry ? null : undefined;
       },
     );
@@ -90,7 +96,7 @@ async function settleDebit(
             client.verifier.verifyResult(destination, answer.proof);
             const { result } = answer.proof;
             assert.ok(
-              result.kind !== "rejection" && result.channel_sequence === channel_sequence,
+              "channel_sequence" in result && result.channel_sequence === channel_sequence,
               "result of another message",
             );
             return answer.proof;
@@ -133,7 +139,7 @@ export async function executeRequest(
   options: RequestOptions = {},
 ): Promise<RequestRecord> {
   const expiry = String(client.chain.getHeight() + (options.expiryBlocks ?? 30));
-  const request = { wallet: wallet.address, id: randomUUID(), expiry, action };
+  const request = { wallet: wallet.address, id: options.id ?? randomUUID(), expiry, action };
   const record: RequestRecord = {
     request,
     startMs: performance.now(),
@@ -144,12 +150,16 @@ export async function executeRequest(
   client.record.requests.push(record);
   const scanFrom = client.knownSequences.get(wallet.address) ?? 0;
   try {
-    const copies = options.isDuplicated ? [request, request] : [request];
+    const rival = options.rivalAction && { ...request, action: options.rivalAction };
+    const copies = options.isDuplicated || rival ? [request, rival ?? request] : [request];
     const outcomes = await Promise.all(
       copies.map((copy) => submitRequest(client, wallet, copy, scanFrom, record)),
     );
     const outcome = outcomes.find((item) => item !== undefined);
     const result = outcome?.proof.result;
+    const content = result?.kind === "rejection" ? result.request.action : result;
+    if (rival && content && "amount" in content && content.amount === rival.action.amount)
+      record.request = rival;
     if (!outcome || !result || !("type" in result)) {
       record.status = outcome ? "rejected" : "expired";
     } else if (action.kind === "transfer") {

@@ -1,4 +1,5 @@
 // What the checker does while its load runs: inject rounds of faults, or observe external ones.
+import { runBoundedFaults } from "./faults/bounded.js";
 import { type LabNetwork, SILENCE_BLOCKS } from "./faults/lab-network.js";
 import {
   drawRound,
@@ -47,8 +48,18 @@ export async function runRounds(
   const random = new SeededRandom(`faults/${options.seed}`);
   const endMs = performance.now() + options.minutes * 60_000;
   const kinds = options.minutes ? [] : [...SHORT_ROUNDS];
-  for (let round = 1; kinds.length > 0 || performance.now() < endMs; round++) {
+  if (options.minutes) {
+    session.startChainFlood();
+    await runBoundedFaults(network, session, random);
+  }
+  let cycleCount = 0;
+  for (
+    let round = 1;
+    kinds.length > 0 || (options.minutes && (cycleCount === 0 || performance.now() < endMs));
+    round++
+  ) {
     if (kinds.length === 0) {
+      cycleCount++;
       // A conviction is permanent, so fraud ends while a quorum of 5 and its successors remain. A
       // smaller network gets one such round.
       const unconvictedCount = [...chain.operators.values()].filter(
@@ -75,7 +86,18 @@ export async function runRounds(
       `${new Date().toISOString()} round ${round} (${kind}), block ${chain.getHeight()}, ledger ${ledger}: ${JSON.stringify(faults)}`,
     );
     const startHeight = chain.getHeight();
-    if (faults.length > 0) await network.applyFaults(faults);
+    record.damagedStores.push(
+      ...listTargets(faults.filter(({ action }) => action === "corrupt_disk")),
+    );
+    const faultStartMs = faults.length > 0 ? await network.applyFaults(faults) : startMs;
+    if (kind === "takeover")
+      record.boundedFaults.push({
+        kind: "silence",
+        ledger,
+        startMs: faultStartMs,
+        endMs: performance.now(),
+      });
+    record.discardedStores = network.listDiscardedStores();
     const faultEndHeight = chain.getHeight();
     for (const operator of listLongAbsentOperators(faults, record.blockIntervalMs)) {
       // An accusation lasts 2 blocks, and the node needs time to start.
@@ -92,7 +114,7 @@ export async function runRounds(
     if (maxRssMib > MAX_RSS_MIB)
       failures.push(`a process uses ${maxRssMib} MiB, expected at most ${MAX_RSS_MIB}`);
     if (failures.length > 0) throw new Error(failures.join("\n"));
-    if (performance.now() >= endMs && options.minutes) return;
+    if (performance.now() >= endMs && cycleCount > 1) return;
     if (options.minutes) await rejoinOperators(session);
   }
 }
@@ -107,6 +129,7 @@ export async function observeExternalFaults(
   for (const operator of options.absentOperators)
     record.longAbsences.push({ operator, startHeight: 0, endHeight: Number.POSITIVE_INFINITY });
   for (const operator of options.resigningOperators) record.resigningOperators.add(operator);
+  session.startChainFlood();
   console.log("The wallets are funded. Faults may start.");
   const endMs = performance.now() + options.minutes * 60_000;
   while (performance.now() < endMs) {

@@ -39,6 +39,7 @@ export class CheckSession {
       createSigner(readJson<{ seed: string }>(`${directory}/key.json`).seed),
     );
     this.payoutSigner = createSigner();
+    this.record.payoutAccount = this.payoutSigner.key;
     for (let index = 0; index < WALLETS_PER_LEDGER * operatorDirectories.length; index++) {
       const signer = createSigner();
       const ledger = index % operatorDirectories.length;
@@ -70,6 +71,10 @@ export class CheckSession {
     });
     const generator = new LoadGenerator(this.client, this.random, this.wallets, this.payoutSigner);
     this.load = { generator, completion: generator.runLoad(ratePerSecond) };
+  }
+
+  startChainFlood(): void {
+    requireValue(this.load, "load").generator.startChainFlood();
   }
 
   /** Waits until every ledger saves an update. Returns the last to do so, or throws if one does not. */
@@ -140,11 +145,11 @@ export class CheckSession {
     this.controller.abort();
   }
 
-  private listWallets(ledger: number): Wallet[] {
+  listWallets(ledger: number): Wallet[] {
     return this.wallets.filter((wallet) => wallet.ledger === ledger);
   }
 
-  private async runWithTimeout(description: string, action: () => Promise<unknown>): Promise<void> {
+  async runWithTimeout(description: string, action: () => Promise<unknown>): Promise<void> {
     const timer = setTimeout(
       () => this.abortRun(`${description} exceeded ${RECOVERY_BLOCKS} block intervals`),
       RECOVERY_BLOCKS * this.record.blockIntervalMs,

@@ -1,3 +1,5 @@
+import { measureOutage } from "./checks/faults.js";
+import { computeAccountCosts } from "./checks/fees.js";
 import { listVacancies } from "./checks/operators.js";
 import type { RunRecord } from "./record.js";
 import { groupBy } from "./support.js";
@@ -23,6 +25,7 @@ export function measureLatency(
 
 /** Describes what a run exercised, so that a pass without coverage is visible. */
 export function summarizeRecord(record: RunRecord): object {
+  const { payoutFees, orderFees } = computeAccountCosts(record);
   return {
     requests: countBy(record.requests, (request) => request.status),
     refusals: countBy(
@@ -33,6 +36,17 @@ export function summarizeRecord(record: RunRecord): object {
     ),
     overloaded_requests: record.requests.filter((request) => request.overloadedNodes.size > 0)
       .length,
+    deferred_submissions: record.deferredSubmissions.length,
+    paid_payment_requests: record.requestPayments.length,
+    partial_refunds: record.requests.filter(
+      ({ request: { action } }) => action.kind === "transfer" && action.memo.startsWith("refund "),
+    ).length,
+    absence_statements: record.absences.length,
+    one_way_outage_ms: record.boundedFaults
+      .filter(({ kind }) => kind === "one_way")
+      .map((fault) => measureOutage(record, fault)),
+    discarded_stores: record.discardedStores.length,
+    slot_fees: { payouts: Number(payoutFees), orders: Number(orderFees) },
     paid_withdrawals: record.paidLeaves.size,
     access_attempts: countBy(record.accessAttempts, (attempt) => attempt.refusal ?? "served"),
     reads: record.reads.length,

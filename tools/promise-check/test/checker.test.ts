@@ -1,14 +1,15 @@
 // Shows that the checker can fail: on altered copies of a real record, and on a real loss of data.
 import assert from "node:assert/strict";
-import { randomInt } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { renameSync, rmSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { parseAddress, ZERO_HASH } from "../src/api/encoding.js";
-import type { WalletEntry } from "../src/api/types.js";
+import { computeRequestId, parseAddress, ZERO_HASH } from "../src/api/encoding.js";
+import type { Transfer, WalletEntry } from "../src/api/types.js";
 import { checkOutcomeDeadline, checkSettlementDeadline } from "../src/checks/deadlines.js";
+import { checkDeferredSubmissions, checkOneWayPartitions } from "../src/checks/faults.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
 import { checkLedgersKept } from "../src/checks/operators.js";
-import type { RequestRecord, RunRecord } from "../src/record.js";
+import type { BoundedFault, RequestRecord, RunRecord } from "../src/record.js";
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue, waitUntil } from "../src/support.js";
@@ -30,14 +31,16 @@ before(async () => {
       amount: String(amount),
     });
   }
-  const { requests, accessAttempts } = session.record;
+  const { requests, accessAttempts, absences } = session.record;
   await waitUntil(
-    "a transfer is refunded and a private call is refused",
+    "the record has a refund, a refused private call, a partial refund and a statement",
     120_000,
     () =>
       requests.length > 100 &&
       requests.some(({ status }) => status === "refunded") &&
-      accessAttempts.some(({ refusal }) => refusal === "unauthorized"),
+      accessAttempts.some(({ refusal }) => refusal === "unauthorized") &&
+      requests.some(isCompletedRefund) &&
+      absences.length > 0,
   );
   cleanRecord = await session.finishRun();
 });
@@ -46,6 +49,10 @@ after(async () => {
   session?.abortRun("the tests have ended");
   await cluster.stopCluster();
 });
+
+function isCompletedRefund({ request: { action }, status }: RequestRecord): boolean {
+  return status === "completed" && action.kind === "transfer" && action.memo.startsWith("refund ");
+}
 
 function getLast<T>(items: Iterable<T>): T {
   return requireValue([...items].at(-1), "last item");
@@ -104,6 +111,62 @@ function vacateLedger(record: RunRecord, cause: string): void {
   const ledger = requireValue(record.blocks[0]?.ledgers[0], "ledger");
   const vacancy = { cause, epoch: ledger.current_epoch, vacated_at: "50" };
   getLast(record.blocks).ledgers.push({ ...ledger, vacancy });
+}
+
+/** Returns the payment of a payment request, and its credit in the final history. */
+function findRequestPayment(record: RunRecord): { payment: RequestRecord; credit: WalletEntry } {
+  const { payment_id } = getLast(record.requestPayments);
+  const entries = [...record.finalHistories.values()].flat();
+  return {
+    payment: getLast(record.requests.filter(({ request }) => request.id === payment_id)),
+    credit: getLast(entries.filter(({ id, type }) => id === payment_id && type === "credit")),
+  };
+}
+
+/** Adds an earlier attempt at a paid request, which was returned for `reason`. */
+function addReturnedPayment(record: RunRecord, reason: string): void {
+  const { payment, credit } = findRequestPayment(record);
+  const request = { ...payment.request, id: randomUUID() };
+  const timeMs = Number(credit.time_millis) - 1;
+  const result = { kind: "refusal", source: 0, channel_sequence: "1", reason } as const;
+  const settlement = { ...requireValue(payment.settlement, "settlement"), result, timeMs };
+  record.requests.push({ ...payment, request, settlement });
+}
+
+/** Declares a fault of ledger 0 that lasts from its first read to its last. */
+function declareFault(record: RunRecord, kind: BoundedFault["kind"]): BoundedFault {
+  const reads = record.reads.filter(({ address }) => parseAddress(address).ledger === 0);
+  const { startMs } = requireValue(reads[0], "read");
+  const endMs = Number(getLast(record.blocks).timestamp_ms) - record.timeOriginMs;
+  record.boundedFaults.push({ kind, ledger: 0, startMs, endMs });
+  return getLast(record.boundedFaults);
+}
+
+/** Replaces the reads by one every 100 ms on each ledger, except during an initial outage. */
+function replaceReads(record: RunRecord, { startMs, endMs }: BoundedFault, outageMs: number): void {
+  const reads = new Map(record.reads.map((read) => [parseAddress(read.address).ledger, read]));
+  record.reads = [...reads.values()].flatMap((read) =>
+    Array.from({ length: (endMs - startMs) / 100 + 2 }, (_, index) => ({
+      ...read,
+      startMs: startMs + 100 * index,
+      endMs: startMs + Math.max(100 * index, outageMs),
+    })),
+  );
+}
+
+function freezeLedger(record: RunRecord, kind: BoundedFault["kind"]): void {
+  replaceReads(record, declareFault(record, kind), 0);
+  getLast(record.blocks).outcomes.push({ base: { ledger: 0 }, verdict: "blameless" });
+}
+
+/** Defers a cross-ledger transfer 10 s into an overload, which began with an outage. */
+function deferSubmission(record: RunRecord, outageMs: number): void {
+  const fault = declareFault(record, "overload");
+  fault.endMs = fault.startMs + 15_000;
+  replaceReads(record, fault, outageMs);
+  const { id } = findEntry(record, "credit").entry;
+  const { request } = getLast(record.requests.filter((item) => item.request.id === id));
+  record.deferredSubmissions = [{ node: 0, request, timeMs: fault.startMs + 10_000 }];
 }
 
 const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => unknown][] = [
@@ -263,7 +326,7 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
     (record) => getLast(record.finalRemainders).otherBalances++,
   ],
   [
-    "checkConservation",
+    "checkPayoutBalance",
     "a repeated payout",
     (record) => Object.assign(record, { payoutBalance: (record.payoutBalance ?? 0n) + 1n }),
   ],
@@ -303,6 +366,114 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
     "checkHonestAnswers",
     "an invalid proof",
     (record) => record.invalidAnswers.push({ node: 0, detail: "read" }),
+  ],
+  [
+    "checkPayoutBalance",
+    "a flood that pays no slot fee",
+    (record) => {
+      const flood = getLast(
+        record.blocks
+          .flatMap((block) => block.transactions)
+          .filter(({ kind }) => kind === "withdrawal"),
+      );
+      requireValue(record.blocks[0], "block").transactions.push(...Array(200).fill(flood));
+    },
+  ],
+  [
+    "checkRequestsPaidOnce",
+    "two credits for one request",
+    (record) => {
+      const { payment, credit } = findRequestPayment(record);
+      const id = randomUUID();
+      record.requests.push({ ...payment, request: { ...payment.request, id } });
+      getLast(record.finalHistories.values()).push({ ...credit, id });
+    },
+  ],
+  [
+    "checkRequestsPaidOnce",
+    "a credit at the expiry",
+    (record) => {
+      const { payment, credit } = findRequestPayment(record);
+      credit.time_millis = `${(payment.request.action as Transfer).terms?.expires}000`;
+    },
+  ],
+  [
+    "checkRequestsPaidOnce",
+    "a false already_paid",
+    (record) => addReturnedPayment(record, "already_paid"),
+  ],
+  [
+    "checkRequestsPaidOnce",
+    "a false request_expired",
+    (record) => addReturnedPayment(record, "request_expired"),
+  ],
+  [
+    "checkRequestsPaidOnce",
+    "a false expiry_too_far",
+    (record) => addReturnedPayment(record, "expiry_too_far"),
+  ],
+  [
+    "checkRequestProofs",
+    "a proof that names another payment",
+    (record) => Object.assign(getLast(record.requestPayments), { payment_id: randomUUID() }),
+  ],
+  [
+    "checkRefundTotals",
+    "refunds above the payment",
+    (record) => {
+      const { credit } = findRequestPayment(record);
+      const refund = { ...credit, id: randomUUID(), memo: `refund ${credit.id} a` };
+      getLast(record.finalHistories.values()).push(refund, { ...refund, amount: "1" });
+    },
+  ],
+  [
+    "checkAbsenceStatements",
+    "a used id that is stated absent",
+    (record) => {
+      const { wallet, id } = findRequest(record, "rejected").request;
+      record.absences.push({
+        node: 0,
+        address: wallet,
+        chainHeight: record.blocks.length + 1,
+        ids: [id],
+      });
+    },
+  ],
+  [
+    "checkAbsenceStatements",
+    "a paid request that is stated absent",
+    (record) => {
+      const transfer = findRequestPayment(record).payment.request.action as Transfer;
+      const ids = [computeRequestId(transfer, 15)];
+      record.absences.push({
+        node: 0,
+        address: transfer.recipient,
+        chainHeight: record.blocks.length + 1,
+        ids,
+      });
+    },
+  ],
+  ["checkLoadCausesNoFreeze", "a freeze under load", (record) => freezeLedger(record, "overload")],
+  ["checkOneWayPartitions", "a freeze", (record) => freezeLedger(record, "one_way")],
+  [
+    "checkOneWayPartitions",
+    "an outage of 2.1 s",
+    (record) => replaceReads(record, declareFault(record, "one_way"), 2100),
+  ],
+  [
+    "checkSilenceEndsInVacancy",
+    "a silence without a vacancy",
+    (record) => declareFault(record, "silence"),
+  ],
+  [
+    "checkDeferredSubmissions",
+    "a refusal for a live destination",
+    (record) => deferSubmission(record, 0),
+  ],
+  [
+    "checkStoresSurviveCrashes",
+    "an undamaged store that is discarded",
+    (record) => record.discardedStores.push(0),
   ],
   ["checkRunCompleted", "a crash", (record) => record.failures.push("crash")],
 ];
@@ -385,6 +556,14 @@ test("a late debit is excused by an outage or an honest node's overload, and not
     }),
     1,
   );
+});
+
+test("an outage of 1.9 s, and a refusal for a destination that was down, are no violations", () => {
+  const record = structuredClone(cleanRecord);
+  replaceReads(record, declareFault(record, "one_way"), 1900);
+  assert.deepEqual([...checkOneWayPartitions(record)], []);
+  deferSubmission(record, 9000);
+  assert.deepEqual([...checkDeferredSubmissions(record)], []);
 });
 
 test("a long absence excuses only a vacancy during it", () => {

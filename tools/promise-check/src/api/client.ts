@@ -145,7 +145,7 @@ export class LedgerClient {
     const isOwnResult =
       result.kind === "rejection"
         ? result.request.wallet === address && result.request.id === id
-        : result.kind !== "refusal" &&
+        : "type" in result &&
           result.wallet === key &&
           result.id === id &&
           ["debit", "withdrawal"].includes(result.type);

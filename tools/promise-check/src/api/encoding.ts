@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { bech32m } from "@scure/base";
 import { ROOT_DIRECTORY, requireValue } from "../support.js";
-import type { Result, WalletEntry } from "./types.js";
+import type { Result, Transfer, WalletEntry } from "./types.js";
 
 interface Definition {
   /** The first column's title: `field` (record), `tag` (union) or `ordinal` (enum). */
@@ -162,6 +162,26 @@ export function hashEntryLeaf(entry: WalletEntry): string {
 
 export function hashLeaf(result: Result): string {
   return result.kind === "wallet_entry" ? hashEntryLeaf(result) : hashRecord("Result", result);
+}
+
+function formatUuid(bytes: Buffer, version: number): string {
+  bytes.writeUInt8((version << 4) | (bytes.readUInt8(6) & 0x0f), 6);
+  bytes.writeUInt8(0x80 | (bytes.readUInt8(8) & 0x3f), 8);
+  return bytes.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
+/** Returns the id of the payment request that `transfer` pays. Version 15 gives its lookup id. */
+export function computeRequestId(transfer: Transfer, version: 8 | 15 = 8): string {
+  const input = { ...transfer, reference: transfer.memo };
+  return formatUuid(Buffer.from(hashRecord("RequestTerms.IdInput", input), "hex"), version);
+}
+
+/** `deriveId` of docs/client.md, for a `parent` whose version is not 7. */
+export function deriveId(parent: string, label: string): string {
+  const parentBytes = Buffer.from(parent.replaceAll("-", ""), "hex");
+  const bytes = createHash("sha256").update(parentBytes).update(label).digest();
+  parentBytes.copy(bytes, 0, 0, 6);
+  return formatUuid(bytes, 8);
 }
 
 export function combineHashes(left: string, right: string): string {

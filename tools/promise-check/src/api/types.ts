@@ -13,6 +13,7 @@ export interface Header {
   height: string;
   parent: string;
   chain_height: string;
+  time_millis: string;
   results_root: string;
   state_root: string;
   reads_root: string;
@@ -29,9 +30,17 @@ export interface MerklePath {
   siblings: string[];
 }
 
-export type Action =
-  | { kind: "transfer"; recipient: string; amount: string; max_fee: string; memo: string }
-  | { kind: "withdraw"; account: string; amount: string };
+export interface Transfer {
+  kind: "transfer";
+  recipient: string;
+  amount: string;
+  max_fee: string;
+  memo: string;
+  /** Present if the transfer pays a payment request. `expires` is in Unix seconds. */
+  terms?: { expires: string; nonce: string };
+}
+
+export type Action = Transfer | { kind: "withdraw"; account: string; amount: string };
 
 export interface Request {
   wallet: string;
@@ -61,7 +70,16 @@ export interface WalletEntry extends Posting {
   salt?: string;
 }
 
+export interface RequestPayment {
+  kind: "request_payment";
+  wallet: string;
+  request_id: string;
+  payer: string;
+  payment_id: string;
+}
+
 export type Result =
+  | RequestPayment
   | ({ kind: "wallet_entry" } & WalletEntry)
   | ({ kind: "redacted_entry" } & Posting)
   | { kind: "rejection"; request: Request; reason: string }
@@ -103,7 +121,13 @@ export interface Problem {
   operator_url?: string;
 }
 
-export type Answer = Outcome | WalletPage | Problem | { kind: "update_page" | "signed_statement" };
+export interface SignedAbsence {
+  kind: "signed_statement";
+  statement: { kind: "absence"; wallet: string; chain_height: string; ids: string[] };
+  signature: { signer: number; signature: string };
+}
+
+export type Answer = Outcome | WalletPage | Problem | SignedAbsence | { kind: "update_page" };
 
 export type Credential =
   | { kind: "reader"; key: string; node: number; expiry: string; signature: string }
@@ -154,14 +178,27 @@ export interface EpochRecord {
   end?: { height: string; hash: string };
 }
 
+export type Transaction =
+  | { kind: "submit_order"; order: { account: string; instruction: { amount?: string } } }
+  | { kind: "withdrawal"; proof: ResultProof }
+  | { kind: "approve_payout"; ledger: number; entry: Result }
+  | { kind: "other" };
+
+export interface LedgerHealth {
+  ledger: number;
+  health: string;
+  view: number;
+}
+
 export interface Block {
   height: string;
   parent: string;
   timestamp_ms: string;
+  transactions: Transaction[];
   operators: OperatorRecord[];
   ledgers: LedgerRecord[];
   epochs: EpochRecord[];
-  outcomes: { verdict: string }[];
+  outcomes: { base: { ledger: number }; verdict: string }[];
   stake_events: { ledger: number; operator: number; kind: string; amount: string }[];
   pool_balance: string;
 }
@@ -169,6 +206,7 @@ export interface Block {
 export interface Summary {
   chain_height: string;
   total_supply: string;
+  stake_amount: string;
   account_balances: string;
   stake_balances: string;
   burned?: string;

@@ -88,7 +88,7 @@ export function* checkSettlementDeadline(record: RunRecord): Iterable<string> {
  * Lists by ledger the intervals in which it was live: linearizable reads were each answered within
  * half a block, and began at most half a block after the previous answer.
  */
-function listLiveIntervals(record: RunRecord): Map<number, Interval[]> {
+export function listLiveIntervals(record: RunRecord): Map<number, Interval[]> {
   const halfBlockMs = record.blockIntervalMs / 2;
   const fastReads = record.reads
     .filter((read) => read.endMs - read.startMs < halfBlockMs)

@@ -1,17 +1,31 @@
 import type { RunRecord } from "../record.js";
 import { checkOutcomeDeadline, checkSettlementDeadline } from "./deadlines.js";
 import {
+  checkDeferredSubmissions,
+  checkLoadCausesNoFreeze,
+  checkOneWayPartitions,
+  checkSilenceEndsInVacancy,
+  checkStoresSurviveCrashes,
+} from "./faults.js";
+import {
   checkAcknowledgedEntries,
   checkCertificatesSurvive,
   checkHeaderChains,
   checkRealTimeOrder,
   checkWalletChains,
 } from "./histories.js";
+import {
+  checkAbsenceStatements,
+  checkRefundTotals,
+  checkRequestProofs,
+  checkRequestsPaidOnce,
+} from "./merchants.js";
 import { checkHonestStake, checkLedgersKept } from "./operators.js";
 import { checkReadsNeedCredentials, checkReceiptsHideBalances } from "./privacy.js";
 import {
   checkBalances,
   checkConservation,
+  checkPayoutBalance,
   checkReserves,
   checkWithdrawalsPaid,
 } from "./solvency.js";
@@ -40,15 +54,18 @@ function checkRunCompleted(record: RunRecord): string[] {
 }
 
 export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]> = {
-  P1: [checkAcknowledgedEntries, checkCertificatesSurvive],
+  P1: [checkAcknowledgedEntries, checkCertificatesSurvive, checkStoresSurviveCrashes],
   P2: [checkExactlyOnce, checkSettlementDeadline, checkOutcomeDeadline],
   P3: [checkHeaderChains, checkWalletChains, checkRealTimeOrder],
   P4: [checkBalances, checkReserves, checkConservation],
-  P5: [checkFinalAnswers, checkRejections],
+  P5: [checkFinalAnswers, checkRejections, checkAbsenceStatements],
+  merchants: [checkRequestsPaidOnce, checkRequestProofs, checkRefundTotals],
   time: [checkEntryTimes],
-  payout: [checkWithdrawalsPaid],
+  payout: [checkWithdrawalsPaid, checkPayoutBalance],
   privacy: [checkReadsNeedCredentials, checkReceiptsHideBalances],
-  operators: [checkHonestStake, checkLedgersKept],
+  operators: [checkHonestStake, checkLedgersKept, checkSilenceEndsInVacancy],
+  load: [checkLoadCausesNoFreeze, checkDeferredSubmissions],
+  failover: [checkOneWayPartitions],
   api: [checkHonestAnswers],
   availability: [checkRunCompleted],
 };

@@ -2,6 +2,7 @@
 import { hashEntryLeaf } from "../api/encoding.js";
 import type { RunRecord } from "../record.js";
 import { sumAmounts } from "../support.js";
+import { computeAccountCosts } from "./fees.js";
 
 /** Returns every vault's balance after each block, in the order of `record.blocks`. */
 function listVaults(record: RunRecord): Map<number, bigint>[] {
@@ -76,9 +77,20 @@ export function* checkConservation(record: RunRecord): Iterable<string> {
   const paidFees = sumField("debit", "fee") - sumField("refund", "fee");
   if (earnedFees < 0n || earnedFees > paidFees)
     yield `operators earned ${earnedFees}, but wallets paid ${paidFees} in fees`;
-  const withdrawn = sumField("withdrawal", "amount");
-  if (record.payoutBalance !== undefined && record.payoutBalance !== withdrawn)
-    yield `the chain paid out ${record.payoutBalance}, but wallets withdrew ${withdrawn}`;
+}
+
+/** Each withdrawal is paid once, and only the documented slot fees are deducted. */
+export function* checkPayoutBalance(record: RunRecord): Iterable<string> {
+  const withdrawn = sumAmounts(
+    [...record.finalHistories.values()]
+      .flat()
+      .filter(({ type }) => type === "withdrawal")
+      .map(({ amount }) => amount),
+  );
+  const { orders, payoutFees, orderFees } = computeAccountCosts(record);
+  const expected = withdrawn - orders - payoutFees - orderFees;
+  if (record.payoutBalance !== undefined && record.payoutBalance !== expected)
+    yield `the payout account holds ${record.payoutBalance}, expected ${expected}: withdrawn=${withdrawn} orders=${orders} payoutFees=${payoutFees} orderFees=${orderFees}`;
 }
 
 export function* checkWithdrawalsPaid(record: RunRecord): Iterable<string> {

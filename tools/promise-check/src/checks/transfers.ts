@@ -103,12 +103,13 @@ export function* checkFinalAnswers(record: RunRecord): Iterable<string> {
     )[0];
     const isRecipientOpen =
       request.action.kind === "withdraw" || record.deposits.has(request.action.recipient);
-    if (
-      reason &&
-      !["insufficient_funds", isRecipientOpen ? "no_headroom" : "unknown_recipient"].includes(
-        reason,
-      )
-    ) {
+    const possibleReasons = [
+      "insufficient_funds",
+      isRecipientOpen ? "no_headroom" : "unknown_recipient",
+      // `checkRequestsPaidOnce` judges these.
+      ...("terms" in request.action ? ["already_paid", "request_expired", "expiry_too_far"] : []),
+    ];
+    if (reason && !possibleReasons.includes(reason)) {
       yield `request ${request.id} was refused for the false reason ${reason}`;
     }
   }

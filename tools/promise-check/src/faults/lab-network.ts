@@ -1,5 +1,5 @@
 import { existsSync, readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
-import { runLauncher } from "../support.js";
+import { readJson, runLauncher } from "../support.js";
 
 export const SILENCE_BLOCKS = 30;
 
@@ -41,24 +41,35 @@ export class LabNetwork {
       this.sharedDirectory,
       ...jvmFlags.map((flag) => `--jvm-flag=${flag}`),
     );
+    // Small log files, so that each node moves many of them into its archive and tables.
+    for (const index of this.operatorDirectories.keys()) {
+      const path = `${this.sharedDirectory}/operators/${index}/config.json`;
+      const config = readJson<{ limits: object }>(path);
+      writeFileSync(
+        path,
+        JSON.stringify({ ...config, limits: { ...config.limits, memtable_mib: 1 } }),
+      );
+    }
     await this.runHost(1, []);
   }
 
-  /** Applies `faults`, and returns when all are undone. */
-  async applyFaults(faults: Fault[]): Promise<void> {
+  /** Applies `faults`, until all are undone. Returns the monotonic time of `at_s` 0. */
+  async applyFaults(faults: Fault[]): Promise<number> {
     const durationS = Math.ceil(
       Math.max(...faults.map((fault) => fault.at_s + (fault.duration_s ?? 0))),
     );
     for (;;) {
       try {
-        return await this.runHost(
+        const [startMs, startAtMs] = [performance.now() + this.leadMs, Date.now() + this.leadMs];
+        await this.runHost(
           durationS,
           faults,
           "--start-at",
-          String(Date.now() + this.leadMs),
+          String(startAtMs),
           "--out",
           `${this.directory}/reports`,
         );
+        return startMs;
       } catch (error) {
         // The command refuses to start late, before it applies any fault.
         const lateMs = /(\d+) ms after --start-at/.exec(String(error))?.[1];
@@ -82,6 +93,15 @@ export class LabNetwork {
         ) ?? []
       ).map((line) => `${directory}: ${line.slice(0, 400)}`),
     ]);
+  }
+
+  /** Lists an operator's index for each store that it has moved aside as damaged. */
+  listDiscardedStores(): number[] {
+    return this.operatorDirectories.flatMap((directory, index) =>
+      (
+        readFileSync(`${directory}/process.log`, "utf8").match(/"event":"store_corrupt"/g) ?? []
+      ).map(() => index),
+    );
   }
 
   /** `rss_mib` has the operators in order, and then the chain. */

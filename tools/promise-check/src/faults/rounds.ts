@@ -3,7 +3,8 @@ import type { SeededRandom } from "../support.js";
 import { type Fault, SILENCE_BLOCKS } from "./lab-network.js";
 
 const CHAIN_ACTIONS = ["kill", "stop", "pause", "isolate", "delay"];
-const CRASH_ACTIONS = [...CHAIN_ACTIONS, "partition", "throttle_cpu"];
+export const ONE_WAY_ACTIONS = ["partition_inbound", "partition_outbound"];
+const CRASH_ACTIONS = [...CHAIN_ACTIONS, ...ONE_WAY_ACTIONS, "partition", "throttle_cpu"];
 const DISK_ACTIONS = ["wipe_disk", "rollback_disk", "corrupt_disk"];
 const FRAUD_ACTIONS = ["equivocate", "forge_transfer", "inflate_balance"];
 const EVASION_ACTIONS = ["steal_reserves", "censor", "withhold_outbound", "serve_stale"];
@@ -165,13 +166,20 @@ export function drawRound(
             random.drawItem(TAKEOVER_ACTIONS),
             selectMinority([operator]),
             0,
-            SILENCE_BLOCKS + 9,
+            SILENCE_BLOCKS + 12,
           ),
           ...createFaults(
             random.drawItem(["kill", "isolate"]),
             [operator],
             startBlocks,
-            SILENCE_BLOCKS + 7,
+            SILENCE_BLOCKS + 10,
+          ),
+          // A silence timer that restarted here would not expire before the operator returns.
+          ...createFaults(
+            random.drawItem(["kill", "stop"]),
+            members.filter((member) => member !== operator),
+            random.drawBetween(14, 24),
+            0.2,
           ),
         ];
       case "accusation":

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.workload.Fault;
-import org.tarnwell.lab.workload.FaultAction;
 import org.tarnwell.protocol.chain.EpochRecord;
 
 /**
@@ -33,9 +32,7 @@ public record FaultImpact(List<ResolvedFault> faults, double silenceS) {
     // A partitioned operator still reaches the chain, where it can answer for its stake.
     for (Fault fault :
         listFaults(operator)
-            .filter(
-                fault ->
-                    fault.action().isDisconnecting() && fault.action() != FaultAction.PARTITION)
+            .filter(fault -> fault.action().isDisconnecting() && !fault.action().isPartition())
             .sorted(Comparator.comparingDouble(Fault::atS))
             .toList()) {
       if (fault.atS() > absenceEndS) {

@@ -66,7 +66,12 @@ public record FaultState(
       if (!fault.isActiveAt(timeS)) {
         continue;
       }
-      if (fault.action() == FaultAction.ISOLATE || fault.action() == FaultAction.PARTITION) {
+      // A message is dropped at its sender.
+      if (fault.action()
+          == (targeted ? FaultAction.PARTITION_INBOUND : FaultAction.PARTITION_OUTBOUND)) {
+        continue;
+      }
+      if (fault.action() == FaultAction.ISOLATE || fault.action().isPartition()) {
         boolean isolating = fault.action() == FaultAction.ISOLATE;
         isolated |= isolating && targeted;
         chainIsolated |= isolating && chainTargeted;

@@ -12,6 +12,8 @@ public enum FaultAction {
   PAUSE,
   ISOLATE,
   PARTITION,
+  PARTITION_INBOUND,
+  PARTITION_OUTBOUND,
   DELAY,
   WIPE_DISK,
   ROLLBACK_DISK,
@@ -68,8 +70,13 @@ public enum FaultAction {
     return isKilling()
         || this == PAUSE
         || this == ISOLATE
-        || this == PARTITION
+        || isPartition()
         || this == CRASH_AFTER_WIN;
+  }
+
+  /** Returns whether only messages between the targets and the other operators are dropped. */
+  public boolean isPartition() {
+    return this == PARTITION || this == PARTITION_INBOUND || this == PARTITION_OUTBOUND;
   }
 
   /** The chain is trusted: it may crash or be unreachable, but never lies or loses data. */

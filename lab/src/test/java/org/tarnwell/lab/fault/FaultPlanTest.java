@@ -108,6 +108,23 @@ class FaultPlanTest {
   }
 
   @Test
+  void oneWayPartitionsDropOneDirection() {
+    List<ResolvedFault> faults =
+        resolveFaults(
+            """
+        {'at_s': 1, 'action': 'partition_inbound', 'target': 'operator:0', 'duration_s': 1},
+        {'at_s': 3, 'action': 'partition_outbound', 'target': 'operator:0', 'duration_s': 1}
+        """);
+    Workload.NetworkSpec network = workload.network();
+    assertThat(FaultState.computeState(network, faults, 0, 1).unreachablePeers()).isEmpty();
+    assertThat(FaultState.computeState(network, faults, 1, 1).unreachablePeers())
+        .containsExactly(0);
+    assertThat(FaultState.computeState(network, faults, 0, 3).unreachablePeers())
+        .hasSize(OPERATOR_COUNT - 1);
+    assertThat(FaultState.computeState(network, faults, 1, 3).unreachablePeers()).isEmpty();
+  }
+
+  @Test
   void stacksAndUndoesFaults() {
     List<ResolvedFault> faults =
         resolveFaults(
