@@ -3,9 +3,10 @@ import { parseArgs } from "node:util";
 
 export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
        bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--absent I,I]
-                         [--resigning I,I] [--partitions F]
+                         [--resigning I,I] [--partitions F] [--faults F]
 Checks the promises of docs/promises.md on a temporary network under faults.
-  --minutes N      Every kind of fault once, and more until N minutes have passed (default: two rounds)
+  --minutes N      Every kind of fault once, and more until N minutes have passed
+                   (default: two rounds)
   --seed N         Seeds the keys, traffic and faults (default: random)
   --operators N    6 or more (default: 6, or 12 with --minutes)
   --block-ms N     The block interval (default: 2000, or 3000 with --minutes)
@@ -16,6 +17,7 @@ Checks the promises of docs/promises.md on a temporary network under faults.
   --absent I,I     With --shared, those that you keep away for silence_blocks or more (default: none)
   --resigning I,I  With --shared, those that you tell to resign (default: none)
   --partitions F   With --shared, a JSON file of your partitions, read when the load ends
+  --faults F       The same, of your one-way partitions, overloads and silences
 Exit code: 0 no violation, 1 a violation, 2 invalid arguments.`;
 
 export function parseOptions() {
@@ -32,6 +34,7 @@ export function parseOptions() {
       absent: text,
       resigning: text,
       partitions: text,
+      faults: text,
       help: { type: "boolean" },
     },
   });
@@ -54,8 +57,16 @@ export function parseOptions() {
     if (minutes === 0) throw new Error("--shared requires --minutes of at least 1");
     if (values.operators ?? values["block-ms"])
       throw new Error("--shared excludes --operators and --block-ms, which its network fixes");
-  } else if (values.byzantine ?? values.absent ?? values.resigning ?? values.partitions) {
-    throw new Error("--byzantine, --absent, --resigning and --partitions require --shared");
+  } else if (
+    values.byzantine ??
+    values.absent ??
+    values.resigning ??
+    values.partitions ??
+    values.faults
+  ) {
+    throw new Error(
+      "--byzantine, --absent, --resigning, --partitions and --faults require --shared",
+    );
   }
   const getOperators = (name: "byzantine" | "absent" | "resigning") => {
     const list = values[name];
@@ -66,6 +77,7 @@ export function parseOptions() {
   return {
     sharedDirectory: values.shared,
     partitionsFile: values.partitions,
+    faultsFile: values.faults,
     byzantineOperators: getOperators("byzantine"),
     resigningOperators: getOperators("resigning"),
     absentOperators: getOperators("absent"),

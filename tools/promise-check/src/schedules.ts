@@ -10,6 +10,7 @@ import {
   type RoundKind,
 } from "./faults/rounds.js";
 import type { Options } from "./options.js";
+import type { BoundedFault } from "./record.js";
 import type { CheckSession } from "./session.js";
 import { measureLatency } from "./summary.js";
 import { readJson, requireValue, SeededRandom } from "./support.js";
@@ -143,4 +144,25 @@ export async function observeExternalFaults(
     await rejoinOperators(session);
   }
   if (options.partitionsFile) record.partitions = readJson(options.partitionsFile);
+  if (options.faultsFile) {
+    type DeclaredFault = Pick<BoundedFault, "kind" | "ledger"> & {
+      start_ms: number;
+      end_ms: number;
+    };
+    record.boundedFaults = readJson<DeclaredFault[]>(options.faultsFile).map((fault) => {
+      const { kind, ledger, start_ms, end_ms } = fault;
+      if (
+        !["one_way", "overload", "silence"].includes(kind) ||
+        !chain.ledgers.has(ledger) ||
+        !(start_ms < end_ms)
+      )
+        throw new Error(`--faults has the invalid item ${JSON.stringify(fault)}`);
+      return {
+        kind,
+        ledger,
+        startMs: start_ms - record.timeOriginMs,
+        endMs: end_ms - record.timeOriginMs,
+      };
+    });
+  }
 }
