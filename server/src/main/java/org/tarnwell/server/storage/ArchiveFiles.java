@@ -37,6 +37,7 @@ final class ArchiveFiles implements AutoCloseable {
 
   private static final int GROUP_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int CACHED_GROUPS = 64;
+  private static final int MAX_IDLE_READERS = 16;
   private static final int POINTER_BYTES = 5 * Integer.BYTES;
   private static final LZ4Factory LZ4 = LZ4Factory.nativeInstance();
 
@@ -47,6 +48,10 @@ final class ArchiveFiles implements AutoCloseable {
 
   private final Path directory;
   private final LinkedHashMap<GroupId, byte[]> groups = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** By file number, least recently used first. A channel is absent while a thread reads it. */
+  private final LinkedHashMap<Integer, FileChannel> idleReaders = new LinkedHashMap<>();
+
   private final BinaryWriter group = new BinaryWriter();
   private final List<Member> members = new ArrayList<>();
   private ByteBuffer compressed = ByteBuffer.allocate(0);
@@ -144,7 +149,7 @@ final class ArchiveFiles implements AutoCloseable {
     DurableFiles.syncData(openChannel(), getPath(fileNumber));
     isDirty = false;
     if (fileBytes >= MAX_FILE_BYTES) {
-      close();
+      endFile();
     }
     return Map.of(fileNumber, fileBytes);
   }
@@ -176,22 +181,50 @@ final class ArchiveFiles implements AutoCloseable {
   }
 
   private byte[] readGroup(GroupId id) throws IOException {
-    Path path = getPath(id.fileNumber());
     ByteBuffer stored = ByteBuffer.allocate(id.length());
-    try (FileChannel source = FileChannel.open(path)) {
-      LogSegment.readFully(source, stored, id.offset());
+    try {
+      FileChannel source = takeReader(id.fileNumber());
+      try {
+        LogSegment.readFully(source, stored, id.offset());
+      } finally {
+        releaseReader(id.fileNumber(), source);
+      }
     } catch (NoSuchFileException | EOFException exception) {
-      throw new CorruptStoreException(path, "the file is missing or truncated", exception);
+      throw new CorruptStoreException(
+          getPath(id.fileNumber()), "the file is missing or truncated", exception);
     }
     if (stored.getInt(0) != computeChecksum(stored)) {
       throw new CorruptStoreException(
-          path, "the group at offset=" + id.offset() + " fails its checksum", null);
+          getPath(id.fileNumber()),
+          "the group at offset=" + id.offset() + " fails its checksum",
+          null);
     }
     byte[] content = new byte[stored.getInt(Integer.BYTES)];
     LZ4.safeDecompressor()
         .decompress(
             stored.array(), GROUP_HEADER_BYTES, id.length() - GROUP_HEADER_BYTES, content, 0);
     return content;
+  }
+
+  private FileChannel takeReader(int number) throws IOException {
+    FileChannel idle;
+    synchronized (idleReaders) {
+      idle = idleReaders.remove(number);
+    }
+    return idle != null && idle.isOpen() ? idle : FileChannel.open(getPath(number));
+  }
+
+  private void releaseReader(int number, FileChannel reader) throws IOException {
+    FileChannel excess;
+    synchronized (idleReaders) {
+      excess = idleReaders.put(number, reader);
+      if (idleReaders.size() > MAX_IDLE_READERS) {
+        excess = idleReaders.pollFirstEntry().getValue();
+      }
+    }
+    if (excess != null) {
+      excess.close();
+    }
   }
 
   private static int computeChecksum(ByteBuffer storedGroup) {
@@ -201,11 +234,20 @@ final class ArchiveFiles implements AutoCloseable {
   }
 
   /** Ends the current file. A later value starts the next. */
-  @Override
-  public void close() throws IOException {
+  void endFile() throws IOException {
     if (channel != null) {
       channel.close();
       channel = null;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    endFile();
+    synchronized (idleReaders) {
+      for (FileChannel reader : idleReaders.values()) {
+        reader.close();
+      }
     }
   }
 }

@@ -413,7 +413,7 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
-    archive.close();
+    archive.endFile();
     for (int number : readFileSizes().keySet()) {
       Path file = archive.getPath(number);
       Files.createLink(target.resolve(file.getFileName()), file);
