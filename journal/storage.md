@@ -132,7 +132,8 @@ with quorums of 5 at 600 transfers a second, with C1 only and one processor repo
 
 The saturated rate did not change beyond the noise. The longer runs are probably the check reading every history, where each entry
 decompressed a group of 48 KiB. Groups now have 16 KiB. A random result block of an old update still costs 19 to 37 µs of CPU, against 11 before:
-it opens a file and decompresses a group.
+it decompresses a group. On a hot ledger with a history read per transfer, reading groups was 26% of the core thread. A fifth of that opened
+and closed the file, which now stays open; a microbenchmark was too noisy to show the gain.
 
 ## Bytes per transfer
 
@@ -164,5 +165,6 @@ halving needs a change of protocol: proofs of deliveries outside the hashed body
 ## Faults on real processes
 
 Eight nodes at 600 transfers a second, with a kill, a wiped disk, a rolled-back disk, a corrupt disk and a kill of all nodes, passed the promise
-check in two runs. A third, on a starved machine, missed P2's deadline from before the first fault, and broke no other promise. One node's store of
+check in two runs, in which the servers got 3.5 and 5.5 cores. In two more they got 2.1 and 2.6 cores of an overloaded machine, missed P2's deadline, and
+broke no other promise. The last code ran only in one of those. One node's store of
 137 MB was converted and indexed in 16 s on that machine.
