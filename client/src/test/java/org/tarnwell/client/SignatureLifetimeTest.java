@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -68,8 +70,10 @@ class SignatureLifetimeTest extends NetworkFixture {
     assertThat(clock.estimateHeightForExpiry(0)).isEqualTo(200);
   }
 
-  @Test
-  void refutedCertificateOfFormerMembersSetsNoExpiry() {
+  /** The chain's fact refutes 400 too, but allows 203. */
+  @ParameterizedTest
+  @ValueSource(longs = {203, 400})
+  void refutedCertificateOfFormerMembersSetsNoExpiry(long forgedHeight) {
     source.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO);
     source.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO);
     source.startEpoch(0, List.of(1, 4, 5));
@@ -80,7 +84,7 @@ class SignatureLifetimeTest extends NetworkFixture {
             1,
             1,
             Hash.ZERO,
-            400,
+            forgedHeight,
             Hash.ZERO,
             Hash.ZERO,
             Hash.ZERO,

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
@@ -115,14 +117,19 @@ public final class SeatRetention implements SimulationObserver {
     absentNodes.set(node, operator.absent());
   }
 
-  /** A conviction by a second epoch of one ledger redraws its quorum. */
+  /** A conviction by a second epoch of one ledger redraws its quorum. Equivocation does not. */
   private void recordConvictions(Block block) {
     List<Integer> convicted =
         block.operators().stream()
             .filter(operator -> operator.convicted() && !convictedNodes.get(operator.id()))
             .map(OperatorRecord::id)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     convicted.forEach(convictedNodes::set);
+    for (Transaction transaction : block.transactions()) {
+      if (transaction instanceof Transaction.Equivocation evidence) {
+        convicted.removeIf(operator -> operator == evidence.first().signer());
+      }
+    }
     for (Transaction transaction : block.transactions()) {
       EpochRecord epoch = findAccusingEpoch(transaction);
       if (epoch != null && !Collections.disjoint(epoch.listParticipants(), convicted)) {
