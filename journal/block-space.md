@@ -29,7 +29,7 @@ A review starved three kinds of transaction at no cost. Each attack is now a tes
 | --- | --- | --- | --- |
 | 4,096 withdrawals under 32 withheld certificates, each replaced into the urgent class | Every `Redeem` refused, and an honest stake forfeited | A withdrawal is never urgent; its certificate joins the ledger's one `AddCertificate` entry. The bound also holds on replacement and revalidation | The redemption lands in the next block |
 | One operator in 16 renews every ledger that it can | No draw in 200 blocks | Repeats rank last and pay; draws share the reserved slots; renewals take at most a third of a block | A draw in each of 30 blocks |
-| Withdrawals of 1 | Another wallet's unpaid after 35 blocks | Nodes and the mempool take a ledger's largest first | Paid within 2 blocks |
+| Withdrawals of 1 | Another wallet's unpaid after 35 blocks | Nodes and the mempool order a ledger's withdrawals by amount times age. By amount alone, larger ones starved a small one ([review](protocol-review.md#review-of-format-3)) | Paid within 2 blocks |
 
 The first two changes against renewals were not enough. Every signer's first renewal is free, so the fourth block was still all handovers. Exponential backoff per signer was rejected: a node that loses its disk twice would wait longest when it is needed.
 

@@ -109,3 +109,44 @@ A later review read the storage code against the redacted entries.
 | --- | --- |
 | A redacted entry hashes like its full form, so one dishonest holder could serve a redacted history. Newcomers stored it unindexed, attested that a committed id was absent, and never submitted its payout. The hash check was right until a second form with the same hash appeared. | Backfill refuses redacted results. |
 | A second snapshot deleted every height that the first had skipped: 3 million deletes in one event at height 1 million. | Truncation stops at the gap. |
+
+## Review of format 3
+
+A model that wrote none of it read the changes since release 0.2 in `settlement`, `ledger`, `protocol`, `replication/chain` and the
+Java SDK's payment paths. Each test fails before its fix.
+
+| finding | fix | test |
+| --- | --- | --- |
+| A payer with a dishonest leader applies one id twice, 63 blocks apart: for 9,000, then for a payment request of 10. Both SDKs took the earliest credit with that payer and id for the request's, so refunding the request returned 9,000. | The credit must directly precede the `RequestPayment` in one update. Otherwise the lookup fails with a conflict. | `RefundTest`, `request-credit.test.ts` |
+| Payouts ranked by amount alone. A busy chain gives a ledger about 2 payouts per block, which is within the free allowance, so recycled larger withdrawals kept a smaller one unpaid without end or fee. | Amount times age. A delay of one block now takes about the victim's amount in waiting withdrawals per slot. Nodes read dropped entries again after 60 blocks. | `BlockSpaceTest`, `PayoutSubmitterTest` |
+| A replay of format 2 counted slot usage and kept renewals, which its snapshots lack. A chain that recovered from an older snapshot would charge other fees in the first blocks of format 3, and blocks list no balances that would show it. | The replay reaches each snapshot's exact state. | `Format2MigrationTest` |
+| A Byzantine participant's repeated renewal replaced an honest first one in the mempool, and gave it the lowest class. It paid nothing while the entry waited. | A repeat replaces only a repeat. | `BlockSpaceTest` |
+| A conviction burned an account's backing stake at the block's end, after an order of that block had moved it. | It burns at once. | `StakeTest` |
+
+**Tests.** The shortened ones also pass at their earlier sizes: 1,000 blocks of `BareMajorityTest`, 200 of renewals, and 2,000
+withdrawals. Twelve mutations that undo the fixes of the previous review were applied together. The tests of the redraw, renewals,
+withdrawals, account backing, the successor's headroom and the shared signature failed, as did `MempoolTest` with its accounts of 2 units.
+The test of a former quorum's clock passed, because the bound by the chain's fact hid the other guard; it now has a height within that bound.
+`SeatRetention` counted equivocations towards a redraw, and no longer does. It still allows a redraw at every conviction after the second,
+because it cannot tell exactly when the chain has cleared its record.
+
+**Left open.**
+
+| finding | why it stays |
+| --- | --- |
+| A refunded payment makes the destination's operator post up to 125% of it, for no fee. | It loses nothing and gives no new power: completed payments already make it post 250% of their peak, for longer, at a fee of 1. An emptied account passes on successions. |
+| An operator that moves a redeemed stake keeps its seats until each handover, and forfeits nothing for fraud meanwhile. | Only deterrence is lost, since a minority's fraud commits nothing. A fix must delay the account's order until the seats are gone, which needs a pending state for orders. |
+| A refund of a plain payment that is found by payer and id takes the earliest such credit, if the payer has applied the id twice. | Nothing else names that payment. An entry from the history is exact, and the client guide says to check the amount. |
+| Whoever runs a ledger with a fee of 0 can pay 2 million requests to its own wallet on another, for 90 days. Each source of that ledger is then limited to 4,096 unexpired paid requests. | Plain payments go on, and no status is false. It needs a price for state. |
+| Payouts spread over 25 ledgers fill every block within their free allowances. | Ledgers take turns, and each class has reserved slots. |
+| A batch row that is corrected while its earlier form is `unknown` takes another path of slots, so both can apply unless they meet in one slot. | They are different rows, and no run can see an unsaved signature. |
+
+**Read and found sound**, which is no proof:
+
+- Absence before every signature of a reused id, in single payments, attempts, refund slots, cancellations and batches; the clock's bounds.
+- The ledger's single payment of a request, the proof of its expiry, the lookup id, and the paid requests in state roots and snapshots.
+- The prefixes of format 3 against stored records, the size estimates with terms, and the switch of rules, which a leader can delay but not undo.
+- The bound of each mempool class on replacement and revalidation, the certificate of a withdrawal in an open window, and conservation with fees.
+- The redraw's record across handovers, freezes and restarts; the limits on successions and inherited liquidity; opening and rotating keys.
+
+The TypeScript SDK was read only where the first finding led, and chain recovery only for its clock check.

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  * @param urgency orders the transactions of one priority, highest first
  * @param deferredLedgers the ledgers whose deadlines wait while the transaction is queued
  * @param senders whom the transaction counts against, in a priority whose senders take turns
- * @param amount orders the transactions of one sender, highest first
+ * @param weight orders the transactions of one sender, highest first
  * @param readiness false while the transaction waits for another one
  */
 record Effect(
@@ -17,7 +17,7 @@ record Effect(
     long urgency,
     List<Integer> deferredLedgers,
     List<?> senders,
-    long amount,
+    double weight,
     BooleanSupplier readiness,
     Runnable action) {
   static Effect createEffect(Priority priority, long urgency, Runnable action) {
@@ -37,15 +37,15 @@ record Effect(
   }
 
   Effect withSenders(List<?> ids) {
-    return new Effect(priority, urgency, deferredLedgers, ids, amount, readiness, action);
+    return new Effect(priority, urgency, deferredLedgers, ids, weight, readiness, action);
   }
 
-  Effect withAmount(long value) {
+  Effect withWeight(double value) {
     return new Effect(priority, urgency, deferredLedgers, senders, value, readiness, action);
   }
 
   Effect withReadiness(BooleanSupplier condition) {
-    return new Effect(priority, urgency, deferredLedgers, senders, amount, condition, action);
+    return new Effect(priority, urgency, deferredLedgers, senders, weight, condition, action);
   }
 
   boolean isReady() {

@@ -42,7 +42,7 @@ final class Mempool {
 
   /** The order of one sender's entries. Equal ones keep the order of submission. */
   private static final Comparator<Queued> SENDER_ORDER =
-      Comparator.comparingLong((Queued entry) -> entry.effect().amount()).reversed();
+      Comparator.comparingDouble((Queued entry) -> entry.effect().weight()).reversed();
 
   /** round is the minimum, over entry's senders, of their earlier entries of the same priority. */
   private record Turn(Queued entry, int round) {}

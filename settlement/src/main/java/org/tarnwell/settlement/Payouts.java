@@ -14,7 +14,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.protocol.wallet.EntryType;
 
-/** Pays each WITHDRAWAL entry from its vault, once. Ledgers take turns, largest entry first. */
+/** Pays each WITHDRAWAL entry from its vault, once. Ledgers take turns for block space. */
 final class Payouts {
   private final ChainState state;
   private final SignatureCache signatures;
@@ -77,10 +77,12 @@ final class Payouts {
             .withReadiness(() -> false);
   }
 
-  private static Effect createEffect(LedgerState ledger, Result entry, Runnable action) {
+  private Effect createEffect(LedgerState ledger, Result result, Runnable action) {
+    Result.Posting entry = (Result.Posting) result;
     return Effect.createEffect(Priority.WITHDRAWAL, -ledger.paidOutAt, action)
         .withSender(ledger.id)
-        .withAmount(((Result.Posting) entry).amount());
+        .withWeight(
+            PayoutWeight.computeWeight(entry.amount(), entry.chainHeight(), state.getHeight()));
   }
 
   /** Returns the action that pays result, or null if it has been paid. */

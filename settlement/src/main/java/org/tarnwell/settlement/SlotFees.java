@@ -47,7 +47,10 @@ final class SlotFees {
     return state.orderMeter.usage > FREE_USAGE ? getSlotFee(state) : 0;
   }
 
-  /** Payouts rank by amount, so a share of the amount prices the displacement of a smaller one. */
+  /**
+   * Payouts rank by amount and age, so a share of the amount prices the displacement of a smaller
+   * one.
+   */
   static long getPayoutFee(ChainState state, LedgerState ledger, long amount) {
     return ledger.payoutMeter.usage > FREE_USAGE
         ? Math.min(getSlotFee(state), Math.ceilDiv(amount, AMOUNT_DIVISOR))

@@ -215,6 +215,21 @@ class BlockSpaceTest {
     assertThat(network.getBalance(52)).isEqualTo(5 * 7000);
   }
 
+  /** Two slots per block are the share of a busy chain, and stay within the free allowance. */
+  @Test
+  void paysASmallWithdrawalWhileLargerOnesKeepArriving() {
+    TestNetwork network = new TestNetwork(12, 5, 2, 1);
+    network.submitValid(network.createWithdrawal(0, 1, 51, 100));
+    long height = 1;
+    for (int blockCount = 0; blockCount < 10; blockCount++) {
+      network.commitTransactions(
+          network.createWithdrawal(0, ++height, 50, 500, network.getHeight()),
+          network.createWithdrawal(0, ++height, 50, 500, network.getHeight()));
+    }
+
+    assertThat(network.getBalance(51)).isEqualTo(100);
+  }
+
   @Test
   void chargesOrdersOnlyWhileAFloodExceedsTheAllowance() {
     TestNetwork network = TestNetwork.createNetwork(5);

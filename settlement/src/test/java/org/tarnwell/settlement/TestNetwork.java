@@ -266,12 +266,17 @@ final class TestNetwork {
   }
 
   Transaction.Withdrawal createWithdrawal(int ledger, long height, int account, long amount) {
+    return createWithdrawal(ledger, height, account, amount, 1);
+  }
+
+  Transaction.Withdrawal createWithdrawal(
+      int ledger, long height, int account, long amount, long chainHeight) {
     Result entry =
         new Result.WalletEntry(
             getKey(99),
             height,
             Hash.ZERO,
-            1,
+            chainHeight,
             EntryType.WITHDRAWAL,
             amount,
             0,

@@ -26,6 +26,7 @@ import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Location;
+import org.tarnwell.settlement.PayoutWeight;
 
 /**
  * Submits a ledger's withdrawals until the chain has paid them. It stores nothing: the ledger's
@@ -41,18 +42,14 @@ public final class PayoutSubmitter {
   private static final int MAX_UNPAID_ENTRIES = 4096;
   private static final int MAX_SCANNED_UPDATES_PER_CALL = 32;
 
+  /** How long a dropped entry, whose weight grows meanwhile, stays unread at most. */
+  private static final int RESCAN_BLOCKS = 60;
+
   /** The factor by which each search for older entries reaches further back. */
   private static final int LOOKBACK_FACTOR = 8;
 
   /** foundAt is the chain height at which this process first saw the entry. */
-  private record Payout(Location location, long amount, long foundAt) {}
-
-  /** The chain's order: largest first, so that small withdrawals delay no larger one. */
-  private static final Comparator<Map.Entry<Hash, Payout>> PAYOUT_ORDER =
-      Map.Entry.comparingByValue(
-          Comparator.comparingLong((Payout payout) -> -payout.amount())
-              .thenComparingLong(payout -> payout.location().height())
-              .thenComparingInt(payout -> payout.location().index()));
+  private record Payout(Location location, long amount, long chainHeight, long foundAt) {}
 
   private final Signer signer;
   private final NodeHost host;
@@ -74,10 +71,12 @@ public final class PayoutSubmitter {
 
   private long scannedHeight = Long.MAX_VALUE;
 
-  /** The sum and the maximum of the amounts that were read but did not fit into unpaid. */
+  /** The sum of the amounts that were read but did not fit into unpaid. */
   private long droppedAmount;
 
-  private long largestDroppedAmount;
+  /** The chain height at which droppedAmount became positive. */
+  private long droppedAt;
+
   private long chainHeight;
 
   public PayoutSubmitter(
@@ -110,9 +109,9 @@ public final class PayoutSubmitter {
       return;
     }
     findEntries(certified, unpaidAmount);
-    List<Map.Entry<Hash, Payout>> due = new ArrayList<>(listWindow(unpaid, 0));
+    List<Map.Entry<Hash, Payout>> due = new ArrayList<>(listWindow(unpaid, chainHeight, 0));
     // The window moves with the chain's height, so that the members' approvals coincide.
-    due.addAll(listWindow(untracked, chainHeight / 2));
+    due.addAll(listWindow(untracked, chain.getUntrackedHeight(), chainHeight / 2));
     for (Map.Entry<Hash, Payout> entry : due) {
       Payout payout = entry.getValue();
       if ((isLeader || chainHeight >= payout.foundAt() + MEMBER_DELAY_BLOCKS)
@@ -124,13 +123,24 @@ public final class PayoutSubmitter {
 
   /** All members compute the same window, so that their approvals coincide. */
   private static List<Map.Entry<Hash, Payout>> listWindow(
-      Map<Hash, Payout> payouts, long windowIndex) {
+      Map<Hash, Payout> payouts, long weightHeight, long windowIndex) {
     long windowCount = Math.max(1, Math.ceilDiv(payouts.size(), MAX_SUBMISSIONS_PER_BLOCK));
     return payouts.entrySet().stream()
-        .sorted(PAYOUT_ORDER)
+        .sorted(createComparator(weightHeight))
         .skip(windowIndex % windowCount * MAX_SUBMISSIONS_PER_BLOCK)
         .limit(MAX_SUBMISSIONS_PER_BLOCK)
         .toList();
+  }
+
+  /** Returns the chain's order at weightHeight. */
+  private static Comparator<Map.Entry<Hash, Payout>> createComparator(long weightHeight) {
+    return Map.Entry.comparingByValue(
+        Comparator.comparingDouble(
+                (Payout payout) ->
+                    -PayoutWeight.computeWeight(
+                        payout.amount(), payout.chainHeight(), weightHeight))
+            .thenComparingLong(payout -> payout.location().height())
+            .thenComparingInt(payout -> payout.location().index()));
   }
 
   /** Reads new updates, then older ones until the entries that it holds explain unpaidAmount. */
@@ -147,7 +157,7 @@ public final class PayoutSubmitter {
       if (scannedHeight < certified.height()) {
         scannedHeight = findNextWithdrawalHeight(certified.height());
         entryCount += addEntries(scannedHeight);
-        dropSmallestEntries();
+        dropExcessEntries();
       } else if (isDroppedEntryDue()) {
         restartScan(scanFloor);
       } else if (unpaid.values().stream().mapToLong(Payout::amount).sum() + droppedAmount
@@ -167,15 +177,13 @@ public final class PayoutSubmitter {
 
   private boolean isDroppedEntryDue() {
     return droppedAmount > 0
-        && unpaid.values().stream().filter(entry -> entry.amount() >= largestDroppedAmount).count()
-            < MAX_SUBMISSIONS_PER_BLOCK;
+        && (unpaid.size() < MAX_SUBMISSIONS_PER_BLOCK || chainHeight >= droppedAt + RESCAN_BLOCKS);
   }
 
   private void restartScan(long floor) {
     scanFloor = floor;
     scannedHeight = floor;
     droppedAmount = 0;
-    largestDroppedAmount = 0;
   }
 
   /** Returns the first update after scannedHeight that raises the total, or else lastHeight. */
@@ -215,26 +223,32 @@ public final class PayoutSubmitter {
         if (!chain.isPaid(ledger, hash)) {
           (entry.chainHeight() < chain.getUntrackedHeight() ? untracked : unpaid)
               .putIfAbsent(
-                  hash, new Payout(new Location(height, index), entry.amount(), chainHeight));
+                  hash,
+                  new Payout(
+                      new Location(height, index),
+                      entry.amount(),
+                      entry.chainHeight(),
+                      chainHeight));
         }
       }
     }
     return entryCount;
   }
 
-  private void dropSmallestEntries() {
+  private void dropExcessEntries() {
     if (unpaid.size() <= MAX_UNPAID_ENTRIES) {
       return;
     }
+    if (droppedAmount == 0) {
+      droppedAt = chainHeight;
+    }
     for (Hash hash :
         unpaid.entrySet().stream()
-            .sorted(PAYOUT_ORDER)
+            .sorted(createComparator(chainHeight))
             .skip(MAX_UNPAID_ENTRIES)
             .map(Map.Entry::getKey)
             .toList()) {
-      long amount = Objects.requireNonNull(unpaid.remove(hash)).amount();
-      droppedAmount += amount;
-      largestDroppedAmount = Math.max(largestDroppedAmount, amount);
+      droppedAmount += Objects.requireNonNull(unpaid.remove(hash)).amount();
     }
   }
 

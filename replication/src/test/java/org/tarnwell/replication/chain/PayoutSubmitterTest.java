@@ -167,6 +167,34 @@ class PayoutSubmitterTest {
     assertThat(getPaidAmount()).isEqualTo(80);
   }
 
+  @Test
+  void paysASmallWithdrawalWhileLargerOnesKeepArriving() {
+    startNodes();
+    appendUpdate(1, 1, true);
+    for (int index = 0; index < 4; index++) {
+      appendUpdate(65, 2, true);
+      submitters.getFirst().submitPayouts(head, true);
+      fixture.createBlock();
+    }
+
+    assertThat(getPaidAmount()).isOdd();
+  }
+
+  @Test
+  void paysADroppedWithdrawalOnceItOutweighsTheRetainedOnes() {
+    startNodes();
+    appendUpdate(4096, 2, true);
+    IntStream.range(0, 10).forEach(_ -> fixture.createBlock());
+    appendUpdate(1, 5, true);
+    runBlocks(1, 0);
+    IntStream.range(0, 60).forEach(_ -> fixture.createBlock());
+    assertThat(getPaidAmount()).isEven();
+
+    runBlocks(2, 0);
+
+    assertThat(getPaidAmount()).isOdd();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void approvesAWithdrawalWhoseProofIsTooOldOrTooLarge(boolean isRetired) {
