@@ -18,15 +18,20 @@ final class CallWindow {
 
   private static final double MAX_LIMIT = 1 << 20;
   private static final double DECREASE_FACTOR = 0.75;
-  private static final double INCREASE_PER_ANSWER = 0.125;
+  private static final double MIN_INCREASE_PER_ANSWER = 0.125;
 
   private final Executor executor;
+  private final double initialIncrease;
 
   // Guarded by this.
   private final Queue<Waiter> waiters =
       new PriorityQueue<>((first, second) -> Long.signum(first.startNs - second.startNs));
   private final Queue<Consumer<Permit>> unsignedWaiters = new ArrayDeque<>();
   private double limit = MAX_LIMIT;
+
+  /** Doubles with each window of answers without a refusal, until the limit itself doubles. */
+  private double increasePerAnswer = MIN_INCREASE_PER_ANSWER;
+
   private int outstandingCount;
   private int decreaseCount;
   private boolean isGrantScheduled;
@@ -43,8 +48,12 @@ final class CallWindow {
 
   private record Waiter(long startNs, Consumer<Permit> receiver) {}
 
-  /** executor must not run a task on the calling thread. */
-  CallWindow(Executor executor) {
+  /**
+   * @param executor must not run a task on the calling thread
+   * @param measuresCapacity whether a refusal shows a limit of capacity, and not an outage
+   */
+  CallWindow(Executor executor, boolean measuresCapacity) {
+    this.initialIncrease = measuresCapacity ? MIN_INCREASE_PER_ANSWER : 1;
     this.executor = executor;
   }
 
@@ -76,13 +85,15 @@ final class CallWindow {
     // Attempts that were sent before the last decrease say nothing about the new limit.
     if (permit.decreaseCount == decreaseCount) {
       decreaseCount++;
+      increasePerAnswer = initialIncrease;
       limit = Math.max(MIN_LIMIT, Math.min(limit, outstandingCount) * DECREASE_FACTOR);
     }
   }
 
   synchronized void releasePermit(Permit permit, Feedback feedback) {
     if (feedback == Feedback.ANSWERED) {
-      limit = Math.min(MAX_LIMIT, limit + INCREASE_PER_ANSWER);
+      increasePerAnswer = Math.min(1, increasePerAnswer * (1 + Math.log(2) / limit));
+      limit = Math.min(MAX_LIMIT, limit + increasePerAnswer);
     } else if (feedback == Feedback.OVERLOADED) {
       recordRefusal(permit);
     }

@@ -20,12 +20,12 @@ final class LedgerWindows {
 
   LedgerWindows(Scheduler scheduler) {
     this.scheduler = scheduler;
-    submissions = createWindow();
-    reads = createWindow();
+    submissions = createWindow(true);
+    reads = createWindow(true);
   }
 
-  private CallWindow createWindow() {
-    return new CallWindow(task -> scheduler.scheduleTask(0, task));
+  private CallWindow createWindow(boolean measuresCapacity) {
+    return new CallWindow(task -> scheduler.scheduleTask(0, task), measuresCapacity);
   }
 
   /** Returns the window of call, or null if it creates no work for the quorum. */
@@ -47,7 +47,7 @@ final class LedgerWindows {
   void separateDestination(Call call) {
     if (call instanceof Call.Submit submit
         && submit.request().request().action() instanceof Action.Transfer transfer) {
-      byDestination.computeIfAbsent(transfer.recipient().ledger(), _ -> createWindow());
+      byDestination.computeIfAbsent(transfer.recipient().ledger(), _ -> createWindow(false));
     }
   }
 
