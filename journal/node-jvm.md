@@ -27,7 +27,7 @@ We expected the cache's profiles to be enough. But JDK 25 compiles a method only
 2 s of load. The experimental flag compiles a method once the classes that it uses are initialized, so the node initializes all of its own.
 The start takes about 3 s longer on one core, while another participant leads. We did not find the cause of the third row's tail.
 
-`bin/build` records the cache, in about 15 s and 58 MB, from six nodes that are threads of one JVM. Recording on first start was rejected: it would
+`bin/build` records the cache, in about 15 s (36 s on two busy cores) and 58 MB, from six nodes that are threads of one JVM. Recording on first start was rejected: it would
 compete with a one-core node for a minute, on each of 400 machines. The cache holds no adapters, because they are machine code for the
 recording processor. A node also collects once after loading its state, which the first young collection otherwise copied for 80 to 190 ms;
 that was not timed by itself.

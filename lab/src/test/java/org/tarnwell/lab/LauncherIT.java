@@ -55,6 +55,28 @@ class LauncherIT {
   }
 
   @Test
+  void copiedBuildFindsTheNodeCacheUntilAnyJarChanges() throws Exception {
+    Outcome outcome =
+        runScript(
+            """
+        "$ROOT/bin/build"
+        root=$ROOT build_directory=$PWD
+        cp -r "$ROOT/build/lib" .
+        source "$ROOT/bin/lib/launch.sh"
+        source "$ROOT/bin/lib/aot-cache.sh"
+        set_class_paths
+        locate_aot_cache node "$node_class_path"
+        test -f "$aot_cache"
+        echo found the cache
+        echo >>lib/tarnwell-ledger.jar
+        locate_aot_cache node "$node_class_path"
+        test ! -e "$aot_cache"
+        """);
+    assertThat(outcome.output()).contains("found the cache");
+    assertThat(outcome.exitCode()).isZero();
+  }
+
+  @Test
   void clusterCommandStartsALabNetwork() throws Exception {
     Outcome outcome =
         runScript(
