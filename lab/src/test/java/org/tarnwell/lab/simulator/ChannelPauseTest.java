@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -31,6 +32,24 @@ class ChannelPauseTest {
     assertThat(answers)
         .extracting(answer -> answer instanceof Answer.Problem problem ? problem.code() : null)
         .containsExactly(null, ProblemCode.DESTINATION_UNAVAILABLE, null);
+  }
+
+  /** The leader of ledger 0 renews a false pause at every participant of the source. */
+  @Test
+  void falsePauseDoesNotHoldBackAnEscalatedTransfer() {
+    Scenario scenario = new Scenario(5, 1);
+    SimulatedRequest payment = null;
+    for (int round = 0; round < 15; round++) {
+      for (int node : scenario.world.getChain().listParticipants(1)) {
+        scenario.injectMessage(0, node, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+      }
+      scenario.simulation.runBlocks(0.2);
+      if (payment == null) {
+        payment = scenario.sendPayment(1, 0, 1);
+      }
+    }
+
+    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
   @Test

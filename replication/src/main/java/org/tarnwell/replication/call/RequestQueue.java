@@ -140,12 +140,17 @@ public final class RequestQueue {
 
   /**
    * Returns whether the debit should be deferred, because its credit could not follow. Nodes learn
-   * of a stall at different times, so this never holds back a request that a member escalated.
+   * of a stall at different times, so this never holds back a request that a member escalated. Only
+   * the leader obeys a pause, or a false one would make the members refuse every escalation too.
    */
   boolean hasStalledDestination(SignedRequest signed) {
     return signed.request().action() instanceof Action.Transfer transfer
         && transfer.recipient().ledger() != log.getLedgerId()
-        && context.leaders().isUnavailable(transfer.recipient().ledger(), context.getTimeMicros());
+        && (context.leaders().getStallWatcher().isStalled(transfer.recipient().ledger())
+            || (leadership.isLeading()
+                && context
+                    .leaders()
+                    .isPaused(transfer.recipient().ledger(), context.getTimeMicros())));
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */

@@ -44,11 +44,10 @@ public final class LeaderDirectory {
         : epoch.operator();
   }
 
-  /** Returns whether the ledger commits no updates, or has more credits than it can commit. */
-  public boolean isUnavailable(int ledger, long timeMicros) {
-    return stalls.isStalled(ledger)
-        || (!pausedUntilMicros.isEmpty()
-            && pausedUntilMicros.getOrDefault(ledger, Long.MIN_VALUE) > timeMicros);
+  /** Returns whether the ledger's leader claims, without proof, to have too many credits. */
+  public boolean isPaused(int ledger, long timeMicros) {
+    return !pausedUntilMicros.isEmpty()
+        && pausedUntilMicros.getOrDefault(ledger, Long.MIN_VALUE) > timeMicros;
   }
 
   /** A false pause delays only debits to the sender's own ledger, until their wallets escalate. */

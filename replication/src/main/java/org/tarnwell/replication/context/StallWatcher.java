@@ -25,7 +25,7 @@ public final class StallWatcher {
     this.chain = chain;
   }
 
-  boolean isStalled(int ledger) {
+  public boolean isStalled(int ledger) {
     return watchedTickCounts.getOrDefault(ledger, 0) >= stalledTickCount;
   }
 

@@ -5,8 +5,8 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * Tells censorship, which costs the operator its stake, from delay. Time alone shows nothing about
- * a slow or partitioned operator, so the check follows the operator's own heartbeats: it has
- * received what this member sent after the work, has run for a while since, and has then made an
+ * a slow or partitioned operator, so the check follows the operator's own messages: it leads, has
+ * received what this member sent after the work, has run for a while since, and has then signed an
  * update that still omits the work.
  */
 public final class CensorshipCheck {
@@ -27,20 +27,41 @@ public final class CensorshipCheck {
   private final RunClock clock;
   private Stage stage;
 
+  /** The operator's newest update in the log since it last gained the lead, or 0. */
+  private long proposedHeight;
+
   public CensorshipCheck(RunClock clock) {
     this.clock = clock;
     stage = new Sent(clock.getTimeMicros());
   }
 
-  /** Call it when other work has become the oldest, or the operator may have missed the work. */
+  /** Call it when other work has become the oldest. */
   public void restartCheck() {
     stage = new Sent(clock.getTimeMicros());
   }
 
-  /** Returns whether the operator, which leads, has omitted the work from a log of headHeight. */
-  public boolean checkOmission(PeerTable peers, int operator, long headHeight) {
+  /** Suspends the check until the operator's next update, which shows that it accepts work. */
+  public void suspendCheck() {
+    proposedHeight = 0;
+  }
+
+  /**
+   * Handles an update that the operator signed, in its started view. Returns whether that resumes
+   * the check, in which case the caller must send the work again.
+   */
+  public boolean onOperatorUpdate(long height) {
+    boolean wasSuspended = proposedHeight == 0;
+    proposedHeight = height;
+    if (wasSuspended) {
+      restartCheck();
+    }
+    return wasSuspended;
+  }
+
+  /** Returns whether the operator has omitted the work from an update of its own. */
+  public boolean checkOmission(PeerTable peers, int operator) {
     PeerMessage.Status status = peers.findStatus(operator);
-    if (status == null) {
+    if (status == null || proposedHeight == 0) {
       return false;
     }
     long sentAtMicros = status.timing().sentAtMicros();
@@ -52,6 +73,6 @@ public final class CensorshipCheck {
               new Due(status.head().height());
           case Sent _, Received _, Due _ -> stage;
         };
-    return stage instanceof Due due && headHeight > due.headHeight();
+    return stage instanceof Due due && proposedHeight > due.headHeight();
   }
 }

@@ -137,8 +137,6 @@ final class LogUpdater implements LogWriter {
   @Override
   public void appendUpdate(Execution execution, SignedAttestation proposal, long executionMicros) {
     parts.meter.recordExecution(executionMicros, execution.results().size());
-    parts.timers.progress.onAppended();
-    parts.timers.silence.onAppended(proposal.signer());
     log.appendUpdate(execution, proposal.signature());
     parts.snapshotter.onAppended(execution);
     parts.download.onAppended(execution);
@@ -147,6 +145,7 @@ final class LogUpdater implements LogWriter {
     parts.escalations.onExecuted(execution);
     parts.pendingCalls.onExecuted(execution);
     EpochSession session = sessions.findSession(execution.header().epoch());
+    parts.timers.onAppended(session, execution.id().height(), proposal.signer());
     if (session != null) {
       session.assembleProof(execution.id().height());
     }

@@ -78,7 +78,7 @@ public final class Replica {
           .announceLead(
               context, new PeerMessage.Announce(log.getLedgerId(), view, log.findCertificate()));
     }
-    parts.timers.censorship.restartCheck();
+    parts.timers.censorship.suspendCheck();
     parts.calls.onLeaderChanged();
     if (sessions.getLeader() != previousLeader) {
       parts.inbound.onLeaderChanged();

@@ -69,6 +69,24 @@ final class ReplicaTimers {
     return Table.OPERATOR_SILENCE.createKey(log.getLedgerId());
   }
 
+  /** session is that of the update's epoch, if this node has one. */
+  void onAppended(@Nullable EpochSession session, long height, int proposer) {
+    progress.onAppended();
+    silence.onAppended(proposer);
+    if (session != null
+        && proposer == session.rules.getRecord().operator()
+        && isOperatorLeading(session.rules)
+        && censorship.onOperatorUpdate(height)) {
+      escalations.forwardAll();
+    }
+  }
+
+  private static boolean isOperatorLeading(SigningRules rules) {
+    return rules.getLeader() == rules.getRecord().operator()
+        && !rules.isChangingView()
+        && !rules.isFrozen();
+  }
+
   void onTick(EpochSession live) {
     SigningRules rules = live.rules;
     int epoch = rules.getRecord().epoch();
@@ -95,9 +113,9 @@ final class ReplicaTimers {
     if (operator != storedSilence.operator()) {
       censoredThroughHeight = -1;
     }
-    if (rules.getLeader() != operator || rules.isFrozen()) {
-      censorship.restartCheck();
-    } else if (censorship.checkOmission(live.peers, operator, log.getHeight())
+    if (!isOperatorLeading(rules)) {
+      censorship.suspendCheck();
+    } else if (censorship.checkOmission(live.peers, operator)
         && escalationWaitMicros > context.getTimeouts().getProgressMicros()) {
       censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
     }

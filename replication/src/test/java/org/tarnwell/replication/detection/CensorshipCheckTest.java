@@ -3,17 +3,24 @@ package org.tarnwell.replication.detection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.replication.detection.DetectorFixture.SECOND;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CensorshipCheckTest {
   private final DetectorFixture fixture = new DetectorFixture(10 * SECOND);
   private final CensorshipCheck check = new CensorshipCheck(fixture.clock);
 
-  /** Receives the operator's next heartbeat, and checks a log of ownHeight. */
+  @BeforeEach
+  void resumeCheck() {
+    check.onOperatorUpdate(1);
+  }
+
+  /** Receives the operator's next heartbeat, and its update at ownHeight. */
   private boolean checkHeartbeat(long echoMicros, long operatorHeight, long ownHeight) {
     fixture.runFor(2 * SECOND, () -> {});
     fixture.receiveStatus(0, echoMicros, operatorHeight);
-    return check.checkOmission(fixture.peers, 0, ownHeight);
+    check.onOperatorUpdate(ownHeight);
+    return check.checkOmission(fixture.peers, 0);
   }
 
   @Test
@@ -33,9 +40,18 @@ class CensorshipCheckTest {
   }
 
   @Test
+  void heartbeatsBeforeTheOperatorsFirstUpdateDoNotCount() {
+    checkHeartbeat(0, 10, 10);
+    checkHeartbeat(0, 10, 10);
+    check.suspendCheck();
+
+    assertThat(checkHeartbeat(0, 10, 11)).isFalse();
+  }
+
+  @Test
   void memberThatLagsBlamesNobody() {
     for (int height = 100; height < 200; height++) {
-      assertThat(checkHeartbeat(0, height, height - 100)).isFalse();
+      assertThat(checkHeartbeat(0, height, height - 99)).isFalse();
     }
   }
 }
