@@ -37,7 +37,7 @@ Seeds with `-Dsimulator.phaseRatio=1`, of which about three quarters have an ove
 | Prototype: no yield for latency while a peer has a queue; sources paused for the measured commit delay | 3 of 300 |
 | Its first part alone, and no staleness test for inherited updates | 7 of 400 |
 | A replica yields the thread after 20 ms of execution | 0 of the same 400; 3 later seeds failed |
-| The timeout doubles for a leader that begins its view with a queue | 0 of 300, and those 3 pass |
+| The timeout doubles for a leader that begins its view with a queue | Those 3 pass; 1 of 900 others fails in the same way |
 
 - **The window began at 12,288 items.** The first burst became one event of seconds, which members saw as silence. The
   least cost of the last 8 updates now limits it; an average would let one collector pause close it.
