@@ -101,7 +101,13 @@ test("a payment request round-trips, and a damaged URI is refused or equal", () 
   assert.equal(parsePaymentUri(uri.replace("%2B", "+")).reference, "a+b");
   const expiresAt = new Date(Date.now() + 91 * 86_400_000);
   assert.throws(() => createPaymentRequest({ to: address, amount: 5n, expiresAt }), /90 days/);
-  for (const suffix of ["&amount=5", "&fee=1", ".5", "&reference=%ff", "&expires=-1", "#x"])
+  assert.throws(
+    () => createPaymentRequest({ to: address, amount: 5n, reference: "\ufffd" }),
+    /U\+FFFD/,
+  );
+  for (const invalid of [uri.replace("%2B", "%ff"), uri.replace("expires=", "expires=-")])
+    assert.throws(() => parsePaymentUri(invalid), FormatError, invalid);
+  for (const suffix of ["&amount=5", "&fee=1", ".5", "#x"])
     assert.throws(() => parsePaymentUri(uri + suffix), FormatError, suffix);
 });
 

@@ -164,7 +164,27 @@ class MigrationIT {
                 .getString("status"))
         .isEqualTo("completed");
     cluster.runWallet("pay", getKey("frank"), "--request", uri).requireFailure("predates");
-    cluster.runWallet("pay-batch", getKey("frank"), directory.resolve("payroll.csv"));
+    String batchId =
+        CommandRun.parseCsv(Files.readString(directory.resolve("payroll.results.csv")))
+            .getFirst()
+            .get("batch_id");
+    Path payroll = directory.resolve("payroll.csv");
+    cluster
+        .runWallet(
+            "pay-batch",
+            getKey("frank"),
+            payroll,
+            "--id",
+            "new",
+            "--results",
+            directory.resolve("new.csv"))
+        .requireFailure("--id " + batchId);
+    assertThat(
+            cluster
+                .runWallet("pay-batch", getKey("frank"), payroll, "--id", batchId)
+                .requireSuccess()
+                .getValue("paid_earlier"))
+        .isEqualTo(2);
     assertThat(cluster.getBalance(getKey("erin"))).isEqualTo("500");
     assertThat(cluster.getBalance(getKey("frank"))).isEqualTo("4497");
     requireOldHistories("erin");

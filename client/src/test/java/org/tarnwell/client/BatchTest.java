@@ -59,7 +59,20 @@ class BatchTest extends NetworkFixture {
     List<SignedRequest> resent =
         listSubmissions().filter(signed -> signed.request().expiry() > 1000).toList();
     assertThat(resent).noneMatch(signed -> paidIds.contains(signed.request().id()));
+    // One recipient's rows take a round, and so a signature, per level of its SlotTree.
     assertThat(resent.stream().map(SignedRequest::signature).distinct()).hasSizeBetween(1, 15);
+  }
+
+  @Test
+  void rowsToDistinctRecipientsShareSignatures() {
+    List<Payment> rows =
+        IntStream.range(0, 600)
+            .mapToObj(_ -> new Payment(KeyFile.generateKey(0).getAddress(), 5, "salary"))
+            .toList();
+    assertThat(wallet.sendBatch(ID, rows, (_, _) -> {}).join())
+        .extracting(RequestResult::status)
+        .containsOnly(Status.COMPLETED);
+    assertThat(listSubmissions().map(SignedRequest::signature).distinct()).hasSize(3);
   }
 
   @Test

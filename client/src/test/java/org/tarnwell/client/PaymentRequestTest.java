@@ -79,6 +79,21 @@ class PaymentRequestTest {
     assertThat(REQUEST.toUri()).contains("&reference=a%2Bb%20%26%C3%A9%3D%2A~%21%27%28%29&");
   }
 
+  /** In an altered URI, the checksum would refuse these values even without their own checks. */
+  @Test
+  void refusesInvalidTerms() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> PaymentRequest.createRequest(PLAIN.recipient(), 0, "", null))
+        .withMessageContaining("amount=0");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> PaymentRequest.parseUri(PLAIN.toUri() + "&reference=%FF"))
+        .withMessageContaining("UTF-8");
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> PaymentRequest.parseUri(PLAIN.toUri().replace("=1800000000", "=1800000000000")))
+        .withMessageContaining("expires");
+  }
+
   @Test
   void refusesEveryTruncation() {
     String uri = REQUEST.toUri();
