@@ -102,3 +102,19 @@ The index alone on a real store, with C1, in thread CPU time on a busy machine; 
 
 The first version found each filter with a range scan. Cached blocks of 64 pages' last keys make that a point read. **Random ids still cost a read
 per large run** once their filters outgrow the cache, at 2 million entries. The old index was not measured on this case.
+
+### Pages of history
+
+A page of 20 entries read up to 20 result blocks, each from a compressed group, and took 47% of a hot ledger's thread. A cache that only reads fill
+would still load every entry once, so a wallet that was read also gets its later entries as they are appended: its newest 24, encoded, up to 180,000 per ledger.
+
+One ledger on a real store, with 100,000 wallets drawn by Zipf 0.99 and a page per ten entries. Thread CPU time between 750,000 and a million entries, in three
+concurrent pairs of runs:
+
+| | before | after |
+| --- | --- | --- |
+| A page, µs | 315, 321, 338 | 75, 74, 75 |
+| Appending an entry, µs | 1.2, 1.2, 1.2 | 2.6, 2.4, 2.6 |
+
+On a network of 8 ledgers with `ledger_size_zipf` 1.5, 8,000 transfers a second and a read per transfer, three alternating runs on a contended host showed no
+gain: p99 was 325, 331 and 188 ms before and 307, 198 and 205 ms after, and the hot thread was 80 to 91% busy in all. A wallet's first page costs as before.

@@ -84,6 +84,7 @@ public final class HistoryIndex {
   private final ResultStore resultStore;
   private final LocationIndex locations;
   private final long seed;
+  private final HistoryCache cache = new HistoryCache();
 
   HistoryIndex(RunStore runs, ResultStore resultStore) {
     this.resultStore = resultStore;
@@ -93,6 +94,11 @@ public final class HistoryIndex {
 
   LocationIndex getLocations() {
     return locations;
+  }
+
+  /** Must follow the removal of any result. */
+  void clearCache() {
+    cache.clearRows();
   }
 
   /** Indexes an update in memory: see {@link LocationIndex#getMinUnstoredHeight}. */
@@ -110,7 +116,7 @@ public final class HistoryIndex {
     locations.storeEntries(entries);
   }
 
-  /** Returns the number of entries that it passed to sink. */
+  /** Also updates the cache. Returns the number of entries that it passed to sink. */
   private int createEntries(long height, List<Result> results, EntrySink sink) {
     int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
@@ -128,6 +134,7 @@ public final class HistoryIndex {
       }
       if (result instanceof Result.WalletEntry entry) {
         sink.addEntry(createHistoryKey(entry.wallet(), entry.sequence()), 0, location);
+        cache.addEntry(location, entry);
         entryCount++;
         Address counterparty = entry.counterparty();
         if ((entry.type() == EntryType.CREDIT || entry.type() == EntryType.REFUND)
@@ -175,23 +182,36 @@ public final class HistoryIndex {
    * Returns the entries with afterSequence < sequence <= throughSequence; none if any is absent.
    */
   public List<HistoryRow> listHistory(PublicKey wallet, long afterSequence, long throughSequence) {
+    // Longer pages belong to a scan, which does not return to the wallet.
+    if (throughSequence - afterSequence <= HistoryCache.WALLET_ROWS) {
+      cache.recordRead(wallet);
+    }
     List<HistoryRow> rows = new ArrayList<>();
-    while (afterSequence + rows.size() < throughSequence) {
-      long sequence = afterSequence + rows.size() + 1;
-      Location location =
-          findUnique(
-              createHistoryKey(wallet, sequence),
-              result ->
-                  result instanceof Result.WalletEntry entry
-                      && entry.sequence() == sequence
-                      && entry.wallet().equals(wallet));
-      if (location == null
-          || !(resultStore.findResult(location) instanceof Result.WalletEntry entry)) {
+    for (long sequence = afterSequence + 1; sequence <= throughSequence; sequence++) {
+      HistoryRow cached = cache.findRow(wallet, sequence);
+      HistoryRow row = cached == null ? loadRow(wallet, sequence) : cached;
+      if (row == null) {
         return List.of();
       }
-      rows.add(new HistoryRow(location, entry));
+      rows.add(row);
     }
     return rows;
+  }
+
+  private @Nullable HistoryRow loadRow(PublicKey wallet, long sequence) {
+    Location location =
+        findUnique(
+            createHistoryKey(wallet, sequence),
+            result ->
+                result instanceof Result.WalletEntry entry
+                    && entry.sequence() == sequence
+                    && entry.wallet().equals(wallet));
+    if (location == null
+        || !(resultStore.findResult(location) instanceof Result.WalletEntry entry)) {
+      return null;
+    }
+    cache.addEntry(location, entry);
+    return new HistoryRow(location, entry);
   }
 
   private @Nullable Location findEarliest(

@@ -145,6 +145,9 @@ public final class LedgerLog {
 
   /** Removes the updates above height. */
   public void truncateLog(long height) {
+    if (index != null) {
+      index.clearCache();
+    }
     headerProofs.clearEntries();
     for (long removed = state.headHeight(); removed > height; removed--) {
       results.deleteResults(removed);

@@ -130,6 +130,41 @@ final class LedgerLogTest {
     }
   }
 
+  @Test
+  void repeatsTheNewestPageWithoutReadingTheStoreUntilARollback() {
+    PublicKey wallet = createKey(0);
+    for (int step = 0; step < 40; step++) {
+      appendUpdate(createUpdate(300));
+      if (step % 10 == 9) {
+        rollBack(updates.size() - 1);
+        appendUpdate(createUpdate(300));
+      }
+      List<HistoryRow> rows = histories.get(wallet);
+      int after = Math.max(0, rows.size() - 20);
+      long readCount = store.getReadCount();
+      assertThat(log.getIndex().listHistory(wallet, after, rows.size()))
+          .isEqualTo(rows.subList(after, rows.size()));
+      assertThat(store.getReadCount() > readCount).isEqualTo(step == 0 || step % 10 == 9);
+    }
+  }
+
+  @Test
+  void historyCacheEvictsTheWalletThatWasReadLeastRecently() {
+    HistoryCache cache = new HistoryCache();
+    Result.WalletEntry entry = (Result.WalletEntry) createUpdate(1).results().getFirst();
+    HistoryRow row = new HistoryRow(new Location(1, 0), entry);
+    cache.recordRead(entry.wallet());
+    cache.addEntry(row.location(), entry);
+    for (int count = 1; count < 2 * HistoryCache.MAX_ROWS; count++) {
+      cache.recordRead(createKey(WALLET_COUNT + count));
+      if (count <= HistoryCache.MAX_ROWS && count % 1000 == 0) {
+        cache.recordRead(entry.wallet());
+        assertThat(cache.findRow(entry.wallet(), 1)).isEqualTo(row);
+      }
+    }
+    assertThat(cache.findRow(entry.wallet(), 1)).isNull();
+  }
+
   /** A dishonest leader can apply a second signature of an id once the state has forgotten it. */
   @Test
   void keepsTheEarliestResultOfAReusedIdAcrossARollback() {
