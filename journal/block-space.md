@@ -33,6 +33,8 @@ A review starved three kinds of transaction at no cost. Each attack is now a tes
 
 The first two changes against renewals were not enough. Every signer's first renewal is free, so the fourth block was still all handovers. Exponential backoff per signer was rejected: a node that loses its disk twice would wait longest when it is needed.
 
+**Rounding the reserved slots.** A fifth, rounded up, is half of 2 free slots and all of 1. In the simulator, with 2 slots per block, a flood of orders and two terminated operators, both successors took 19.5 to 22.5 blocks in 12 seeds. Now the height decides the rounding, so the share is exactly a fifth over 5 blocks: 15.5 to 17.5 blocks in the same seeds. The first turn rotates once per 5 blocks, because a rotation per block would always give the rounded-up slot to the same one of 5 classes.
+
 **Who pays.**
 
 | Option | Judgment |

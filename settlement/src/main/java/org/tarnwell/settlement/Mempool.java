@@ -149,10 +149,19 @@ final class Mempool {
     } while (applied.size() > previousCount);
     applyInOrder(
         listReservedEntries(),
-        applied.size() + Math.ceilDiv(capacity - applied.size(), RESERVED_SLOT_RATIO),
+        applied.size() + countReservedSlots(capacity - applied.size()),
         applied);
     applyInOrder(sortEntries(_ -> true), capacity, applied);
     return applied;
+  }
+
+  /**
+   * The height decides the rounding. Always rounding up would give a flood of orders the last free
+   * slot of every block, ahead of the accusations and successions that a fault causes.
+   */
+  private int countReservedSlots(int freeSlotCount) {
+    return (freeSlotCount + Math.floorMod(state.getHeight(), RESERVED_SLOT_RATIO))
+        / RESERVED_SLOT_RATIO;
   }
 
   private List<Queued> sortEntries(Predicate<Priority> filter) {
@@ -197,12 +206,12 @@ final class Mempool {
         candidates.stream().map(entry -> entry.effect().priority()).distinct().sorted().toList();
     int priorityCount = priorities.size();
     long[] rounds = new long[priorityCount];
+    // For blocks with fewer reserved slots than priorities. One step per period of the rounding.
+    long rotation = state.getHeight() / RESERVED_SLOT_RATIO;
     SortedMap<Long, Queued> byTurn = new TreeMap<>();
     for (Queued entry : candidates) {
       int index = priorities.indexOf(entry.effect().priority());
-      // The height rotates the first turn, for blocks with fewer reserved slots than priorities.
-      byTurn.put(
-          rounds[index]++ * priorityCount + (index + state.getHeight()) % priorityCount, entry);
+      byTurn.put(rounds[index]++ * priorityCount + (index + rotation) % priorityCount, entry);
     }
     return List.copyOf(byTurn.values());
   }
