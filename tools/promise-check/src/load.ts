@@ -64,7 +64,9 @@ export class LoadGenerator {
     const wallet = random.drawItem(this.senders);
     const floodChain = async () => {
       await Promise.all(
-        Array.from({ length: FLOOD_TRANSACTION_COUNT }, () => {
+        Array.from({ length: FLOOD_TRANSACTION_COUNT }, async (_, index) => {
+          // A burst would stall this process, which also times the ledgers.
+          await sleep((index * client.record.blockIntervalMs) / 100);
           const amount = String(Math.ceil(random.drawBetween(10_000, 150_000)));
           const action = { kind: "withdraw", account: payoutSigner.key, amount } as const;
           return executeRequest(client, wallet, action);
