@@ -2,6 +2,7 @@
 import { runBoundedFaults } from "./faults/bounded.js";
 import { type LabNetwork, SILENCE_BLOCKS } from "./faults/lab-network.js";
 import {
+  DISK_ACTIONS,
   drawRound,
   listByzantineOperators,
   listLongAbsentOperators,
@@ -15,7 +16,6 @@ import type { CheckSession } from "./session.js";
 import { measureLatency } from "./summary.js";
 import { readJson, requireValue, SeededRandom } from "./support.js";
 
-const SHORT_ROUNDS: RoundKind[] = ["disk", "fraud"];
 const MAX_RSS_MIB = 1024;
 
 /** Follows the runbook for deposed operators, since quorums are drawn from staked ones only. */
@@ -48,7 +48,7 @@ export async function runRounds(
   const { chain, record } = session;
   const random = new SeededRandom(`faults/${options.seed}`);
   const endMs = performance.now() + options.minutes * 60_000;
-  const kinds = options.minutes ? [] : [...SHORT_ROUNDS];
+  const kinds: RoundKind[] = options.minutes ? [] : [random.drawItem(DISK_ACTIONS), "fraud"];
   if (options.minutes) {
     session.startChainFlood();
     await runBoundedFaults(network, session, random);
@@ -77,7 +77,7 @@ export async function runRounds(
     const kind = requireValue(kinds.shift(), "round kind");
     const ledger = random.drawItem(session.wallets).ledger;
     // A crash beside a lost disk can open a long report window, too long for the short form.
-    const maxOverlapCount = options.minutes || kind !== "disk" ? 2 : 0;
+    const maxOverlapCount = options.minutes || kind === "fraud" ? 2 : 0;
     const faults = drawRound(kind, ledger, chain, random, maxOverlapCount);
     for (const operator of listByzantineOperators(faults)) record.byzantineOperators.add(operator);
     for (const operator of listTargets(faults.filter(({ action }) => action === "resign")))

@@ -14,7 +14,7 @@ const START_UP_MS = 20_000;
 const DURATION_S = 15;
 const PROBE_INTERVAL_MS = 100;
 const OVERLOAD_CLIENT_COUNT = 400;
-const OVERLOAD_CPU_PERCENT = 5;
+const OVERLOAD_CPU_PERCENT = 2;
 
 /** Waits until each ledger is `serving` according to its operator, and has no pending epoch. */
 async function waitUntilHealthy(session: CheckSession): Promise<LedgerHealth[]> {

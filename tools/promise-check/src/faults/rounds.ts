@@ -5,7 +5,7 @@ import { type Fault, SILENCE_BLOCKS } from "./lab-network.js";
 const CHAIN_ACTIONS = ["kill", "stop", "pause", "isolate", "delay"];
 export const ONE_WAY_ACTIONS = ["partition_inbound", "partition_outbound"];
 const CRASH_ACTIONS = [...CHAIN_ACTIONS, ...ONE_WAY_ACTIONS, "partition", "throttle_cpu"];
-const DISK_ACTIONS = ["wipe_disk", "rollback_disk", "corrupt_disk"];
+export const DISK_ACTIONS = ["wipe_disk", "rollback_disk", "corrupt_disk"] as const;
 const FRAUD_ACTIONS = ["equivocate", "forge_transfer", "inflate_balance"];
 const EVASION_ACTIONS = ["steal_reserves", "censor", "withhold_outbound", "serve_stale"];
 const TAKEOVER_ACTIONS = ["false_report", "withhold_reveal", "crash_after_win"];
@@ -20,8 +20,7 @@ const BYZANTINE_ACTIONS = [
 
 export const ROUND_KINDS = [
   "crash",
-  "disk",
-  "disks",
+  ...DISK_ACTIONS,
   "fraud",
   "evasion",
   "absence",
@@ -128,18 +127,17 @@ export function drawRound(
           startBlocks,
           drawDuration(),
         );
-      case "disk":
-      case "disks": {
+      case "wipe_disk":
+      case "rollback_disk":
+      case "corrupt_disk": {
+        // Several lost disks are an overlap too.
+        const isMinority = maxOverlapCount > 0 && random.drawFraction() < 0.5;
+        const minority = isMinority ? selectMinority([]) : [];
         const targets =
-          kind === "disk"
-            ? [random.drawItem([operator, operator, random.drawItem(members)])]
-            : selectMinority([]);
-        return createFaults(
-          random.drawItem(DISK_ACTIONS),
-          targets,
-          startBlocks,
-          drawDuration() / 2,
-        );
+          minority.length > 0
+            ? minority
+            : [random.drawItem([operator, operator, random.drawItem(members)])];
+        return createFaults(kind, targets, startBlocks, drawDuration() / 2);
       }
       case "fraud": {
         const accomplices = selectMinority([operator]);
