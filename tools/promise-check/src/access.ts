@@ -61,5 +61,6 @@ export async function attemptAccess(
   const answer = await client.sendOnce(node, { ledger, call, escalate, credential });
   if (!answer) return;
   const refusal = answer.kind === "problem" ? answer.code : undefined;
-  record.accessAttempts.push({ node, call: call.kind, credential: name, refusal });
+  const resultKind = answer.kind === "outcome" ? answer.proof.result.kind : undefined;
+  record.accessAttempts.push({ node, call: call.kind, credential: name, refusal, resultKind });
 }

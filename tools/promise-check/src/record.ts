@@ -69,6 +69,8 @@ export interface AccessAttempt {
   credential: string;
   /** The problem's code, or undefined if the node served the call. */
   refusal: string | undefined;
+  /** The kind of the result, if the node served an outcome. */
+  resultKind: string | undefined;
 }
 
 /** The chain heights between which a fault kept an operator away for `silence_blocks` or more. */
@@ -119,6 +121,8 @@ export class RunRecord {
   byzantineOperators = new Set<number>();
   resigningOperators = new Set<number>();
   longAbsences: LongAbsence[] = [];
+  /** The operators that accused falsely together, and the chain heights between which they did. */
+  falseAccusations: { operators: number[]; startHeight: number; endHeight: number }[] = [];
   accessAttempts: AccessAttempt[] = [];
   /** The leaf hashes of the withdrawals that the chain paid before the checker sent any proof. */
   paidLeaves = new Set<string>();

@@ -105,6 +105,10 @@ export async function runRounds(
       const endHeight = faultEndHeight + 5;
       record.longAbsences.push({ operator, startHeight: startHeight + SILENCE_BLOCKS, endHeight });
     }
+    if (kind === "accusation") {
+      const operators = listByzantineOperators(faults);
+      record.falseAccusations.push({ operators, startHeight, endHeight: faultEndHeight + 2 });
+    }
     const slowestLedger = await session.waitForRecovery();
     const resources = network.measureResources();
     console.log(

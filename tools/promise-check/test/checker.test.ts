@@ -8,7 +8,7 @@ import type { Transfer, WalletEntry } from "../src/api/types.js";
 import { checkOutcomeDeadline, checkSettlementDeadline } from "../src/checks/deadlines.js";
 import { checkDeferredSubmissions, checkOneWayPartitions } from "../src/checks/faults.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
-import { checkLedgersKept } from "../src/checks/operators.js";
+import { checkLedgersKept, listVacancies } from "../src/checks/operators.js";
 import type { BoundedFault, RequestRecord, RunRecord } from "../src/record.js";
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
@@ -249,7 +249,12 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
   [
     "checkReadsNeedCredentials",
     "a served call",
-    (record) => Object.assign(getLast(record.accessAttempts), { refusal: undefined }),
+    (record) =>
+      Object.assign(getLast(record.accessAttempts), {
+        refusal: undefined,
+        credential: "another payment",
+        resultKind: "redacted_entry",
+      }),
   ],
   [
     "checkReceiptsHideBalances",
@@ -573,6 +578,22 @@ test("a long absence excuses only a vacancy during it", () => {
   assert.equal([...checkLedgersKept(record)].length, 1);
   record.longAbsences = [{ operator: 0, startHeight: 50, endHeight: 60 }];
   assert.equal([...checkLedgersKept(record)].length, 0);
+});
+
+test("false accusers excuse a vacancy only as a majority, and only while they accuse", () => {
+  const record = structuredClone(cleanRecord);
+  vacateLedger(record, "silence");
+  const { members } = getLast(listVacancies(record));
+  const countViolations = (accuserCount: number, endHeight: number) => {
+    record.falseAccusations = [
+      { operators: members.slice(0, accuserCount), startHeight: 0, endHeight },
+    ];
+    return [...checkLedgersKept(record)].length;
+  };
+  assert.deepEqual(
+    [countViolations(1, 50), countViolations(2, 49), countViolations(2, 50)],
+    [1, 1, 0],
+  );
 });
 
 test("a rollback of every disk, which is outside the fault model, violates P1 and P3", async () => {

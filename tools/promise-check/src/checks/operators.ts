@@ -1,4 +1,5 @@
 // What an honest operator keeps: its stake and its ledger.
+import type { EpochRecord } from "../api/types.js";
 import type { RunRecord } from "../record.js";
 
 /** No fault of this checker outlasts `silence_blocks` and the 30 blocks for a redemption. */
@@ -20,20 +21,22 @@ export function* checkHonestStake(record: RunRecord): Iterable<string> {
 export interface VacancyEvent {
   ledger: number;
   operator: number;
+  members: number[];
   cause: string;
   height: number;
 }
 
 export function listVacancies(record: RunRecord): VacancyEvent[] {
-  const operators = new Map<string, number>();
+  const epochsById = new Map<string, EpochRecord>();
   const vacancies = new Map<string, VacancyEvent>();
   for (const { epochs, ledgers } of record.blocks) {
-    for (const { ledger, epoch, operator } of epochs) operators.set(`${ledger}/${epoch}`, operator);
+    for (const item of epochs) epochsById.set(`${item.ledger}/${item.epoch}`, item);
     for (const { id, vacancy } of ledgers) {
       if (!vacancy) continue;
       const { cause, epoch, vacated_at } = vacancy;
-      const operator = operators.get(`${id}/${epoch}`) ?? -1;
-      const event = { ledger: id, operator, cause, height: Number(vacated_at) };
+      const { operator = -1, members: seats = [] } = epochsById.get(`${id}/${epoch}`) ?? {};
+      const members = seats.map((seat) => seat.operator);
+      const event = { ledger: id, operator, members, cause, height: Number(vacated_at) };
       vacancies.set(JSON.stringify(event), event);
     }
   }
@@ -42,10 +45,17 @@ export function listVacancies(record: RunRecord): VacancyEvent[] {
 
 /**
  * Only a declared long absence justifies a vacancy for silence, even of an operator that has
- * cheated. Only an operator that was told to resign may do so.
+ * cheated. Only an operator that was told to resign may do so. A seat that is redrawn during a
+ * round can give the false accusers a majority, which is outside the fault model.
  */
 export function* checkLedgersKept(record: RunRecord): Iterable<string> {
-  for (const { ledger, operator, cause, height } of listVacancies(record)) {
+  for (const { ledger, operator, members, cause, height } of listVacancies(record)) {
+    const wasCaptured = record.falseAccusations.some(
+      ({ operators, startHeight, endHeight }) =>
+        startHeight <= height &&
+        height <= endHeight &&
+        2 * members.filter((member) => operators.includes(member)).length > members.length,
+    );
     const isJustified =
       cause === "silence"
         ? record.longAbsences.some(
@@ -57,7 +67,7 @@ export function* checkLedgersKept(record: RunRecord): Iterable<string> {
         : (cause === "resignation" ? record.resigningOperators : record.byzantineOperators).has(
             operator,
           );
-    if (!isJustified)
+    if (!isJustified && !wasCaptured)
       yield `operator ${operator} lost ledger ${ledger} for ${cause} in block ${height}`;
   }
 }
