@@ -177,6 +177,46 @@ Two tests were replaced. A restored operator no longer stalls its ledger, so the
 and requires a later epoch. A flooded operator may yield the lead, so the read follows up to four redirects, and must then be
 served; before, any answer but `overloaded` passed.
 
+## Format 3 and the failure detector
+
+Format 3 promises more than P1 to P5: requests that the ledger enforces, slot fees, and bounds on what a fault costs. The
+checker's load and schedule reached none of these.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| A request's payers | The documented attempt ids; random ids from several wallets | The ledger must enforce one payment when the payers do not cooperate. Old requests are paid again, which tests the state after restarts. |
+| The new index | Read the store; ask single members for signed absences | A lost index entry shows as a false absence, which is also how it would cost money. |
+| Flushes | More traffic; 1 MiB write buffers | A log file is then 512 KiB, and a store reaches 40 MiB in a run. |
+| Slot fees | Allow any deduction up to the fee; recompute them from the blocks | The exact sum also fails if a flood is free. |
+| Bounded faults | In the random rounds; first, and alone | Earlier view changes double the timeout for up to 90 s, and earlier faults cause freezes. |
+| A one-way partition | `delay`; two new lab actions | `delay` also slows the answers to wallets, and has no inbound form. |
+| Overload | More clients; 400 clients and throttled nodes | The checker is one thread. At 5% of a core, 96, 0, 67 and 10 requests of four runs were refused; at 2%, 126 and 58. |
+| Disk faults | Two rounds that draw their action; one round per action | Four runs in a row drew no corruption. |
+
+Runs had 10 operators and 2 s blocks, and took 6.5 to 7.5 minutes each, at load averages of 40 to 70 on 32 cores.
+
+| Seed | Requests | Paid payment requests | One-way partition (ms) | Result |
+| --- | --- | --- | --- | --- |
+| 101 | 17,908 | 673 | 1,358, inbound | Passed |
+| 202 | 19,215 | 740 | 964 | Passed |
+| 303 | 18,738 | 728 | 1,547, inbound | Passed |
+| 404 | 21,564 | 789 | 972, outbound | Passed |
+| 505 | 20,307 | 763 | 946, outbound | `get_credit` was served with another payment's credential |
+| 606 | 20,738 | 761 | 1,432, inbound | An honest operator lost its ledger for silence |
+
+- **Seed 505.** `ReadAuthorizer` serves a refusal to any payment credential, on purpose: the destination keeps no token for
+  a refused transfer, and the result names no wallet. The API's page omitted that. The record lacked the answer, but the code
+  has no other path for a random token. The page now says so, and the check excuses exactly that case.
+- **Seed 606.** The round chose its false accusers as a minority of every quorum. Four blocks later the previous round's
+  resignation redrew a seat to one of them, which made them 2 of 3. That is outside the fault model, so the check now excuses a
+  vacancy if the accusers were a majority of that epoch at that time. A redraw can do the same for the accomplices of a
+  fraud; no run has shown it, and it is not excused.
+- A flood of 180 withdrawals at once stalled the checker itself: its probes left in bursts 2 s apart, while no node logged
+  a slow event. The flood is now spread over two blocks.
+
+The overload check does not show that `overloaded` is truthful or quick, and nothing from outside shows that a run of the
+index was merged.
+
 ## Separate machines
 
 20 operators, the chain and the checker each had a virtual machine, with one core for each server and 3 s blocks. The
