@@ -42,7 +42,9 @@ This release refused the file under a new name, with and without its result file
 
 ## What remains
 
-- A paid row with another address is a new row. Nothing distinguishes it from an added employee.
+- To the ledger, a paid row with another address is a new row, like an added employee. Finding the old row needs a scan of the whole history, and an
+  index of a batch's rows on the ledger needs a new format. The command line refuses this edit and the next one if its result file shows them.
+  That file only ever causes a refusal, so losing it still pays no unchanged row twice.
 - A row that is edited while its signature is in flight can be paid in both forms, if the two paths have diverged. With one row per recipient
   both use slot 0, and only one applies.
 - The command line of 0.2 derived a missing id from the rows. The command now looks that id up first and refuses if it has debits, since it cannot tell a
@@ -53,3 +55,6 @@ This release refused the file under a new name, with and without its result file
 
 `String.toLowerCase` and ECMAScript disagree on a final sigma before a digit, so one name gave two batches. A shared case found it, and Java now applies
 Unicode's condition itself.
+
+A name with a zero-width space or a soft hyphen looked equal and named another batch. Such names are refused: removing the character would change
+the id of a batch that 0.2 began under that name.

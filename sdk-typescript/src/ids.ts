@@ -40,13 +40,19 @@ export function deriveId(parentId: string, label: string): string {
 }
 
 /**
- * Returns batchId itself if it is a UUID, and otherwise a hash of that name. Case, spacing and
- * Unicode normalization form do not distinguish names.
+ * Returns batchId itself if it is a UUID, and otherwise a hash of that name. Case, repeated spaces
+ * and Unicode normalization form do not distinguish names.
  */
 export function computeBatchUuid(batchId: string): string {
   if (typeof batchId !== "string" || /^\s*$|[\p{Cs}\ufffd]/u.test(batchId))
     throw new FormatError("the batch id must be valid Unicode, and not empty");
   const name = batchId.trim().normalize("NFKC").replace(/\s+/g, " ").toLowerCase();
+  // Copied text may hold such a character, and would then look equal but name another batch.
+  const invisibleCodePoint = /[\p{Cc}\p{Cf}]/u.exec(name)?.[0].codePointAt(0);
+  if (invisibleCodePoint !== undefined) {
+    const digits = invisibleCodePoint.toString(16).toUpperCase().padStart(4, "0");
+    throw new FormatError(`the batch id has the invisible character U+${digits}; type it again`);
+  }
   return UUID_PATTERN.test(name) ? name : deriveId(BATCH_NAMESPACE, `batch:${name}`);
 }
 

@@ -68,7 +68,7 @@ class MemoryLedger {
 
 test("batches.json: batch ids", () => {
   for (const { text, uuid } of vectors.batch_ids) assert.equal(computeBatchUuid(text), uuid, text);
-  for (const invalid of ["", " \u00a0", "M\ufffdrz", "\ud800"])
+  for (const invalid of ["", " \u00a0", "M\ufffdrz", "\ud800", "May\u200b", "M\u00aday", "May\0"])
     assert.throws(() => computeBatchUuid(invalid), FormatError);
 });
 

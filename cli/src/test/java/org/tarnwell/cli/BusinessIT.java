@@ -172,6 +172,8 @@ class BusinessIT {
         .containsExactly("completed true", "completed false");
     payBatch(Files.writeString(file, rows.replace(",5", ",6")), "a")
         .requireFailure("batch.csv:2: ");
+    payBatch(Files.writeString(file, rows.replace(payeeAddress, "" + unopened.getAddress())), "a")
+        .requireFailure("batch.csv:2: the row replaces one");
     assertThat(cluster.getBalance(payee)).isEqualTo("5");
   }
 

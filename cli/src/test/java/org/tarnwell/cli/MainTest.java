@@ -48,6 +48,12 @@ class MainTest {
     assertThat(run.output()).isEmpty();
   }
 
+  @Test
+  void namesTheOptionForAPaymentRequestGivenAsAnAddress() {
+    runMain("wallet", "pay", "--network", "n", "--key", "k", "--to", "tarnwell:" + ADDRESS)
+        .requireFailure("Give it as --request");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

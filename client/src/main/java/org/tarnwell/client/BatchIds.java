@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Maps the id that a user gives a batch to the parent of its request ids. */
@@ -16,6 +17,9 @@ public final class BatchIds {
   private static final Pattern SPACES = Pattern.compile(SPACE + "+");
   private static final Pattern OUTER_SPACES = Pattern.compile("^" + SPACE + "+|" + SPACE + "+\\z");
   private static final Pattern UNDECODED_TEXT = Pattern.compile("[\\p{Cs}\\uFFFD]");
+
+  /** Copied text may hold such a character, and would then look equal but name another batch. */
+  private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}]");
 
   /**
    * Unicode's Final_Sigma condition. String.toLowerCase has another rule, and ECMAScript this one.
@@ -31,7 +35,7 @@ public final class BatchIds {
 
   /**
    * Returns the UUID of a batch: batchId itself if it is one, and otherwise a hash of that name.
-   * Case, spacing and Unicode normalization form do not distinguish names.
+   * Case, repeated spaces and Unicode normalization form do not distinguish names.
    */
   public static UUID deriveBatchUuid(String batchId) {
     String trimmed = OUTER_SPACES.matcher(batchId).replaceAll("");
@@ -40,6 +44,12 @@ public final class BatchIds {
     }
     String spaced =
         SPACES.matcher(Normalizer.normalize(trimmed, Normalizer.Form.NFKC)).replaceAll(" ");
+    Matcher invisible = INVISIBLE_CHARACTER.matcher(spaced);
+    if (invisible.find()) {
+      throw new IllegalArgumentException(
+          "the batch id has the invisible character U+%04X; type the id again"
+              .formatted(invisible.group().codePointAt(0)));
+    }
     String name =
         FINAL_SIGMA.matcher(spaced).replaceAll("$1ς").replace('Σ', 'σ').toLowerCase(Locale.ROOT);
     return name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")

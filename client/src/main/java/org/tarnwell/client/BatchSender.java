@@ -26,6 +26,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -51,6 +52,9 @@ final class BatchSender {
   private final Map<Address, SlotTree> trees = new LinkedHashMap<>();
   private final @Nullable RequestResult[] results;
   private final Queue<Integer> unreportedRowIndexes = new ArrayDeque<>();
+
+  /** The height of the payer's ledger before this run sent anything. */
+  private long startHeight;
 
   private record Submission(Slot slot, CompletableFuture<RequestResult> result) {}
 
@@ -82,7 +86,9 @@ final class BatchSender {
   BatchReview reviewRows() throws InterruptedException {
     requireLedgers();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    long balance = Scheduler.awaitResult(client.readBalance(wallet)).getBalance();
+    WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
+    long balance = view.getBalance();
+    startHeight = view.header().height();
 
     List<Slot> absentSlots = new ArrayList<>();
     readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
@@ -115,7 +121,9 @@ final class BatchSender {
   }
 
   private void finishRow(int rowIndex, RequestResult result) {
-    results[rowIndex] = result;
+    ResultProof outcome = result.outcome();
+    boolean isEarlier = outcome != null && outcome.header().getHeader().height() <= startHeight;
+    results[rowIndex] = isEarlier ? result.markAsRepeat() : result;
     unreportedRowIndexes.add(rowIndex);
   }
 

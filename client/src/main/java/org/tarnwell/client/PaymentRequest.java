@@ -40,7 +40,7 @@ public record PaymentRequest(
           "amount", DECIMAL,
           "expires", DECIMAL,
           "nonce", UUID_FORM,
-          "reference", Pattern.compile("[!-~&&[^#]]*"),
+          "reference", Pattern.compile("(?:[!-~&&[^#%]]|%\\p{XDigit}{2})*+"),
           "id", UUID_FORM);
 
   public PaymentRequest {
@@ -104,11 +104,13 @@ public record PaymentRequest(
     PaymentRequest request =
         new PaymentRequest(
             Address.parseAddress(parts.group(1)),
-            Long.parseLong(getValue.apply("amount")),
+            parseNumber("amount", getValue.apply("amount")),
             URLDecoder.decode(
                 values.getOrDefault("reference", "").replace("+", "%2B"), StandardCharsets.UTF_8),
             Instant.ofEpochSecond(
-                Math.min(Long.parseLong(getValue.apply("expires")), RequestTerms.MAX_EXPIRES + 1)),
+                Math.min(
+                    parseNumber("expires", getValue.apply("expires")),
+                    RequestTerms.MAX_EXPIRES + 1)),
             UUID.fromString(getValue.apply("nonce")));
     if (!request.id().equals(UUID.fromString(getValue.apply("id")))) {
       throw new IllegalArgumentException(
@@ -116,6 +118,16 @@ public record PaymentRequest(
               + " amount or in the letter case of its reference; copy the original URI");
     }
     return request;
+  }
+
+  private static long parseNumber(String name, String digits) {
+    try {
+      return Long.parseLong(digits);
+    } catch (NumberFormatException overflow) {
+      throw new IllegalArgumentException(
+          "payment request parameter %s=%s exceeds %d".formatted(name, digits, Long.MAX_VALUE),
+          overflow);
+    }
   }
 
   private static Map<String, String> parseParameters(String query) {

@@ -14,8 +14,8 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param decision the result on the recipient's ledger: the CREDIT entry or a Refusal
  * @param detail why the status is UNKNOWN or EXPIRED; otherwise empty
  * @param incoming whether the wallet that asked received this payment, and did not send it
- * @param isRepeat whether an earlier call sent this refund or this payment of a payment request, so
- *     that this call sent nothing
+ * @param isRepeat whether an earlier call sent this refund, batch row or payment of a payment
+ *     request, so that this call sent nothing
  */
 public record RequestResult(
     UUID id,

@@ -109,6 +109,22 @@ class BatchTest extends NetworkFixture {
     assertThat(listSubmissions().distinct()).hasSize(2);
   }
 
+  @Test
+  void onlyRowOfAnEarlierRunIsARepeat() {
+    sendRows(ROW);
+    assertThat(wallet.sendBatch("March", List.of(BONUS, ROW), (_, _) -> {}).join())
+        .extracting(RequestResult::isRepeat)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void batchIdWithAnInvisibleCharacterIsRefused() {
+    for (String batchId : List.of("May\u200b", "M\u00aday", "May\0")) {
+      assertThatThrownBy(() -> wallet.sendBatch(batchId, List.of(ROW), (_, _) -> {}).join())
+          .hasMessageContaining("invisible character U+");
+    }
+  }
+
   /** The chain advances between the first lookup and the signature, and a slot is paid by then. */
   @Test
   void signatureCoversOnlyIdsThatAreProvenAbsentForItsExpiry() {

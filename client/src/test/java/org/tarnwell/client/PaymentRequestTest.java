@@ -95,6 +95,18 @@ class PaymentRequestTest {
   }
 
   @Test
+  void errorNamesTheInvalidParameter() {
+    for (String parameter :
+        List.of("amount=9999999999999999999", "expires=9999999999999999999", "reference=50%")) {
+      String name = parameter.substring(0, parameter.indexOf('='));
+      String uri = REQUEST.toUri().replaceFirst(name + "=[^&]*", parameter);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> PaymentRequest.parseUri(uri))
+          .withMessageContaining(parameter);
+    }
+  }
+
+  @Test
   void refusesEveryTruncation() {
     String uri = REQUEST.toUri();
     for (int length = 0; length < uri.length(); length++) {

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -57,7 +58,7 @@ public final class Arguments {
   public static void registerConverters(CommandLine commandLine) {
     commandLine.registerConverter(Duration.class, reportErrors(Arguments::parseDuration));
     commandLine.registerConverter(UUID.class, reportErrors(Arguments::parseId));
-    commandLine.registerConverter(Address.class, reportErrors(Address::parseAddress));
+    commandLine.registerConverter(Address.class, reportErrors(Arguments::parseAddress));
     commandLine.registerConverter(AccountAddress.class, reportErrors(Arguments::parseAccount));
     commandLine.registerConverter(PublicKey.class, reportErrors(Arguments::parseRawKey));
     commandLine.registerConverter(PaymentRequest.class, reportErrors(PaymentRequest::parseUri));
@@ -108,6 +109,14 @@ public final class Arguments {
           "'" + text + "' is not a public key of 64 hexadecimal digits");
     }
     return AccountAddress.parseRawKey(text).key();
+  }
+
+  private static Address parseAddress(String text) {
+    if (text.strip().toLowerCase(Locale.ROOT).startsWith("tarnwell:")) {
+      throw new IllegalArgumentException(
+          "this is a payment request, not an address. Give it as --request.");
+    }
+    return Address.parseAddress(text);
   }
 
   private static AccountAddress parseAccount(String text) {

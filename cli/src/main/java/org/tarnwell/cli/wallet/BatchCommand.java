@@ -97,6 +97,7 @@ final class BatchCommand extends WalletSubcommand {
     }
     BatchResults output = new BatchResults(getResultFile(), getReceiptDirectory(), uuid, batch);
     output.requireOwnFile();
+    BatchEdits.refuseReplacedRows(file, batch, getResultFile());
     try {
       refuseEarlierBatch(wallet, uuid, batch);
       return dryRun ? printPreview(wallet, uuid, batch) : payRows(wallet, uuid, batch, output);
@@ -157,11 +158,10 @@ final class BatchCommand extends WalletSubcommand {
 
   private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
       throws IOException {
-    long startHeight = wallet.getBalance().join().header().height();
     Files.createDirectories(getReceiptDirectory());
     List<RequestResult> results = sendRows(wallet, batch, output);
-    output.writeResults(results, startHeight);
-    return printSummary(uuid, batch, results, startHeight);
+    output.writeResults(results);
+    return printSummary(uuid, batch, results);
   }
 
   private List<RequestResult> sendRows(Wallet wallet, BatchFile batch, BatchResults output) {
@@ -195,8 +195,7 @@ final class BatchCommand extends WalletSubcommand {
     }
   }
 
-  private int printSummary(
-      UUID uuid, BatchFile batch, List<RequestResult> results, long startHeight) {
+  private int printSummary(UUID uuid, BatchFile batch, List<RequestResult> results) {
     int completedCount = 0;
     int earlierCount = 0;
     int unknownCount = 0;
@@ -205,7 +204,7 @@ final class BatchCommand extends WalletSubcommand {
       RequestResult result = results.get(index);
       if (result.status() == RequestResult.Status.COMPLETED) {
         completedCount++;
-        earlierCount += BatchResults.isPaidEarlier(result, startHeight) ? 1 : 0;
+        earlierCount += result.isRepeat() ? 1 : 0;
       } else if (result.status() == RequestResult.Status.UNKNOWN) {
         unknownCount++;
       } else if (++failedCount <= MAX_REPORTED_FAILURES) {

@@ -43,11 +43,6 @@ final class BatchResults {
     this.batch = batch;
   }
 
-  /** Returns whether result is a debit at or below startHeight of the payer's ledger. */
-  static boolean isPaidEarlier(RequestResult result, long startHeight) {
-    return Objects.requireNonNull(result.outcome()).header().getHeader().height() <= startHeight;
-  }
-
   /** Throws if writing would overwrite anything but this batch's results. */
   void requireOwnFile() throws IOException {
     if (!Files.exists(file)) {
@@ -76,14 +71,14 @@ final class BatchResults {
   /** Replaces an earlier run's results, which an interruption would leave outdated. */
   void writeUnknownResults() {
     try {
-      writeResults(null, 0);
+      writeResults(null);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
   /** Atomically replaces the file. Without results, every row's status is unknown. */
-  void writeResults(@Nullable List<RequestResult> results, long startHeight) throws IOException {
+  void writeResults(@Nullable List<RequestResult> results) throws IOException {
     Path partial =
         Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
     try {
@@ -105,7 +100,7 @@ final class BatchResults {
           cells.addAll(
               results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
                   ? UNKNOWN_CELLS
-                  : listResultCells(results.get(index), startHeight));
+                  : listResultCells(results.get(index)));
           printer.printRecord(cells);
         }
       }
@@ -129,7 +124,7 @@ final class BatchResults {
     }
   }
 
-  private List<Object> listResultCells(RequestResult result, long startHeight) {
+  private List<Object> listResultCells(RequestResult result) {
     boolean completed = result.status() == RequestResult.Status.COMPLETED;
     return List.of(
         result.status().name().toLowerCase(Locale.ROOT),
@@ -137,7 +132,7 @@ final class BatchResults {
         result.id(),
         completed ? Objects.requireNonNull(result.getEntry()).fee() : "",
         completed ? getReceiptFile(result) : "",
-        completed ? isPaidEarlier(result, startHeight) : "");
+        completed ? result.isRepeat() : "");
   }
 
   private Path getReceiptFile(RequestResult result) {
