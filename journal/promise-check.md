@@ -190,7 +190,7 @@ checker's load and schedule reached none of these.
 | Slot fees | Allow any deduction up to the fee; recompute them from the blocks | The exact sum also fails if a flood is free. |
 | Bounded faults | In the random rounds; first, and alone | Earlier view changes double the timeout for up to 90 s, and earlier faults cause freezes. |
 | A one-way partition | `delay`; two new lab actions | `delay` also slows the answers to wallets, and has no inbound form. |
-| Overload | More clients; 400 clients and throttled nodes | The checker is one thread. At 5% of a core, 96, 0, 67 and 10 requests of four runs were refused; at 2%, 126 and 58. |
+| Overload | More clients; 400 clients and throttled nodes | The checker is one thread. At 5% of a core, 96, 0, 67 and 10 requests of four runs were refused; at 2%, 126, 58, 13 and 22. |
 | Disk faults | Two rounds that draw their action; one round per action | Four runs in a row drew no corruption. |
 
 Runs had 10 operators and 2 s blocks, and took 6.5 to 7.5 minutes each, at load averages of 40 to 70 on 32 cores.
@@ -198,11 +198,13 @@ Runs had 10 operators and 2 s blocks, and took 6.5 to 7.5 minutes each, at load 
 | Seed | Requests | Paid payment requests | One-way partition (ms) | Result |
 | --- | --- | --- | --- | --- |
 | 101 | 17,908 | 673 | 1,358, inbound | Passed |
-| 202 | 19,215 | 740 | 964 | Passed |
+| 202 | 19,215 | 740 | 964, outbound | Passed |
 | 303 | 18,738 | 728 | 1,547, inbound | Passed |
 | 404 | 21,564 | 789 | 972, outbound | Passed |
 | 505 | 20,307 | 763 | 946, outbound | `get_credit` was served with another payment's credential |
 | 606 | 20,738 | 761 | 1,432, inbound | An honest operator lost its ledger for silence |
+| 505, corrected checker | 18,723 | 640 | 769, outbound | Passed |
+| 606, corrected checker | 18,660 | 683 | 1,289, inbound | Passed |
 
 - **Seed 505.** `ReadAuthorizer` serves a refusal to any payment credential, on purpose: the destination keeps no token for
   a refused transfer, and the result names no wallet. The API's page omitted that. The record lacked the answer, but the code
@@ -211,6 +213,7 @@ Runs had 10 operators and 2 s blocks, and took 6.5 to 7.5 minutes each, at load 
   resignation redrew a seat to one of them, which made them 2 of 3. That is outside the fault model, so the check now excuses a
   vacancy if the accusers were a majority of that epoch at that time. A redraw can do the same for the accomplices of a
   fraud; no run has shown it, and it is not excused.
+- A seed does not repeat the timing, so the two repeats do not show that either case recurred.
 - A flood of 180 withdrawals at once stalled the checker itself: its probes left in bursts 2 s apart, while no node logged
   a slow event. The flood is now spread over two blocks.
 
