@@ -122,8 +122,11 @@ public final class ClusterBuilder {
   }
 
   private static ResourceLimits chooseLimits(ClusterAddresses assigned) {
-    // Nodes that share a machine have no idle cores to pay for the handoff to socket threads.
-    Integer peerThreads = assigned.getMaxNodesPerHost() > 1 ? Integer.valueOf(0) : null;
+    // The handoff to socket threads pays only on cores that would otherwise be idle.
+    int nodeCount = assigned.getMaxNodesPerHost();
+    boolean hasSpareCores =
+        JvmCommand.hasSpareCores(nodeCount, Runtime.getRuntime().availableProcessors());
+    Integer peerThreads = nodeCount > 1 ? Integer.valueOf(hasSpareCores ? 1 : 0) : null;
     return new ResourceLimits(
         null, null, CALLS_PER_SECOND_PER_ADDRESS, null, null, null, null, null, peerThreads);
   }

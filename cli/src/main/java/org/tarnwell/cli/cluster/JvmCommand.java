@@ -33,6 +33,18 @@ final class JvmCommand {
           "-XX:CompileThresholdScaling=0.1",
           "-XX:+UseTransparentHugePages");
 
+  /** A node's pause delays all transfers of its ledgers, so several threads collect. */
+  private static final List<String> PARALLEL_COLLECTOR_FLAGS =
+      List.of(
+          "-XX:-UseSerialGC",
+          "-XX:+UseParallelGC",
+          "-XX:-UseAdaptiveSizePolicy",
+          "-XX:ParallelGCThreads=4",
+          "-XX:InitialTenuringThreshold=2",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+AlwaysPreTouch");
+
   /** The launcher sets these so that all processes map one copy of the native libraries. */
   private static final List<String> INHERITED_PROPERTIES =
       List.of(
@@ -51,6 +63,11 @@ final class JvmCommand {
   private static final int YOUNG_BYTES_PER_WALLET = 8192;
   private static final int MAX_YOUNG_MIB = 256;
 
+  /** With spare cores, nodes of this many wallets are tuned for sustained load. */
+  private static final int MIN_LARGE_NODE_WALLETS = 16_384;
+
+  private static final int MAX_LARGE_NODE_YOUNG_MIB = 768;
+
   private JvmCommand() {}
 
   /** A node that has its own machine gets the options that bin/tarnwell gives it. */
@@ -68,18 +85,27 @@ final class JvmCommand {
     if (addresses.getMaxNodesPerHost() == 1) {
       flags.addAll(NodeJvmOptions.listOptions());
     } else {
-      flags.addAll(createHeapFlags(addresses, hostedWalletCount, largestLedgerWalletCount));
-      flags.addAll(isDense(addresses) ? DENSE_FLAGS : NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
+      flags.addAll(
+          createSharedHostFlags(
+              addresses.getMaxNodesPerHost(),
+              Runtime.getRuntime().availableProcessors(),
+              NodeJvmOptions.getMemoryMib(),
+              hostedWalletCount,
+              largestLedgerWalletCount));
     }
     return flags;
   }
 
   /**
-   * Sizes the heap. The serial collector commits only what it needs, so the maximum is generous: a
-   * takeover or rotation can add the largest ledger to any node.
+   * Chooses the heap, collector and compiler (journal/efficiency.md). The heap grows on demand, so
+   * its maximum is generous: a takeover or rotation can add the largest ledger to any node.
    */
-  private static List<String> createHeapFlags(
-      ClusterAddresses addresses, long hostedWalletCount, long largestLedgerWalletCount) {
+  static List<String> createSharedHostFlags(
+      int nodeCount,
+      int coreCount,
+      long memoryMib,
+      long hostedWalletCount,
+      long largestLedgerWalletCount) {
     long initialMib =
         BASE_INITIAL_HEAP_MIB + ((hostedWalletCount * INITIAL_HEAP_BYTES_PER_WALLET) >> 20);
     long maximumMib =
@@ -87,14 +113,31 @@ final class JvmCommand {
             + (((hostedWalletCount + largestLedgerWalletCount) * MAXIMUM_HEAP_BYTES_PER_WALLET)
                 >> 20);
     long youngMib = Math.min(MAX_YOUNG_MIB, (hostedWalletCount * YOUNG_BYTES_PER_WALLET) >> 20);
-    if (isDense(addresses) || youngMib < BASE_INITIAL_HEAP_MIB) {
-      return List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m");
+    List<String> flags = new ArrayList<>();
+    if (nodeCount > coreCount) {
+      youngMib = 0;
+      flags.addAll(DENSE_FLAGS);
+    } else if (hasSpareCores(nodeCount, coreCount) && hostedWalletCount >= MIN_LARGE_NODE_WALLETS) {
+      // The initial heaps of all nodes then take about a quarter of the memory at most.
+      youngMib = Math.min(MAX_LARGE_NODE_YOUNG_MIB, memoryMib / (8L * nodeCount));
+      flags.addAll(PARALLEL_COLLECTOR_FLAGS);
+      flags.add("-XX:CICompilerCount=3");
+    } else {
+      flags.addAll(NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
     }
-    // Transfers in flight must die young, or collections take a tenth of all CPU and pause commits.
-    return List.of(
-        "-Xmn" + youngMib + "m",
-        "-Xms" + (initialMib + 2 * youngMib) + "m",
-        "-Xmx" + (maximumMib + youngMib) + "m");
+    if (youngMib >= BASE_INITIAL_HEAP_MIB) {
+      // Transfers in flight must die young, or collections take a tenth of all CPU.
+      flags.add("-Xmn" + youngMib + "m");
+      initialMib += 2 * youngMib;
+      maximumMib += youngMib;
+    }
+    flags.addAll(List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m"));
+    return flags;
+  }
+
+  /** Returns whether each node has a core besides that of its core thread. */
+  static boolean hasSpareCores(int nodeCount, int coreCount) {
+    return coreCount >= 2 * nodeCount;
   }
 
   /** Returns whether more nodes share one host than this machine has cores. */

@@ -10,7 +10,7 @@ import org.tarnwell.server.NodeServer;
 public final class NodeJvmOptions {
   private static final int MAX_SMALL_MACHINE_CORES = 2;
 
-  /** The optimizing compiler then ends far sooner, and its code is nearly as fast. */
+  /** The optimizing compiler then ends far sooner, but its code is slower. */
   static final List<String> LIGHT_COMPILER_OPTIONS =
       List.of(
           "-XX:MaxInlineLevel=3",
@@ -28,10 +28,13 @@ public final class NodeJvmOptions {
     System.out.println(String.join(" ", listOptions()));
   }
 
+  static long getMemoryMib() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+
   static List<String> listOptions() {
-    OperatingSystemMXBean system =
-        (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return listOptions(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+    return listOptions(Runtime.getRuntime().availableProcessors(), getMemoryMib());
   }
 
   static List<String> listOptions(int coreCount, long memoryMib) {
