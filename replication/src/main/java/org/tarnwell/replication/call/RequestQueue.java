@@ -4,10 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
@@ -35,10 +33,10 @@ public final class RequestQueue {
   private final PendingCalls pendingCalls;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
-  private final Set<SignedRequest> escalated = new LinkedHashSet<>();
+  private final ForwardedItems<SignedRequest> escalated = new ForwardedItems<>();
 
   private final Map<Integer, Integer> forwardedCounts = new HashMap<>();
-  private final Set<ReadNonce> escalatedNonces = new LinkedHashSet<>();
+  private final ForwardedItems<ReadNonce> escalatedNonces = new ForwardedItems<>();
   private final Deque<SignedRequest> requests = new ArrayDeque<>();
   private final Deque<ReadNonce> nonces = new ArrayDeque<>();
   private int maxRequestCount = MAX_QUEUED_CALLS;
@@ -53,11 +51,11 @@ public final class RequestQueue {
   }
 
   public int getRequestCount() {
-    return requests.size() + escalated.size();
+    return requests.size() + escalated.getCount();
   }
 
   public boolean isEmpty() {
-    return getRequestCount() == 0 && nonces.isEmpty() && escalatedNonces.isEmpty();
+    return getRequestCount() == 0 && nonces.isEmpty() && escalatedNonces.getCount() == 0;
   }
 
   /** Sets the number of items that the quorum commits in a fraction of a second. */
@@ -101,17 +99,15 @@ public final class RequestQueue {
     Ledger ledger = log.findLedger();
     for (SignedRequest signed : forward.requests()) {
       HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
-      if (ledger != null
-          && !escalated.contains(signed)
-          && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
-          && log.getStorage().getIndex().findRequest(key) == null
-          && context.settings().verifier().verifySignature(signed.createCheck())) {
-        escalated.add(signed);
+      if (escalated.containsItem(signed)
+          || (ledger != null
+              && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
+              && log.getStorage().getIndex().findRequest(key) == null
+              && context.settings().verifier().verifySignature(signed.createCheck()))) {
+        escalated.addItem(member, signed);
       }
     }
-    if (escalatedNonces.size() < Limits.MAX_UPDATE_ENTRIES / 2) {
-      escalatedNonces.addAll(forward.nonces());
-    }
+    forward.nonces().forEach(nonce -> escalatedNonces.addItem(member, nonce));
     leadership.scheduleProposal();
   }
 
@@ -120,7 +116,7 @@ public final class RequestQueue {
   }
 
   public void addEscalatedRequests(UpdateBuilder builder) {
-    escalated.removeIf(request -> addEntry(builder, request));
+    escalated.takeItems().forEach(request -> addEntry(builder, request));
   }
 
   /** Adds the oldest requests, at most limit. Returns their number. */
@@ -164,8 +160,7 @@ public final class RequestQueue {
 
   /** Removes and returns as many nonces as fit in an update. */
   public List<ReadNonce> takeNonces() {
-    List<ReadNonce> included = new ArrayList<>(escalatedNonces);
-    escalatedNonces.clear();
+    List<ReadNonce> included = new ArrayList<>(escalatedNonces.takeItems());
     while (!nonces.isEmpty() && included.size() < Limits.MAX_UPDATE_ENTRIES) {
       included.add(nonces.removeFirst());
     }
@@ -175,7 +170,7 @@ public final class RequestQueue {
   void clearQueue() {
     requests.clear();
     nonces.clear();
-    escalated.clear();
-    escalatedNonces.clear();
+    escalated.clearItems();
+    escalatedNonces.clearItems();
   }
 }

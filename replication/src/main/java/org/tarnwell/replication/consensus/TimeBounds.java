@@ -40,11 +40,13 @@ public final class TimeBounds {
 
   /** parentMillis is the time of the log's head, which an update cannot precede. */
   public boolean isTimely(Update update, long parentMillis, long nowMillis) {
-    Header header = update.header();
-    return header.chainHeight() >= floor.chainHeight() - MAX_STALE_BLOCKS
-        && header.timeMillis()
-            >= Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS
-        && !isAhead(update, parentMillis, nowMillis);
+    return !isStale(update.header(), nowMillis) && !isAhead(update, parentMillis, nowMillis);
+  }
+
+  public boolean isStale(Header header, long nowMillis) {
+    return header.chainHeight() < floor.chainHeight() - MAX_STALE_BLOCKS
+        || header.timeMillis()
+            < Math.min(floor.epochMillis(), nowMillis) - Limits.MAX_CLOCK_SKEW_MILLIS;
   }
 
   /**

@@ -21,6 +21,9 @@ import org.tarnwell.replication.message.ViewCertificate;
 public final class LeadPolicy {
   private static final int MAX_GRANT_DOUBLINGS = 10;
 
+  /** Beyond a burst of this many views, members grant one yield per failover timeout. */
+  private static final int MAX_VIEW_BURST = 5;
+
   /** Long round trips to or from a busier node may be queues, which {@link LoadPolicy} handles. */
   private static final int MAX_IDLE_LOAD_PERCENT = 50;
 
@@ -38,6 +41,9 @@ public final class LeadPolicy {
   private int leader;
   private long enteredAtMicros;
   private int operatorLossCount;
+
+  /** Limits the rate of views, each of which is announced to all operators. */
+  private long yieldAllowedAtMicros = Long.MIN_VALUE;
 
   /** When the operator last gained or lost the lead. */
   private long operatorChangedAtMicros;
@@ -74,6 +80,13 @@ public final class LeadPolicy {
     boolean wasOperatorLeading = leader == getOperator();
     leader = rules.getLeader();
     enteredAtMicros = clock.getTimeMicros();
+    long timeoutMicros = context.settings().failoverTimeoutMicros();
+    yieldAllowedAtMicros =
+        timeoutMicros
+            + Math.clamp(
+                yieldAllowedAtMicros,
+                enteredAtMicros - (MAX_VIEW_BURST - 1) * timeoutMicros,
+                enteredAtMicros);
     if (wasOperatorLeading != (leader == getOperator())) {
       if (wasOperatorLeading) {
         boolean hasLedForLong = enteredAtMicros - operatorChangedAtMicros > getSilenceMicros() / 4;
@@ -227,7 +240,9 @@ public final class LeadPolicy {
     }
     int successor = ViewCertificate.getLeader(rules.listParticipants(), view);
     return !isIneligible(successor)
-        && (peer == leader || (peer == getOperator() && successor == peer && mayOperatorReturn()));
+        && (peer == leader
+            ? clock.getTimeMicros() >= yieldAllowedAtMicros
+            : peer == getOperator() && successor == peer && mayOperatorReturn());
   }
 
   private boolean mayOperatorReturn() {

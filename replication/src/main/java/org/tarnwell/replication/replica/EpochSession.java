@@ -215,8 +215,7 @@ final class EpochSession {
     if (proof instanceof Certificate certificate && proof.header().height() > handledHeight) {
       handledHeight = proof.header().height();
       collector.discardThrough(handledHeight);
-      parts.timers.progress.onCommitted(epoch);
-      parts.timeBounds.onCommitted(context.chain().getHeight(), context.clock().getEpochMillis());
+      parts.timers.onCommitted(certificate.header());
       role.onCertified(certificate);
       if (role instanceof LeaderSession) {
         leadPolicy.onLed();

@@ -72,8 +72,8 @@ final class ReplicaParts {
         new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
     certificateSubmitter = new CertificateSubmitter(context, log, sessions);
     handoverPolicy = new HandoverPolicy(context, log, clock);
-    timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy);
-    meter = new CapacityMeter(node.getTimeMicros());
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
+    timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy, timeBounds);
+    meter = new CapacityMeter(node.getTimeMicros());
   }
 }

@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.detection.CensorshipCheck;
@@ -38,23 +40,31 @@ final class ReplicaTimers {
   private final RunClock clock;
   private final Escalations escalations;
   private final HandoverPolicy handoverPolicy;
+  private final TimeBounds timeBounds;
   private final Rows rows;
   private SilenceTimer.State storedSilence;
   private long tickAtMicros;
   private long escalationWaitMicros;
   private long censoredThroughHeight = -1;
 
+  /** The header of the newest certificate, which may be above the log's head. */
+  private @Nullable Header committedHeader;
+
+  private long staleMicros;
+
   ReplicaTimers(
       NodeContext context,
       LedgerHead log,
       RunClock clock,
       Escalations escalations,
-      HandoverPolicy handoverPolicy) {
+      HandoverPolicy handoverPolicy,
+      TimeBounds timeBounds) {
     this.context = context;
     this.log = log;
     this.clock = clock;
     this.escalations = escalations;
     this.handoverPolicy = handoverPolicy;
+    this.timeBounds = timeBounds;
     rows = new Rows(context.store());
     storedSilence =
         Objects.requireNonNullElse(
@@ -79,6 +89,12 @@ final class ReplicaTimers {
         && censorship.onOperatorUpdate(height)) {
       escalations.forwardAll();
     }
+  }
+
+  void onCommitted(Header header) {
+    committedHeader = header;
+    progress.onCommitted(header.epoch());
+    timeBounds.onCommitted(context.chain().getHeight(), context.clock().getEpochMillis());
   }
 
   private static boolean isOperatorLeading(SigningRules rules) {
@@ -108,7 +124,7 @@ final class ReplicaTimers {
             context.getTimeouts().getBlocksMicros(computeStallBlocks(live))),
         elapsedMicros ->
             Math.max(
-                advanceEscalations(elapsedMicros),
+                Math.max(advanceEscalations(elapsedMicros), advanceStaleTimer(elapsedMicros)),
                 handoverPolicy.advanceTimer(epoch, elapsedMicros)));
     if (operator != storedSilence.operator()) {
       censoredThroughHeight = -1;
@@ -130,6 +146,21 @@ final class ReplicaTimers {
       storedSilence = silence.getState();
       rows.putRow(SilenceTimer.State.class, createKey(), storedSilence);
     }
+  }
+
+  /**
+   * Returns for how long only stale updates have committed. Members append an inherited update of
+   * any age, so two dishonest leaders in turn could otherwise stop the ledger's chain height and
+   * time.
+   */
+  private long advanceStaleTimer(long elapsedMicros) {
+    if (committedHeader == null
+        || !timeBounds.isStale(committedHeader, context.clock().getEpochMillis())) {
+      staleMicros = 0;
+    } else if (progress.isCommitting()) {
+      staleMicros += elapsedMicros;
+    }
+    return staleMicros;
   }
 
   private long advanceEscalations(long elapsedMicros) {
