@@ -44,7 +44,37 @@ These were two runs, each with four removals. Of the older simulator tests, none
 
 ## What remains
 
-- A false pause still limits payments to the sender's ledger to the rate of escalations, and delays each until its wallet escalates.
-- Two members can pass the lead between them without a limit on the rate. Each change is announced to all operators. Not tested.
 - A member that claims a queue keeps a distant leader from yielding. Not tested.
 - No test of this review cut the power of a real disk.
+
+## Review of the fixes and the late changes
+
+A third review read the fixes above, those of the review of format 3, the changes that the simulator's CPU model prompted, and the
+index's caches. It confirmed three defects. Each test failed before its fix.
+
+| finding | cause | fix | test |
+| --- | --- | --- | --- |
+| Three members of seven had an honest operator's stake seized, without any network fault | The leader kept all members' forwarded nonces in one set of 2,048. The attackers delay their votes for 0.9 blocks, so the operator cannot propose, and fill that set. It drops an honest member's read, proposes 12 updates without it once the votes arrive, and is blocked again until the read is overdue. Forwarded requests had no bound, and by reading could fill an update in the same way. | 256 requests and 256 nonces per member, least recently forwarded out first. All fit in one update. | `ForwardFloodTest`, `ForwardedItemsTest` |
+| An operator and one member stopped the ledger's chain height, and no timer ran | Members append an inherited update of any age. Each leader proposes stale updates and yields to the other, whose view inherits them. The ledger stayed at chain height 2 while the chain reached 13. By reading, it then books no deposit, and once it lags by enough, members refuse every escalation as `EXPIRY_TOO_FAR`. | While only stale updates commit, a current one is priority work. The views then go in order to an honest leader. | `LeadPassingTest` |
+| Two participants changed the view 200 times in 4 s, each time with an announcement to all operators | Members granted every yield. | After a burst of 5 views, one yield per failover timeout. | `LeadPassingTest` |
+
+A bound on an inherited update's age was the other option for the second finding. It was not built: members' bounds differ, and one
+member's refusal of an inherited update is what had stalled a quorum of 3. With the fixes, seeds 1 to 600 pass.
+
+**Read and found sound**, which is no proof:
+
+- **Censorship check.** A censor that keeps it suspended, or claims a false head, keeps its stake but not the lead: the progress timer
+  does not depend on the check. A restart of the operator suspends it. Both SDKs escalate after `DESTINATION_UNAVAILABLE`.
+- **Denials.** Each rollback and snapshot fails the waiting calls, so a denial's height names the update that executed its nonce.
+- **Yielding the thread.** Every exhausted slice schedules its continuation, and a lagging member judges the operator only by its own log.
+- **Doubled timeout.** A false claim of a queue reaches no more than the 8 timeouts that quick view changes already do.
+- **Caches.** Filters, directory blocks and pages belong to immutable runs, and a process reuses no run id. Truncation clears the cached
+  results, trees and header proofs, also for a snapshot. Open archive files only grow.
+- **Chain.** Revalidation recomputes payout weights. A convicted operator's stake is never returned, so burning at the conviction misses none.
+
+**Left open.**
+
+| finding | why it stays |
+| --- | --- |
+| A false pause limits payments to the sender's ledger to the rate of escalations. | A leader has the same power over payments from its ledger, by answering `OVERLOADED`. A source cannot check the claim, and a limit on the share of paused time would also limit the protection of an overloaded ledger. |
+| By reading, an operator and the last member in view order can also alternate by closing their connections, if that member claims the most cores. | Each view then costs a reconnection, and the timers run. Delaying that suspicion would slow the failover after a crash. |
