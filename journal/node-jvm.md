@@ -49,7 +49,8 @@ that was not timed by itself.
 | Default C2 | 3.68; 3.76; 3.74 | 251; 233; 229 | 4.00; 3.69; 3.68 |
 
 On one core of a busy machine, default C2 took over half of the core for 20 s and a fifth after a minute. Larger inlining limits for C1 were within
-the noise of one run. The wake interval is the switch `-Dtarnwell.wakeMicros`. Its 29 ms include the lab's delay timers, which wait for the same wake-ups.
+the noise of one run. The wake interval's 29 ms include the lab's delay timers, which wait for the same wake-ups. It saved no CPU
+on [separate machines](admission.md), so only nodes with an update period have one.
 
 ## Shared machines
 

@@ -103,7 +103,7 @@ A profile of one-core nodes with tiny updates put RocksDB at a tenth of the CPU,
 | `O_DIRECT` with `O_DSYNC` | On one-core machines 0.6 to 0.85 ms a sync against 0.7 to 1.0, but every read of a recent value would go to the disk. Not built. |
 | Recycled log files, and a flusher that moves updates into compressed archive files | Chosen. |
 
-A commit is one `pwrite` and one `fdatasync`, for the buffers of all threads. The first two files are filled with zeros, because on those
+A commit is one `pwrite` and one `fdatasync`. The first two files are filled with zeros, because on those
 machines a sync that appends took 1.1 to 1.6 ms. Memory holds only each unflushed key's offset and checksum. At 4 MiB the flusher sorts a
 segment by ledger and height, appends headers, bodies, certificates and results to an archive file of up to 1 GiB, and writes the pointers,
 the other rows and the sequence number to RocksDB in one synced batch. Only then is the file reused.

@@ -42,12 +42,6 @@ public final class NodeServer {
    */
   public static final String PRELOAD_PROPERTY = "tarnwell.preloadClasses";
 
-  /**
-   * 2000 saves a sixth of a one-core node's CPU time, and is off because it adds 30 ms to a
-   * transfer. Set it where CPU time is the limit (journal/node-jvm.md).
-   */
-  private static final int MIN_WAKE_INTERVAL_MICROS = Integer.getInteger("tarnwell.wakeMicros", 0);
-
   private static final String STORE_DIRECTORY = "store";
   private static final String RESTORED_FILE = "restored";
   private static final int WAKES_PER_UPDATE_PERIOD = 16;
@@ -131,10 +125,7 @@ public final class NodeServer {
     try (CoreLoop loop = new CoreLoop();
         RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
-      loop.setMinWakeInterval(
-          periodMs == 0
-              ? Duration.ofNanos(1000L * MIN_WAKE_INTERVAL_MICROS)
-              : Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
+      loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
       List<Update> genesis =
           store.isEmpty() && !restored ? GenesisFiles.readUpdates(dataDirectory) : List.of();
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());

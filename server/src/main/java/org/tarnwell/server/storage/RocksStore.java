@@ -21,7 +21,7 @@ import org.tarnwell.server.runtime.LatencyHistogram;
 import org.tarnwell.server.runtime.Log;
 
 /**
- * One loop's {@link Store}: a write buffer over a {@link StorageEngine}. Between events the buffer
+ * The loop's {@link Store}: a write buffer over a {@link StorageEngine}. Between events the buffer
  * goes to the engine as one atomic batch; while that is in flight the next batch collects. Reads
  * consult both batches, then the engine. Any storage error stops the loop, and no callback runs
  * after it.
@@ -47,7 +47,6 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private final CoreLoop loop;
   private final StorageEngine engine;
-  private final boolean ownsEngine;
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
   private List<Runnable> callbacks = new ArrayList<>();
@@ -61,26 +60,8 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
-    this(new StorageEngine(directory, limits, loop::reportFailure), loop, true);
-  }
-
-  private RocksStore(StorageEngine engine, CoreLoop loop, boolean ownsEngine) {
-    this.engine = engine;
     this.loop = loop;
-    this.ownsEngine = ownsEngine;
-  }
-
-  /**
-   * Returns a store for another loop, with the same content and shared syncs. Each store is sure to
-   * see another's writes only after that one's sync, and no two may write one key meanwhile.
-   */
-  public RocksStore createShardStore(CoreLoop shardLoop) {
-    return new RocksStore(engine, shardLoop, false);
-  }
-
-  /** Returns a read-only view for any thread. It sees every write that a sync has covered. */
-  public Store getSyncedReader() {
-    return new SyncedReader(engine);
+    engine = new StorageEngine(directory, limits, loop::reportFailure);
   }
 
   private static NavigableMap<byte[], byte[]> createWriteMap() {
@@ -306,8 +287,6 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Discards buffered writes, which may be part of an event that failed. */
   @Override
   public void close() throws IOException {
-    if (ownsEngine) {
-      engine.close();
-    }
+    engine.close();
   }
 }

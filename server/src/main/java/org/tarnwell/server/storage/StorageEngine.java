@@ -11,10 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,15 +22,13 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.server.config.ResourceLimits;
 
 /**
- * The durable part of a store (journal/storage.md). The writer thread appends all waiting batches
- * to the log, with one write and one sync. The flusher thread moves each full segment of the log
- * into the database. Reads consult the segments, then the database. Thread-safe.
+ * The durable part of a store (journal/storage.md). The writer thread appends each batch to the
+ * log. The flusher thread moves each full segment of the log into the database. Reads consult the
+ * segments, then the database. Thread-safe.
  */
 final class StorageEngine implements AutoCloseable {
   /** With this many segments unflushed, the writer waits for the flusher. */
   private static final int MAX_SEALED_SEGMENTS = 16;
-
-  private record Batch(Map<byte[], byte[]> writes, boolean sync, CompletableFuture<Void> written) {}
 
   private interface IoTask {
     void runTask() throws IOException;
@@ -42,7 +38,6 @@ final class StorageEngine implements AutoCloseable {
   private final WriteAheadLog log;
   private final long segmentBytes;
   private final Consumer<Throwable> failureListener;
-  private final Queue<Batch> waitingBatches = new ConcurrentLinkedQueue<>();
 
   /** Newest first. A segment leaves only once the database holds its writes. */
   private final List<LogSegment> segments = new CopyOnWriteArrayList<>();
@@ -180,47 +175,35 @@ final class StorageEngine implements AutoCloseable {
    * all earlier batches are durable.
    */
   CompletableFuture<Void> writeBatch(Map<byte[], byte[]> writes, boolean sync) {
-    Batch batch = new Batch(writes, sync, new CompletableFuture<>());
-    waitingBatches.add(batch);
-    writer.execute(this::writeWaitingBatches);
-    return batch.written();
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    writer.execute(
+        () -> {
+          try {
+            runOrFail(() -> appendBatch(writes, sync));
+            written.complete(null);
+            if (openSegment != null && openSegment.endOffset >= segmentBytes) {
+              runOrFail(this::sealSegment);
+            }
+          } catch (CompletionException exception) {
+            written.completeExceptionally(exception);
+          }
+        });
+    return written;
   }
 
-  private void writeWaitingBatches() {
-    List<Batch> batches = new ArrayList<>();
-    while (!waitingBatches.isEmpty()) {
-      batches.add(waitingBatches.remove());
-    }
-    try {
-      runOrFail(() -> appendBatches(batches));
-      batches.forEach(batch -> batch.written().complete(null));
-      if (openSegment != null && openSegment.endOffset >= segmentBytes) {
-        runOrFail(this::sealSegment);
+  private void appendBatch(Map<byte[], byte[]> writes, boolean sync) throws IOException {
+    if (!writes.isEmpty()) {
+      if (openSegment == null) {
+        openSegment = log.createSegment(nextSequence);
+        segments.addFirst(openSegment);
       }
-    } catch (CompletionException exception) {
-      batches.forEach(batch -> batch.written().completeExceptionally(exception));
-    }
-  }
-
-  private void appendBatches(List<Batch> batches) throws IOException {
-    boolean sync = false;
-    for (Batch batch : batches) {
-      sync |= batch.sync();
-      if (!batch.writes().isEmpty()) {
-        if (openSegment == null) {
-          openSegment = log.createSegment(nextSequence);
-          segments.addFirst(openSegment);
-        }
-        log.appendRecord(openSegment, batch.writes());
-        nextSequence++;
-        hasUnsyncedRecords = true;
-      }
-    }
-    if (openSegment != null) {
+      log.appendRecord(openSegment, writes);
       log.writeRecords(openSegment);
-      if (sync) {
-        syncSegment(openSegment);
-      }
+      nextSequence++;
+      hasUnsyncedRecords = true;
+    }
+    if (sync && openSegment != null) {
+      syncSegment(openSegment);
     }
   }
 

@@ -132,33 +132,6 @@ class RocksStoreTest {
   }
 
   @Test
-  void shardsShareTheContentButNotTheirBuffers() throws Exception {
-    try (LoopThread thread = openStore(directory)) {
-      CompletableFuture<RocksStore> opened = new CompletableFuture<>();
-      try (LoopThread shardThread =
-          new LoopThread(
-              runLoop -> {
-                try (CoreLoop loop = new CoreLoop()) {
-                  opened.complete(store.createShardStore(loop));
-                  LoopThread.rethrowFailure(runLoop.apply(loop));
-                }
-              })) {
-        RocksStore shard = opened.get();
-        CompletableFuture<Void> synced = new CompletableFuture<>();
-        shardThread.runOnLoop(
-            () -> {
-              shard.putValue(createKey(1), new byte[1]);
-              assertThat(store.getSyncedReader().getValue(createKey(1))).isNull();
-              shard.syncWrites(() -> synced.complete(null));
-            });
-        synced.get();
-      }
-      assertThat(thread.callOnLoop(() -> store.getValue(createKey(1)))).hasSize(1);
-      assertThat(store.getSyncedReader().scanRange(createKey(0), createKey(2), 5)).hasSize(1);
-    }
-  }
-
-  @Test
   void keepsEveryRowWhenLogFilesAreRecycled() throws Exception {
     writeSyncedRows(330, 20_000);
     assertThat(countRows(directory)).isEqualTo(330);
@@ -171,6 +144,9 @@ class RocksStoreTest {
     byte[] content = Files.readAllBytes(log);
     int recordBytes = 4 * Integer.BYTES + createKey(0).length + 500;
     int start = WriteAheadLog.HEADER_BYTES;
+    assertThat(ByteBuffer.wrap(content).getInt(start + 19 * recordBytes))
+        .as("payload length of the last record, which the torn one must follow")
+        .isEqualTo(recordBytes - 2 * Integer.BYTES);
     System.arraycopy(content, start, content, start + 20 * recordBytes, 200);
     Files.write(log, content);
     assertThat(countRows(directory)).isEqualTo(20);
