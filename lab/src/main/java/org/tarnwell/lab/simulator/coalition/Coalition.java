@@ -159,7 +159,7 @@ public final class Coalition implements Interceptor {
   @Override
   public void sendOutbound(int sender, int recipient, PeerMessage message) {
     int ledger = message.ledger();
-    if (!isTarget(ledger)) {
+    if (!isTarget(ledger) || isSentByNonTargetMajority(sender, message)) {
       world.getNetwork().sendMessage(sender, recipient, message);
       return;
     }
@@ -294,6 +294,26 @@ public final class Coalition implements Interceptor {
     }
     EpochRecord epoch = world.getChain().getReader().findEpoch(id.ledger(), id.epoch());
     return epoch != null && listAccomplices(epoch).size() >= epoch.getThresholds().majority();
+  }
+
+  /**
+   * Returns whether message is a notice or delivery from a member of a non-target source whose
+   * majority is in the coalition. {@link FaultModel} counts those seats as honest, and P2 needs
+   * their messages, although these name the destination as their ledger.
+   */
+  private boolean isSentByNonTargetMajority(int sender, PeerMessage message) {
+    int source =
+        switch (message) {
+          case PeerMessage.ChannelNotice notice -> notice.source();
+          case PeerMessage.Deliver deliver -> deliver.delivery().getSource();
+          default -> -1;
+        };
+    if (source < 0 || isTarget(source)) {
+      return false;
+    }
+    EpochRecord epoch = getEpoch(source);
+    List<Integer> accomplices = listAccomplices(epoch);
+    return accomplices.contains(sender) && accomplices.size() >= epoch.getThresholds().majority();
   }
 
   void depositFunds(Address wallet, long amount) {
