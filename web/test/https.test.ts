@@ -1,10 +1,10 @@
 // Pays in the page of a network that `tarnwell genesis` wrote, where every listener has TLS.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { createHash, X509Certificate } from "node:crypto";
+import { createHash, randomInt, X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -29,19 +29,24 @@ import {
 
 const OPERATOR_COUNT = 4;
 
+/** Below the ephemeral range, so that no outgoing connection takes a port before its node starts. */
+const [FIRST_PORT, END_PORT] = [7000, 10_000];
+
 /** Returns hosts whose port and the next one are free. */
 async function findFreeHosts(count: number): Promise<string[]> {
   const servers: ReturnType<typeof createServer>[] = [];
   const bindPort = async (port: number) => {
     const server = createServer().listen(port, "127.0.0.1");
     servers.push(server);
-    await once(server, "listening");
-    return (server.address() as AddressInfo).port;
+    return once(server, "listening").then(
+      () => true,
+      () => false,
+    );
   };
   const hosts: string[] = [];
   while (hosts.length < count) {
-    const port = await bindPort(0);
-    if (await bindPort(port + 1).catch(() => 0)) hosts.push(`127.0.0.1:${port}`);
+    const port = randomInt(FIRST_PORT, END_PORT);
+    if ((await bindPort(port)) && (await bindPort(port + 1))) hosts.push(`127.0.0.1:${port}`);
   }
   for (const server of servers) server.close();
   return hosts;

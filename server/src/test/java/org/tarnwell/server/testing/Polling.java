@@ -1,10 +1,12 @@
 package org.tarnwell.server.testing;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -12,6 +14,11 @@ import java.util.function.BooleanSupplier;
 /** Helpers for tests with real sockets. */
 public final class Polling {
   public static final int TIMEOUT_SECONDS = 60;
+
+  /** Below the ephemeral range, so that no outgoing connection takes a port before it is bound. */
+  private static final int FIRST_PORT = 2000;
+
+  private static final int END_PORT = 7000;
 
   private static final Set<Integer> RETURNED_PORTS = ConcurrentHashMap.newKeySet();
 
@@ -27,13 +34,16 @@ public final class Polling {
     }
   }
 
-  /** Never returns a port twice, which the kernel may do while the first is not yet bound. */
+  /** Never returns a port twice, because the first caller may not have bound it yet. */
   public static int findFreePort() throws IOException {
     while (true) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        if (RETURNED_PORTS.add(socket.getLocalPort())) {
-          return socket.getLocalPort();
+      int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        if (RETURNED_PORTS.add(port)) {
+          return port;
         }
+      } catch (BindException inUse) {
+        // The next iteration draws another port.
       }
     }
   }
