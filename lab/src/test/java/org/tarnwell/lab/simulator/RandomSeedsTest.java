@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,13 @@ class RandomSeedsTest {
   @ValueSource(longs = {1, 2, 3})
   void seedReplaysIdentically(long seed) {
     assertThat(createFingerprint(seed)).isEqualTo(createFingerprint(seed));
+  }
+
+  /** A takeover removes a leader and cancels its pending epoch, while its timer is still set. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_023_846, 2_074_556})
+  void removedLeaderSurvivesItsTimer(long seed) {
+    assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
   }
 
   @ParameterizedTest

@@ -178,7 +178,8 @@ final class LeaderSession implements Role {
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     boolean isEarlier =
         scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
-    if (isEarlier && hasWork() && canPropose()) {
+    // Tasks outlive a closed replica, whose state no longer matches the chain that hasWork reads.
+    if (isEarlier && canPropose() && hasWork()) {
       long dueMicros = now + delayMicros;
       scheduledAtMicros = dueMicros;
       context

@@ -488,7 +488,8 @@ public final class Coalition implements Interceptor {
       case PeerMessage.Propose propose when propose.certificate() != null ->
           recordCertificate(propose.certificate());
       case PeerMessage.Status status when status.epoch() == getEpoch(status.ledger()).epoch() ->
-          viewsByLedger.put(status.ledger(), status.view());
+          // The coalition also hears its own forged views, which may be negative or overflow.
+          viewsByLedger.put(status.ledger(), Math.clamp(status.view(), 0, Integer.MAX_VALUE / 2));
       default -> {}
     }
     boolean isFrequent =
