@@ -24,7 +24,7 @@ Each is a single run on separate machines. The figures are longest waits.
 | `9abac96` | `rolling-restart`, 40 machines | **4,195 ms**; 38 restarts under 1.1 s |
 | `cb8e553` | a fifth of a core and a rolling restart, 24 machines | 1,073 ms; 1,376 ms |
 | `615af14` | `peak.json`, 400 machines | p99 429 ms; 11 leader changes, on three starved machines |
-| `cb8e553` | `peak-mixed.json`, `cascade-takeovers.json`, `peak-triple.json` | see [performance.md](../docs/performance.md) |
+| `cb8e553` | `peak-mixed.json`, `cascade-takeovers.json`, `peak-triple.json` | see [second-release-performance.md](second-release-performance.md) |
 | `617ba2c` | `efficiency.json`, `disputed-freeze.json`, one machine | the same |
 
 ## What they found

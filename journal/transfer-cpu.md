@@ -90,7 +90,7 @@ SDK follow. Halving 28% would gain 16%, which does not pay for both.
 
 ## The rate fell with format 2 and failover
 
-Three alternating runs of the ramp in [docs/performance.md](../docs/performance.md#methods), over its last 10 s:
+Three alternating runs of the ramp in [second-release-performance.md](second-release-performance.md#methods), over its last 10 s:
 
 | commit | completed/s | µs | server cores | leader changes |
 | --- | --- | --- | --- | --- |

@@ -1,0 +1,51 @@
+# Measuring on uneven machines
+
+## Problem
+
+Release 0.2 had a p99 of 429 ms on machines sorted by speed with mild skew, and of 41.5 s on unsorted machines with
+`peak-uneven.json`. So the README's figures now come from the uneven workload, and machines are assigned by core count only.
+[admission.md](admission.md), [failure-detector.md](failure-detector.md) and [call-admission.md](call-admission.md) have the changes.
+
+## Runs
+
+All have a 40 ms round trip. [docs/performance.md](../docs/performance.md) has the results that are not repeated here.
+
+| commit | run | remarks |
+| --- | --- | --- |
+| `3baa6b2`, `f5ecaf6` | 40 machines, 2,000/s | p50 240, p99 361 ms and 57% busy, against 206 to 210, 266 to 294 ms and 54%. The floor had 176, 208 ms and 35%. |
+| `5144cb9` | `hot-ledger.json`; cold starts on 8 cores | No leader change. |
+| `6665943` | Faults, one-way partitions and a rolling restart on 10 to 12 two-core machines | |
+| `e44ccf6` | `peak-uneven.json`, 400 machines | 4,302,701 transfers, no violation and no honest stake lost. Two leader changes before the faults and 370 in all; 135 rotations. One machine had lost links before the run. |
+| `a1e025e` | `uneven-machines.json` with three seeds, the outage workloads and the overload runs | They ran at the same time, on disjoint subsets of those 400 machines. |
+| `a1e025e` | `peak-triple.json`, 400 machines | **No result.** A load shard finished its setup after the start time and refused to run. It was not repeated. |
+
+The floor on 400 machines gave latencies only at its third attempt, after the product's run. Its p99 was 221 ms in the first phase and 214 in the second.
+No 400-machine run has the later changes: the bound on forwarded calls, the stale-commit timer and the limit on yields.
+
+## Overload
+
+Eight one-core operators with 40,000 wallets ran 15 s at 1,000/s, 10 s at 3,000/s, 60 s at 17,000/s and then 200/s. That is about 2.4 times
+what they completed, short of the planned three. Completed transfers per second:
+
+| block | three phases of 20 s under load | then phases of 30 s | expired |
+| --- | --- | --- | --- |
+| 1 s | 6,762; 6,720; 6,667 | 4,976; 4,622; 1,176; 180; 346 | 310,384 of 1,102,057 |
+| 2 s | 7,517; 6,926; 7,140 | 7,349; 5,582; 5,379; 2,140 | none |
+| 10 s | 7,081; 7,871; 6,852 | 5,935; 5,791; 4,303; 4,168 | none |
+
+The rate falls while the backlog drains. Some ledgers may have had no backlog left; we did not separate that from a loss of efficiency.
+
+For one overloaded ledger, 30 one-core operators ran the traffic of `uneven-machines.json` at 1,200/s, and for 40 s at 6,000/s with
+`"outflow": {"ledger": 10, "fraction": 0.8}`. A 1 ms `delay` fault on that ledger kept it out of `unaffected_p99_ms`. The check excuses overload only on a ledger
+without a fault, which is probably why it counted the backlog against P2. An earlier run, whose leader had two cores, took the others' p99 from 290 to 616 ms.
+
+## A restart on one core takes up to 9 s
+
+Nodes compile the payment path before they serve. In the rolling restart of 20 one-core machines, starts took 3 to 9 s. The two slowest
+ended about a second before the next node stopped, and the ledgers that had both as members waited 6 and 11 s. Shortening that preparation would
+lengthen the tail of the first 25 s instead; we did not measure the trade.
+
+## 100,000 seeds
+
+[docs/simulator.md](../docs/simulator.md#results) lists the 14 failures. Two were a crash of a node: a closed replica's leader still had a timer,
+which compared its old pending epoch with the current chain. The leader now checks that it may propose before it looks for work.
