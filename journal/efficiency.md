@@ -30,6 +30,9 @@ Only the first pair is near the machine's usual speed. It gives 1.35 for the fir
 In pairs 2 and 3 the new build also started worse: of 15,000/s in seconds 4 to 14 it completed 5,146 and 6,501, against 12,531 and 11,252.
 We did not find that cause either. The leaders changed 2 to 10 times per run with `3baa6b2`, and never with `30f557a`.
 
+A fourth pair ran `efficiency.json` on `a31f58e`, on another idle machine: 31,384/s at a p99 of 325 ms and 38,529/s saturated, against none and
+23,326/s. That is 1.35 again. It confirmed the slow start: p99 was 5.3 s in the first 4 s and 2.1 s in the next 10, against 1.9 and 0.5 s.
+
 ## Where the time goes
 
 At 37,400/s the threads took, in µs per transfer: verifiers 128, core threads 101, generator 72, sockets 26, storage 23, compiler 19 and

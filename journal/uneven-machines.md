@@ -49,3 +49,9 @@ lengthen the tail of the first 25 s instead; we did not measure the trade.
 
 [docs/simulator.md](../docs/simulator.md#results) lists the 14 failures. Two were a crash of a node: a closed replica's leader still had a timer,
 which compared its old pending epoch with the current chain. The leader now checks that it may propose before it looks for work.
+
+## The black-box check
+
+`bin/promise-check --minutes 8` ran against 12 one-core machines and a chain, on `df9ec6c` and again on `a31f58e`. Neither run violated a promise.
+The faults were a one-way partition, 1% packet loss, an equivocation, a slow disk with power loss, a wiped, a corrupted and a rolled-back disk, a partition
+into halves, two power losses of all servers, and an absence of 45 blocks. The power losses dropped the servers' logs, so those were not searched for halts.
