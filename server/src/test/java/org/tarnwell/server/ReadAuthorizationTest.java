@@ -232,6 +232,23 @@ class ReadAuthorizationTest {
     assertThat(sendCall(new Call.GetOutcome(WALLET, ID), token)).isEqualTo(mismatch);
   }
 
+  /** Any replica serves a committed outcome, but only a leader with the history says NOT_FOUND. */
+  @Test
+  void wrongPaymentCredentialGetsOneAnswerForUsedAndUnusedIds() throws Exception {
+    Answer debit = createOutcome(createEntry(EntryType.DEBIT, WALLET, new Address(3, WALLET), 5));
+    Call usedId = new Call.GetOutcome(WALLET, ID);
+    Call unusedId = new Call.GetOutcome(WALLET, new UUID(3, 4));
+    Credential token = new Credential.Payment(Hash.ZERO);
+    for (ProblemCode code :
+        List.of(ProblemCode.NOT_FOUND, ProblemCode.NOT_OPERATOR, ProblemCode.UNAVAILABLE)) {
+      Answer problem = Answer.Problem.createProblem(code, "");
+      fixture.node.callHandler =
+          (call, reply) -> reply.accept(call.call().equals(usedId) ? debit : problem);
+      assertThat(findCode(sendCall(unusedId, token))).isEqualTo(code);
+      assertThat(sendCall(usedId, token)).isEqualTo(sendCall(unusedId, token));
+    }
+  }
+
   @Test
   void privateRoutesAnswer401WithoutAValidToken() throws Exception {
     String wallet = "/v1/wallets/" + new Address(LEDGER, WALLET);

@@ -1,6 +1,7 @@
 package org.tarnwell.server.node;
 
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,16 +47,8 @@ final class ReadAuthorizer {
       case Call.Submit _, Call.GetHead _, Call.GetCommit _ -> node.onCall(call, reply);
       case Call.Read read -> readWallet(call, read.wallet(), reply);
       case Call.Watch watch -> readWallet(call, watch.wallet(), reply);
-      case Call.GetOutcome _ when call.credential() instanceof Credential.Payment ->
-          node.onCall(
-              call,
-              answer ->
-                  reply.accept(
-                      isOwnPayment(call, answer)
-                              || (answer instanceof Answer.Problem problem
-                                  && problem.code() != ProblemCode.NOT_FOUND)
-                          ? answer
-                          : NO_PAYMENT));
+      case Call.GetOutcome get when call.credential() instanceof Credential.Payment ->
+          readPayment(call, get.wallet(), reply);
       case Call.GetOutcome get -> readWallet(call, get.wallet(), reply);
       case Call.GetAbsence get -> readWallet(call, get.wallet(), reply);
       case Call.GetIncoming get -> readWallet(call, get.wallet(), reply);
@@ -66,6 +59,32 @@ final class ReadAuthorizer {
               key -> node.getQueries().isAuditor(key) ? ReadAccess.GRANTED : ReadAccess.DENIED,
               reply);
     }
+  }
+
+  /**
+   * Another outcome gets the answer of an unused id, which depends on the node's role and history.
+   * Any fixed answer would tell a caller without the credential that the id is used.
+   */
+  private void readPayment(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+    node.onCall(
+        call,
+        answer -> {
+          if (answer instanceof Answer.Outcome && !isOwnPayment(call, answer)) {
+            Call unusedId = new Call.GetOutcome(wallet, UUID.randomUUID());
+            node.onCall(
+                new LedgerCall(call.ledger(), call.escalate(), unusedId),
+                substitute -> reply.accept(filterPayment(call, substitute)));
+          } else {
+            reply.accept(filterPayment(call, answer));
+          }
+        });
+  }
+
+  private static Answer filterPayment(LedgerCall call, Answer answer) {
+    return isOwnPayment(call, answer)
+            || (answer instanceof Answer.Problem problem && problem.code() != ProblemCode.NOT_FOUND)
+        ? answer
+        : NO_PAYMENT;
   }
 
   private void readCredit(LedgerCall call, Consumer<Answer> reply) {
