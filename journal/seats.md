@@ -27,3 +27,8 @@ The coalition has 10% of 200 operators and one misled member on every ledger. It
 
 Twice in 15 minutes of black-box faults, all five members reported, one from a recovered disk and one inconsistently, and the ledger waited 30 blocks.
 The long window exists for honest members that have not reported, so this case now takes 3 blocks.
+
+## A redeemed stake
+
+A deposed operator that redeems keeps its seats, because vacating them would give its accusers free draws. Vacating them once the stake left its account
+was too late: the seats last until each handover. The account now cannot spend that stake while a seat remains.

@@ -240,9 +240,9 @@ final class ChainState implements ChainRecords {
     burned += fee;
   }
 
-  /** Burns as much of fee as the account holds. */
+  /** Burns as much of fee as the account can spend. */
   void burnAvailableFee(PublicKey account, long fee) {
-    burnFee(account, Math.min(fee, getAccount(account).balance()));
+    burnFee(account, Math.min(fee, getSpendableBalance(account)));
   }
 
   boolean isConvicted(int operator) {
@@ -258,11 +258,28 @@ final class ChainState implements ChainRecords {
     accounts.put(account.key(), account);
   }
 
+  /** Returns the balance less a returned stake that still backs its operator's seats. */
+  long getSpendableBalance(PublicKey key) {
+    OperatorRecord operator = findOperatorByKey(key);
+    boolean backsSeats =
+        operator != null && operator.getAccountKey().equals(key) && isBackedByAccount(operator);
+    return Math.max(0, getAccount(key).balance() - (backsSeats ? parameters.stakeAmount() : 0));
+  }
+
+  boolean isBackedByAccount(OperatorRecord operator) {
+    return accountBackedOperators.contains(operator.id()) && Stakes.needsAccountBacking(operator);
+  }
+
   void requireBalance(PublicKey key, long amount) {
     long balance = getAccount(key).balance();
     if (amount > balance) {
       throw new RefusedException(
           "amount=" + amount + " exceeds balance=" + balance + " of account=" + key);
+    }
+    if (amount > getSpendableBalance(key)) {
+      throw new RefusedException(
+          "amount=%d exceeds spendableBalance=%d of account=%s: one stake backs its operator's seats, until it opens a ledger or its node has stopped and they are reassigned"
+              .formatted(amount, getSpendableBalance(key), key));
     }
   }
 

@@ -56,7 +56,7 @@ final class Orders {
     long fee = SlotFees.getOrderFee(state);
     if (fee > 0 && !isVaultInflow(order.instruction())) {
       long amount = order.instruction() instanceof AccountOrder.Pay pay ? pay.amount() : 0;
-      long balance = state.getAccount(order.account()).balance();
+      long balance = state.getSpendableBalance(order.account());
       if (fee > balance - amount) {
         throw new RefusedException(
             "amount=%d and slotFee=%d exceed balance=%d of account=%s; the fee ends with the congestion"
@@ -127,7 +127,7 @@ final class Orders {
     }
     signatures.requireValid(epoch.operatorKey(), topUp, transaction.signature());
     PublicKey account = state.getAccountKey(epoch.operator());
-    long balance = state.getAccount(account).balance();
+    long balance = state.getSpendableBalance(account);
     if (balance == 0) {
       throw new RefusedException(
           "ledger="

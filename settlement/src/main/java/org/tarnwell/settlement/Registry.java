@@ -52,6 +52,12 @@ final class Registry {
       throw new RefusedException(
           "only account=" + existing.getAccountKey() + " can change operator=" + existing.id());
     }
+    if (existing != null
+        && !existing.getAccountKey().equals(account)
+        && state.isBackedByAccount(existing)) {
+      throw new RefusedException(
+          "operator=" + existing.id() + " cannot change its account while that backs its seats");
+    }
     long fee = existing == null ? state.getNetworkParameters().registrationFee() : 0;
     state.requireBalance(account, fee);
     OperatorRecord row =

@@ -17,6 +17,7 @@ import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
 
@@ -158,18 +159,30 @@ class StakeTest {
   }
 
   @Test
-  void vacatesTheSeatsOfARedeemedOperatorOnceItsAccountHoldsNoStake() {
+  void locksARedeemedStakeUntilTheLastSeatIsHandedOver() {
     TestNetwork network = returnRedeemedStake();
+    PublicKey recipient = network.getKey(50);
     network.commitTransactions(
-        network.createOrder(
-            0, 0, new AccountOrder.Pay(network.getKey(50), TestNetwork.ACCOUNT_BALANCE)));
-    assertThat(network.listSeats(11)).contains(0);
-
-    network.commitTransactions(
-        network.createOrder(0, 1, new AccountOrder.Pay(network.getKey(50), 1)));
+        network.createOrder(0, 0, new AccountOrder.Pay(recipient, TestNetwork.ACCOUNT_BALANCE)));
     for (int ledger = 0; ledger < 12; ledger++) {
-      assertThat(network.listSeats(ledger)).hasSize(5).doesNotContain(0);
+      if (network.listSeats(ledger).contains(0)) {
+        network.submitInvalid(network.createOrder(0, 1, new AccountOrder.Pay(recipient, 1)));
+        network.submitInvalid(network.createOrder(0, 2, new AccountOrder.AddLiquidity(1, 1)));
+        network.commitTransactions(network.createAccuse(ledger, 0, Accusation.Kind.ABSENCE));
+        network.createBlocks(4);
+        assertThat(network.getBalance(0)).isEqualTo(STAKE);
+      }
     }
+    network.submitInvalid(network.createOrder(0, 1, new AccountOrder.Pay(recipient, 1)));
+    for (int ledger = 0; ledger < 12; ledger++) {
+      if (network.getLedger(ledger).pendingEpoch() != 0) {
+        network.commitTransactions(network.createHandover(ledger));
+      }
+    }
+
+    assertThat(network.getOperator(0).seatCount()).isZero();
+    network.commitTransactions(network.createOrder(0, 1, new AccountOrder.Pay(recipient, STAKE)));
+    assertThat(network.getBalance(0)).isZero();
   }
 
   @Test
@@ -182,11 +195,12 @@ class StakeTest {
   }
 
   @Test
-  void burnsTheBackingStakeBeforeAnOrderOfTheSameBlockMovesIt() {
+  void burnsTheBackingStakeWhateverAnOrderOfTheSameBlockMoves() {
     TestNetwork network = returnRedeemedStake();
     long burned = network.chain.getSummary().burned();
     network.commitTransactions(
-        network.createOrder(0, 0, new AccountOrder.Pay(network.getKey(50), network.getBalance(0))),
+        network.createOrder(
+            0, 0, new AccountOrder.Pay(network.getKey(50), TestNetwork.ACCOUNT_BALANCE)),
         network.createEquivocation(11, 1, 0, Attestation.Kind.VOTE));
 
     assertThat(network.chain.getSummary().burned()).isEqualTo(burned + STAKE);
