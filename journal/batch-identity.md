@@ -40,15 +40,27 @@ above 55, where 0.2 took about three times as long as when idle:
 The versions were not alternated, and an idle machine would expose the extra rounds more. As a check of the upgrade, 0.2 was killed after 4,864 of 8,000 rows.
 This release refused the file under a new name, with and without its result file, and paid the other 3,136 under the old id.
 
+## Edited addresses and new ids
+
+To the trees, a paid row with another address was a new row, and only the command line's result file showed the edit.
+
+| option | verdict |
+| --- | --- |
+| An index of ids by prefix on the nodes | All named batches share their prefix, and a node's list proves no completeness. Not built. |
+| A marker request that dates a batch's start, to bound a scan | Batches of 0.2 have none, and results that move no money are rationed. Not built. |
+| Read the whole history, which its hash chain proves complete, and the trees of the recipients that it names | Chosen. The cost grows with the history. |
+
+Any unpaid row may be an edited copy, so a debit without a row now blocks every recipient.
+
+The same scan finds a row under another id. Refusing every equal row would stop each month's unchanged payroll, so only a debit that release 0.2
+may have made needs confirmation, and others are listed. The version of the entry's chain block would date it, but a batch must work while the chain is
+down, and a new field would stop clients of 0.2. So an entry's salt carries the mark.
+
 ## What remains
 
-- To the ledger, a paid row with another address is a new row, like an added employee. Finding the old row needs a scan of the whole history, and an
-  index of a batch's rows on the ledger needs a new format. The command line refuses this edit and the next one if its result file shows them.
-  That file only ever causes a refusal, so losing it still pays no unchanged row twice.
-- A row that is edited while its signature is in flight can be paid in both forms, if the two paths have diverged. With one row per recipient
-  both use slot 0, and only one applies.
-- The command line of 0.2 derived a missing id from the rows. The command now looks that id up first and refuses if it has debits, since it cannot tell a
-  repeat from next month. If such a file was edited and its result file lost, nothing leads to the id, as in 0.2.
+- A row that is edited while its signature has not reached the ledger can be paid in both forms. No lookup can see that signature; a run would have
+  to commit its rows' digest first, and an edit wait 30 blocks. The command line refuses the edit if its result file has the row as unknown.
+- A row of 0.2 with two edited cells under a new id shares nothing with its payment that a new row would not.
 - `payment_id` is refused. Ignoring it would pay its rows again, and honoring it would keep a second identity.
 
 ## What failed

@@ -10,6 +10,7 @@ that had moved. A client of 0.2.0 can verify every plain payment of format 3, an
 | option | verdict |
 | --- | --- |
 | Require a version header or field on `Submit` | Gives a clear message, but 0.2.0 sends none either: its requests and HTTP headers are those of 0.1.0. It would stop every working 0.2.0 program and every `curl` script. |
+| Answer its route query or `Submit` with a problem document, which 0.1.0 prints | 0.2.0 sends the same bytes and would stop too. |
 | Answer 0.1.0 in format 1 | Format 1 entries show balances, and their hashes are not the committed ones. |
 | Make every route undecodable in format 1 | Chosen. |
 

@@ -65,3 +65,11 @@ transfer, with both builds running at once on swapped cores of a heavily loaded 
 | with requests | 7 | 5.9 (5.4 to 8.0) | 4.4 (4.2 to 6.0) |
 
 An earlier series of four alternating runs had the new build about 10% slower. The noise exceeds any difference, so neither series shows one.
+
+## Two ambiguous answers
+
+A lookup by a request's id answered with the wallet's own payment under that id, if it had one. The ledger knows nothing of an unpaid request, so
+only the id's form can say what is meant: it now ends in two zero bytes, which leaves 106 bits to bind the terms.
+
+Concurrent calls for one refund signed equal bytes, so each took the debit for its own. An entry records neither the signature, the expiry nor `maxFee`,
+and the id is what excludes the other calls. Only the memo is left, so it ends in a nonce. The memo of any other payment is the user's.

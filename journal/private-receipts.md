@@ -28,3 +28,9 @@ format 2.
 | 1 | 5.5, 5.0 | 5.4, 5.4 | 3.7, 3.8 | 3.7, 4.0 |
 | 2 | 3.4, 3.8 | 6.5, 6.5 | 2.4, 2.8 | 4.3, 4.8 |
 | 3 | 6.1, 5.4 | 7.1, 6.6 | 3.9, 4.0 | 4.8, 4.9 |
+
+## Wallets without an entry
+
+Their leaf had a zero head, so a neighbor could test guesses of the balance. A salt field in the state would stop clients of format 2, so the head holds
+the salt, and the first entry still follows zero. The update that starts format 3 salts older ledgers, which leaves their histories unchanged. A new genesis
+has its own salt, so that its first update does not hash every wallet again. A path that was served before the upgrade stays guessable.

@@ -1,11 +1,14 @@
 // Pays many rows, each once however often the batch is repeated (docs/client.md, "Batches").
 import { parseAddress } from "./address.js";
+import { BatchHistory, countEqualFields, type SimilarPayment } from "./batch-history.js";
 import {
   ChangedRowError,
   ConflictError,
   FormatError,
   InsufficientFundsError,
   InvalidRowError,
+  SimilarRowError,
+  TimeoutError,
 } from "./errors.js";
 import { computeBatchUuid } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
@@ -21,6 +24,10 @@ import type { WalletReader } from "./wallet-reader.js";
 
 /** Of MAX_SIGNED_BATCH calls each. A ledger queues 8,192 calls from all of its clients. */
 const CONCURRENT_GROUP_COUNT = 8;
+/** Of a recipient without rows. Release 0.2 may have used a later slot and not slot 0. */
+const MAX_FIRST_SLOTS = 16;
+/** A ledger that is down must not delay the review of the other rows for long. */
+const RECIPIENT_TIMEOUT_MS = 5000;
 
 export type BatchPayment = Pick<Payment, "to" | "amount" | "memo" | "maxFee">;
 
@@ -28,6 +35,8 @@ export interface PaymentBatch {
   /** Any name or UUID, which no other batch of the wallet has. A repeat has the same one. */
   id: string;
   rows: readonly BatchPayment[];
+  /** Also pays the rows whose similarPayment needs confirmation. */
+  allowsSimilarRows?: boolean;
 }
 
 /** The timeout applies to each row, from its submission. */
@@ -44,6 +53,10 @@ export interface BatchRowState {
   status: "paid" | "unpaid" | "failed" | "unknown";
   /** Absent exactly if the status is unpaid. */
   result?: RequestResult;
+  /** Only for an unpaid or failed row. */
+  similarPayment?: SimilarPayment;
+  /** Only for an unpaid or failed row, and if its recipient's ledger has answered. */
+  isRecipientOpen?: boolean;
 }
 
 export interface BatchReview {
@@ -90,8 +103,8 @@ function findContent(
 
 /** What a run of a batch uses of its wallet. */
 export interface BatchContext {
-  client: Pick<NetworkClient, "hasLedger">;
-  wallet: Pick<WalletReader, "getBalance">;
+  client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
+  wallet: Pick<WalletReader, "getBalance" | "readStatement">;
   outcomes: Pick<OutcomeReader, "findResult">;
   sender: Pick<RequestSender, "submitOnce">;
   fee: bigint;
@@ -103,13 +116,14 @@ export interface BatchContext {
  */
 export class BatchPayer {
   readonly #transfers: Transfer[];
+  readonly #batchUuid: string;
   readonly #trees: SlotTree[];
   readonly #results = new Map<number, RequestResult>();
   #isSending = false;
 
   constructor(
     private readonly context: BatchContext,
-    batch: PaymentBatch,
+    private readonly batch: PaymentBatch,
     private readonly options: BatchOptions,
   ) {
     const batchUuid = computeBatchUuid(batch.id);
@@ -132,24 +146,65 @@ export class BatchPayer {
         throw new InvalidRowError(rowIndex, cause as Error);
       }
     });
+    this.#batchUuid = batchUuid;
     this.#trees = [...trees.values()];
   }
 
   async reviewRows(): Promise<BatchReview> {
+    const review = await this.#readBatch();
+    const silentLedgers = new Set<number>();
+    const options = { signal: this.options.signal, timeoutMs: RECIPIENT_TIMEOUT_MS };
+    const checkRecipient = async (tree: SlotTree) => {
+      const { ledger } = parseAddress(tree.recipient);
+      if (silentLedgers.has(ledger)) return;
+      try {
+        const isOpen = await this.context.client.isWalletOpen(tree.recipient, options);
+        for (const { rowIndex } of tree.listOpenRows())
+          (review.rows[rowIndex] as BatchRowState).isRecipientOpen = isOpen;
+      } catch (error) {
+        if (!(error instanceof TimeoutError)) throw error;
+        silentLedgers.add(ledger);
+      }
+    };
+    const openTrees = this.#trees.filter(({ hasOpenRows }) => hasOpenRows);
+    await runInGroups(openTrees, (group) => Promise.all(group.map(checkRecipient)));
+    return review;
+  }
+
+  async #readBatch(): Promise<BatchReview> {
+    const { wallet } = this.context;
     await this.#checkLedgers();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    const balance = await this.context.wallet.getBalance(this.options);
+    const balance = await wallet.getBalance(this.options);
+    const history = new BatchHistory(this.#batchUuid, this.#transfers);
+    for await (const entry of wallet.readStatement(this.options)) history.addEntry(entry);
+    this.#addRemovedRecipients(history);
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
-    const review = this.#createReview(balance);
-    if (review.requiredAmount <= balance) return review;
     // Members may not yet have committed the rows that an interrupted run has just paid.
-    await this.#readTrees(absentSlots);
-    return this.#createReview(balance);
+    if (this.#computeRequiredAmount() > balance) await this.#readTrees(absentSlots);
+    this.#refuseReplacedRows();
+    history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
+    return this.#createReview(balance, history);
+  }
+
+  /** Batches may share the start of their ids, so only the recipients' slots decide. */
+  #addRemovedRecipients({ debitCounts }: BatchHistory): void {
+    const recipients = new Set(this.#trees.map(({ recipient }) => recipient));
+    for (const [recipient, debitCount] of debitCounts) {
+      if (recipients.has(recipient)) continue;
+      const tree = new SlotTree(this.#batchUuid, recipient, () => {});
+      tree.firstSlotCount = Math.min(debitCount + 1, MAX_FIRST_SLOTS);
+      this.#trees.push(tree);
+    }
   }
 
   async sendRows(): Promise<RequestResult[]> {
     const { options } = this;
-    const { requiredAmount, balance } = await this.reviewRows();
+    const { rows, requiredAmount, balance } = await this.#readBatch();
+    for (const [rowIndex, { similarPayment }] of rows.entries()) {
+      if (similarPayment?.needsConfirmation && this.batch.allowsSimilarRows !== true)
+        throw new InvalidRowError(rowIndex, new SimilarRowError(similarPayment.debit));
+    }
     if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
     this.#isSending = true;
     for (const [rowIndex, result] of this.#results) options.onResult?.(rowIndex, result);
@@ -175,10 +230,13 @@ export class BatchPayer {
     throw new InvalidRowError(ledgers.indexOf(highest), cause);
   }
 
-  /** Reads firstSlots and the descendants of the used ones. Returns those without an outcome. */
+  /** Reads firstSlots and the descendants of the used ones, while a row is unpaid. Returns the unused. */
   async #readTrees(firstSlots: Slot[]): Promise<Slot[]> {
     const levels: Slot[][] = [];
-    for (let slots = firstSlots; slots.length > 0; ) {
+    for (
+      let slots = firstSlots;
+      slots.length > 0 && this.#results.size < this.#transfers.length;
+    ) {
       await runInGroups(slots, (group) =>
         runWithOptions(this.options, (signal) =>
           Promise.all(
@@ -200,24 +258,45 @@ export class BatchPayer {
     return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 
-  #createReview(balance: bigint): BatchReview {
+  #listOpenRows(): [rowIndex: number, transfer: Transfer][] {
+    return [...this.#transfers.entries()].filter(([rowIndex]) => !this.#results.has(rowIndex));
+  }
+
+  #computeRequiredAmount(): bigint {
+    return this.#listOpenRows().reduce(
+      (sum, [, { amount }]) => sum + amount + this.context.fee,
+      0n,
+    );
+  }
+
+  #refuseReplacedRows(): void {
+    const tree = this.#trees.find((candidate) => candidate.findUnmatchedPayment());
+    if (!tree) return;
+    const { recipient } = tree;
+    const { amount, memo } = tree.findUnmatchedPayment() as Content;
+    const countMatches = (row: Transfer) => countEqualFields(row, { recipient, amount, memo });
+    const [closestRow] = this.#listOpenRows().sort(
+      ([, left], [, right]) => countMatches(right) - countMatches(left),
+    );
+    if (closestRow)
+      throw new InvalidRowError(closestRow[0], new ChangedRowError(amount, memo, recipient));
+  }
+
+  #createReview(balance: bigint, history: BatchHistory): BatchReview {
     const rows = new Array<BatchRowState>(this.#transfers.length);
-    let requiredAmount = 0n;
     for (const tree of this.#trees) {
-      const paid = tree.findUnmatchedPayment();
-      if (paid) {
-        const cause = new ChangedRowError(paid.amount, paid.memo);
-        throw new InvalidRowError(tree.listOpenRows()[0]?.rowIndex as number, cause);
-      }
       tree.finishBlockedRows();
       for (const { rowIndex, failure } of tree.listOpenRows()) {
-        requiredAmount += (this.#transfers[rowIndex] as Transfer).amount + this.context.fee;
-        rows[rowIndex] = failure ? { status: "failed", result: failure } : { status: "unpaid" };
+        const similarPayment = history.findSimilarPayment(this.#transfers[rowIndex] as Transfer);
+        rows[rowIndex] = {
+          ...(failure ? { status: "failed", result: failure } : { status: "unpaid" }),
+          ...(similarPayment && { similarPayment }),
+        };
       }
     }
     for (const [rowIndex, result] of this.#results)
       rows[rowIndex] = { status: result.status === "completed" ? "paid" : "unknown", result };
-    return { rows, requiredAmount, balance };
+    return { rows, requiredAmount: this.#computeRequiredAmount(), balance };
   }
 
   /** submitOnce proves the id's absence before it signs. A conflict is another run's outcome. */

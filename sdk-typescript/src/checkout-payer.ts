@@ -10,7 +10,7 @@ import {
   MAX_ATTEMPT_COUNT,
   type PaymentRequest,
 } from "./payment-request.js";
-import { formatRefundMemo, RefundSlots } from "./refunds.js";
+import { createRefundMemo, formatRefundName, getRefundName, RefundSlots } from "./refunds.js";
 import type { RequestSender, Submission } from "./request-sender.js";
 import { checkContent, type Posting } from "./verification.js";
 
@@ -61,20 +61,21 @@ export async function sendRefund(
   { amount = credit.amount, refundId }: { amount?: bigint; refundId?: string },
 ): Promise<RequestResult> {
   const slots = new RefundSlots(outcomes, address, credit);
-  const memo = formatRefundMemo(credit.id, refundId);
+  const name = formatRefundName(credit.id, refundId);
+  const memo = createRefundMemo(name);
   const action = createTransfer({ to: slots.payer, amount, memo, maxFee }, fee);
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
   for (;;) {
     try {
-      await slots.readSlots(signal, memo);
+      await slots.readSlots(signal, name);
     } catch (cause) {
       return convertToUnknown(NIL, cause, signal);
     }
     const last = slots.refunds.at(-1);
-    if (last?.memo === memo) {
+    if (last && getRefundName(last.memo) === name) {
       if (last.amount === amount) return last.result;
-      throw new ConflictError(`${memo} was already made with amount=${last.amount}`);
+      throw new ConflictError(`${name} was already made with amount=${last.amount}`);
     }
     if (last?.result.status === "unknown")
       return { id: NIL, status: "unknown", cause: last.result.cause };

@@ -1,4 +1,4 @@
-import type { ProblemCode } from "./schema.generated.js";
+import type { ProblemCode, Result_WalletEntry } from "./schema.generated.js";
 
 const MAX_QUOTED_CHARACTERS = 512;
 
@@ -97,16 +97,28 @@ export class ConflictError extends Error {
   override name = "ConflictError";
 }
 
-/** An unpaid row whose recipient the batch has paid something that no row has any more. */
+/** An unpaid row of a batch that has sent a payment which no row has any more. */
 export class ChangedRowError extends ConflictError {
   override name = "ChangedRowError";
 
   constructor(
     readonly paidAmount: bigint,
     readonly paidMemo: string,
+    readonly paidRecipient: string,
   ) {
     super(
-      `this batch has already paid the recipient amount=${paidAmount} with memo='${escapeText(paidMemo)}', and no row has that payment`,
+      `this batch has already sent amount=${paidAmount} with memo='${escapeText(paidMemo)}' to ${paidRecipient}, and no row has that payment`,
+    );
+  }
+}
+
+/** An unpaid row that a batch of an earlier release may have paid. */
+export class SimilarRowError extends ConflictError {
+  override name = "SimilarRowError";
+
+  constructor(readonly debit: Result_WalletEntry) {
+    super(
+      `a batch of an earlier release may have paid this row, as id=${debit.id} with amount=${debit.amount} to ${debit.counterparty}: remove the paid rows, or pass allowsSimilarRows`,
     );
   }
 }

@@ -56,6 +56,16 @@ export function computeBatchUuid(batchId: string): string {
   return UUID_PATTERN.test(name) ? name : deriveId(BATCH_NAMESPACE, `batch:${name}`);
 }
 
+/** Whether the id starts as the id of every row of the batch does. */
+export function canBeRowId(batchUuid: string, id: string): boolean {
+  return id.startsWith(batchUuid.slice(0, 13));
+}
+
+/** Whether the id, of a batch or of its row, derives from a name. */
+export function isNamedId(id: string): boolean {
+  return id[14] === "8" && canBeRowId(BATCH_NAMESPACE, id);
+}
+
 /** Returns the id of a slot of the recipient's SlotTree. */
 export function computeRowId(batchUuid: string, recipient: string, slotIndex: bigint): string {
   return deriveId(batchUuid, `row:${recipient.toLowerCase()}:${slotIndex}`);

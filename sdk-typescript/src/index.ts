@@ -5,6 +5,7 @@ export {
   parseAccountAddress,
   parseAddress,
 } from "./address.js";
+export type { SimilarPayment } from "./batch-history.js";
 export type {
   BatchOptions,
   BatchPayment,
@@ -22,6 +23,7 @@ export {
   InvalidRowError,
   PassphraseError,
   ProblemError,
+  SimilarRowError,
   TimeoutError,
   UnexpectedRecoveryKeyError,
   UnusualFeeError,

@@ -1,3 +1,4 @@
+import { parseAddress } from "./address.js";
 import { BoundedCache } from "./bounded-cache.js";
 import { CallDispatcher } from "./call-dispatcher.js";
 import { ChainClient } from "./chain-client.js";
@@ -99,6 +100,29 @@ export class NetworkClient {
   async hasLedger(ledger: number, options: CallOptions = {}): Promise<boolean> {
     try {
       await runWithOptions(options, (signal) => this.dispatcher.waitForRoute(ledger, signal));
+      return true;
+    } catch (error) {
+      if (hasProblemCode(error, "not_found")) return false;
+      throw error;
+    }
+  }
+
+  /** Returns whether any wallet is open, without a proof. It needs no key of that wallet. */
+  async isWalletOpen(address: string, options: CallOptions = {}): Promise<boolean> {
+    const { ledger, key: wallet } = parseAddress(address);
+    try {
+      await runWithOptions(options, (signal) =>
+        this.dispatcher.sendUntilVerified(
+          {
+            ledger,
+            call: { kind: "check_open", wallet },
+            answerKind: "head",
+            finalCodes: ["not_found"],
+            verifyAnswer: async () => {},
+          },
+          signal,
+        ),
+      );
       return true;
     } catch (error) {
       if (hasProblemCode(error, "not_found")) return false;

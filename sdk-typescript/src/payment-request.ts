@@ -36,6 +36,11 @@ export function getAttemptId(requestId: string, attempt: number): string {
   return requestId.slice(0, -2) + lastByte.toString(16).padStart(2, "0");
 }
 
+/** Whether a canonical id has the form of a payment request's. No id of an attempt has it. */
+export function isPaymentRequestId(id: string): boolean {
+  return id[14] === "8" && id.endsWith("0000");
+}
+
 /** The id under which the recipient's ledger indexes the request's payment. */
 export function getLookupId(requestId: string): string {
   return `${requestId.slice(0, 14)}f${requestId.slice(15)}`;
@@ -57,7 +62,10 @@ function computeId(fields: RequestFields): string {
   const terms = getRequestTerms(fields);
   const digits = hashRecord("RequestTerms.IdInput", { recipient, amount, reference, terms });
   const variant = ((Number.parseInt(digits.charAt(16), 16) & 3) | 8).toString(16);
-  return digits.replace(/^(.{8})(.{4}).(.{3}).(.{3})(.{12}).*/, `$1-$2-8$3-${variant}$4-$5`);
+  return digits.replace(
+    /^(.{8})(.{4}).(.{3}).(.{3})(?<node>.{8}).*/,
+    `$1-$2-8$3-${variant}$4-$<node>0000`,
+  );
 }
 
 /** Validates the fields, and returns their canonical form with its id. */

@@ -1,4 +1,5 @@
 // The refunds of one credit (docs/client.md, "Refunds").
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { escapeText, FormatError, ProblemError } from "./errors.js";
 import { computeRefundId } from "./ids.js";
@@ -6,6 +7,8 @@ import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { isPosting, type Posting } from "./verification.js";
 
 const SLOT_COUNT = 256;
+const NONCE_SEPARATOR = " #";
+const NONCE_BYTES = 6;
 
 /** A refund that has been debited, and has not come back. */
 export interface SentRefund {
@@ -21,7 +24,8 @@ export interface RefundList {
   refundedAmount: bigint;
 }
 
-export function formatRefundMemo(paymentId: string, refundId: string | undefined): string {
+/** Returns the start of the memo, which identifies a refund among those of its credit. */
+export function formatRefundName(paymentId: string, refundId: string | undefined): string {
   if (refundId === undefined) return `refund ${paymentId}`;
   if (typeof refundId !== "string" || !/^[A-Za-z0-9._:-]{1,64}$/.test(refundId)) {
     throw new FormatError(
@@ -29,6 +33,15 @@ export function formatRefundMemo(paymentId: string, refundId: string | undefined
     );
   }
   return `refund ${paymentId} ${refundId}`;
+}
+
+/** The memo ends in a new nonce, so that the debit shows which of several calls has applied. */
+export function createRefundMemo(name: string): string {
+  return `${name}${NONCE_SEPARATOR}${bytesToHex(randomBytes(NONCE_BYTES))}`;
+}
+
+export function getRefundName(memo: string): string {
+  return memo.split(NONCE_SEPARATOR)[0] as string;
 }
 
 /** Reads a credit's slots in order. A slot's outcome never changes, so each is read once. */
@@ -54,8 +67,8 @@ export class RefundSlots implements RefundList {
     return computeRefundId(this.payer, this.credit.id, this.#slotIndex);
   }
 
-  /** Stops at a slot without an outcome, or after one that is unknown or has `lastMemo`. */
-  async readSlots(signal: AbortSignal, lastMemo?: string): Promise<void> {
+  /** Stops at a slot without an outcome, or after one that is unknown or has `lastName`. */
+  async readSlots(signal: AbortSignal, lastName?: string): Promise<void> {
     while (this.#slotIndex < SLOT_COUNT) {
       const saved = await this.outcomes.findResult(this.nextId, "current", signal);
       if (!saved) return;
@@ -67,7 +80,7 @@ export class RefundSlots implements RefundList {
       if (result.status === "refunded") continue;
       this.refunds.push({ amount: debit.amount, memo: debit.memo, result });
       this.refundedAmount += debit.amount;
-      if (result.status === "unknown" || debit.memo === lastMemo) return;
+      if (result.status === "unknown" || getRefundName(debit.memo) === lastName) return;
     }
   }
 

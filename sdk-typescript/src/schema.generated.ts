@@ -55,7 +55,11 @@ export type Call =
   | ({ kind: "get_head" } & Call_GetHead)
   | ({ kind: "get_absence" } & Call_GetAbsence)
   | ({ kind: "get_commit" } & Call_GetCommit)
-  | ({ kind: "get_incoming" } & Call_GetIncoming);
+  | ({ kind: "get_incoming" } & Call_GetIncoming)
+  | ({ kind: "check_open" } & Call_CheckOpen);
+export interface Call_CheckOpen {
+  wallet: string;
+}
 export interface Call_GetAbsence {
   wallet: string;
   ids: string[];
@@ -637,6 +641,7 @@ export interface Entry_Acknowledge {
 }
 export interface Entry_Allocation {
   wallets: Entry_OpeningBalance[];
+  salt?: string;
 }
 export interface Entry_Delivery {
   messages: ChannelMessage[];
@@ -910,6 +915,7 @@ export interface Schema {
   "Batch.Item": Batch_Item;
   "BlockPage": BlockPage;
   "Call": Call;
+  "Call.CheckOpen": Call_CheckOpen;
   "Call.GetAbsence": Call_GetAbsence;
   "Call.GetCommit": Call_GetCommit;
   "Call.GetCredit": Call_GetCredit;
@@ -1102,7 +1108,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"]]},
+  "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
@@ -1215,7 +1222,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
-  "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"]]},
+  "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"]],"plainFieldCount":1,"formats":[1,3]},
   "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2,"formats":[1,1,2]},
   "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},
   "Entry.Submission": {"fields":[["request","request","SignedRequest"]]},

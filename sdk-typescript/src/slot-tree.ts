@@ -42,10 +42,11 @@ interface Group extends Content {
 const getKey = ({ amount, memo }: Content) => `${amount}:${memo}`;
 
 export class SlotTree {
+  /** One per row; a tree without rows may read some too. */
+  firstSlotCount = 0;
   readonly #slots = new Map<bigint, Slot>();
   readonly #groups = new Map<string, Group>();
   #unexpandedSlots: Slot[] = [];
-  #rowCount = 0;
   #openRowCount = 0;
   #unknownId?: string;
   #unmatchedPayment?: Content;
@@ -71,23 +72,30 @@ export class SlotTree {
     this.#groups.set(key, group);
     group.paths.push({ occurrence: group.rowIndexes.length, slot: this.#getSlot(0n), depth: 0 });
     group.rowIndexes.push(rowIndex);
-    this.#rowCount++;
+    this.firstSlotCount++;
     this.#openRowCount++;
+  }
+
+  get hasOpenRows(): boolean {
+    return this.#openRowCount > 0;
+  }
+
+  listUsedIds(): string[] {
+    return [...this.#slots.values()].filter(({ result }) => result).map(({ id }) => id);
   }
 
   /** Returns one slot per row. Release 0.2 sent these concurrently, so any subset may be used. */
   listFirstSlots(): Slot[] {
-    return Array.from({ length: this.#rowCount }, (_, index) => this.#getSlot(BigInt(index)));
+    return Array.from({ length: this.firstSlotCount }, (_, index) => this.#getSlot(BigInt(index)));
   }
 
-  /** Returns the unread children of the used slots, while a row may still be unpaid. */
+  /** Returns the unread children of the used slots. */
   listNextSlots(): Slot[] {
     const parents = this.#unexpandedSlots;
     this.#unexpandedSlots = [];
-    if (this.#openRowCount === 0 || this.#unknownId) return [];
     return parents
       .flatMap((parent) => [this.#getChild(parent, 0), this.#getChild(parent, 1)])
-      .filter(({ index }) => index >= this.#rowCount);
+      .filter(({ index }) => index >= this.firstSlotCount);
   }
 
   /**
@@ -100,22 +108,19 @@ export class SlotTree {
     if (result.status === "unknown") this.#unknownId = slot.id;
     if (!content) return;
     const group = this.#groups.get(getKey(content));
-    if (result.status === "completed") {
-      slot.paidGroup = group;
+    if (result.status === "completed" || result.status === "unknown") {
+      if (result.status === "completed") slot.paidGroup = group;
       if (!group || ++group.paidCount > group.rowIndexes.length) this.#unmatchedPayment = content;
-    } else if (result.status !== "unknown" && result.isRepeat) {
+    } else if (result.isRepeat) {
       group?.earlierFailures.push(result);
       return;
     }
     if (group) this.#finishRow(group, result);
   }
 
-  /**
-   * Returns a payment that no row has, if a row is unpaid too. That row may be an edited copy of
-   * the paid one, so it must not be sent.
-   */
+  /** Returns a debit that no row has. Any unpaid row of the batch may be an edited copy of it. */
   findUnmatchedPayment(): Content | undefined {
-    return this.#openRowCount > 0 && !this.#unknownId ? this.#unmatchedPayment : undefined;
+    return this.#unmatchedPayment;
   }
 
   /** Returns the rows without a result, each with an earlier attempt's failure if it has one. */

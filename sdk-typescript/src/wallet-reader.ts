@@ -1,7 +1,7 @@
 import { formatAddress, parseAddress } from "./address.js";
 import { ReaderCredentials } from "./credentials.js";
 import { EntryTimes } from "./entry-times.js";
-import { FormatError, hasProblemCode } from "./errors.js";
+import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
@@ -10,6 +10,7 @@ import { OutcomeReader, type RequestResult } from "./outcome-reader.js";
 import {
   getAttemptId,
   isLastAttempt,
+  isPaymentRequestId,
   MAX_ATTEMPT_COUNT,
   normalizePaymentRequest,
   type PaymentRequest,
@@ -140,11 +141,27 @@ export class WalletReader {
   }
 
   /**
-   * Looks up a request that this wallet has signed. The status is unknown if the ledger has not
-   * saved it. A payment to the wallet never answers this, because its sender chose the id.
+   * Looks up the payment request with the id, which this wallet pays or was paid; or, if the id does
+   * not have that form, a request that this wallet has signed. The status is unknown if the ledger
+   * has not saved it. Throws ConflictError if the wallet has signed a payment request's id.
    */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
+    if (!isPaymentRequestId(id)) return this.#getOwnStatus(id, options);
+    return this.#lookUp(id, options, async (signal) => {
+      if (await this.outcomes.findOutcome(id, "current", signal)) {
+        throw new ConflictError(
+          `id=${id} is that of a payment request, and this wallet has signed another payment under it: use getRequestStatus or getPaymentResult`,
+        );
+      }
+      const payment = await this.outcomes.findRequestPayment(id, "current", signal);
+      return payment
+        ? this.#completeRequest(id, payment, signal)
+        : this.#findLastAttempt(id, signal);
+    });
+  }
+
+  #getOwnStatus(id: string, options: CallOptions): Promise<RequestResult> {
     return this.#lookUp(id, options, async (signal) => {
       const outcome = await this.outcomes.findOutcome(id, "current", signal);
       return outcome && this.outcomes.completeOutcome(id, outcome, signal);
@@ -167,7 +184,7 @@ export class WalletReader {
   /** Returns the result, with its receipt, of the payment that made a debit or credit entry. */
   async getPaymentResult(entry: WalletEntry, options: CallOptions = {}): Promise<RequestResult> {
     const { id, type } = entry;
-    if (type === "debit") return this.getStatus(id, options);
+    if (type === "debit") return this.#getOwnStatus(id, options);
     if (type !== "credit")
       throw new FormatError(`entry has type=${type}, expected debit or credit`);
     return this.#lookUp(id, options, (signal) => this.#completeCredit(entry, signal));
@@ -183,9 +200,9 @@ export class WalletReader {
   ): Promise<RequestResult> {
     const request = normalizePaymentRequest(paymentRequest);
     return this.#lookUp(request.id, options, async (signal) => {
-      if (request.to !== this.address) return this.#findLastAttempt(request, signal);
+      if (request.to !== this.address) return this.#findLastAttempt(request.id, signal);
       const outcome = await this.#requestWatcher.findOutcome(request, signal);
-      return outcome && this.#completeRequest(request, outcome, signal);
+      return outcome && this.#completeRequest(request.id, outcome, signal);
     });
   }
 
@@ -199,7 +216,7 @@ export class WalletReader {
       throw new FormatError(`request is to=${request.to}, expected ${this.address}`);
     return this.#lookUp(request.id, options, async (signal) => {
       const outcome = await this.#requestWatcher.waitForOutcome(request, signal);
-      return this.#completeRequest(request, outcome, signal);
+      return this.#completeRequest(request.id, outcome, signal);
     });
   }
 
@@ -211,19 +228,19 @@ export class WalletReader {
   }
 
   /** A failure that allows a further attempt is not final: that attempt may be in flight. */
-  async #findLastAttempt(request: PaymentRequest, signal: AbortSignal) {
+  async #findLastAttempt(requestId: string, signal: AbortSignal) {
     for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      const id = getAttemptId(request.id, attempt);
+      const id = getAttemptId(requestId, attempt);
       const outcome = await this.outcomes.findOutcome(id, "current", signal);
       if (!outcome) break;
       const result = await this.outcomes.completeOutcome(id, outcome, signal);
-      if (isLastAttempt(result)) return { ...result, id: request.id };
+      if (isLastAttempt(result)) return { ...result, id: requestId };
     }
     return undefined;
   }
 
   async #completeRequest(
-    { id }: PaymentRequest,
+    id: string,
     outcome: RequestOutcome,
     signal: AbortSignal,
   ): Promise<RequestResult> {
@@ -245,7 +262,7 @@ export class WalletReader {
     try {
       return (await runWithOptions(options, operation)) ?? { id, status: "unknown" };
     } catch (cause) {
-      if (hasProblemCode(cause, "unauthorized")) throw cause;
+      if (hasProblemCode(cause, "unauthorized") || cause instanceof ConflictError) throw cause;
       return { id, status: "unknown", cause };
     }
   }

@@ -162,7 +162,7 @@ export class Wallet extends WalletReader {
     return (await this.#createBatchPayer(batch, options)).sendRows();
   }
 
-  /** Reads from the ledger which rows are paid. Checks them as sendBatch does, and sends nothing. */
+  /** Reads which rows are paid, resemble other payments, or have no open recipient. Sends nothing. */
   async reviewBatch(batch: PaymentBatch, options: CallOptions = {}): Promise<BatchReview> {
     return (await this.#createBatchPayer(batch, options)).reviewRows();
   }

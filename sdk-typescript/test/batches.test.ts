@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import fc from "fast-check";
+import { BatchHistory } from "../src/batch-history.js";
 import { BatchPayer } from "../src/batch-payment.js";
 import { computeBatchUuid, computeRowId } from "../src/ids.js";
 import {
@@ -12,6 +13,7 @@ import {
   FormatError,
   type InvalidRowError,
   type RequestResult,
+  type WalletEntry,
 } from "../src/index.js";
 import type { Content } from "../src/slot-tree.js";
 
@@ -33,8 +35,8 @@ class MemoryLedger {
     return new BatchPayer(
       {
         fee: 1n,
-        client: { hasLedger: async () => true },
-        wallet: { getBalance: async () => 1000n },
+        client: { hasLedger: async () => true, isWalletOpen: async () => true },
+        wallet: { getBalance: async () => 1000n, async *readStatement() {} },
         outcomes: {
           findResult: async (id) => {
             const slot = this.slots.get(id);
@@ -125,4 +127,23 @@ test("concurrent runs with added and reordered rows pay each row once", async ()
     }),
     { seed: 1, numRuns: 300 },
   );
+});
+
+test("a debit of an older format needs confirmation, unless it is refunded, outdated or the batch's own", () => {
+  const row = { recipient, amount: 5n, memo: "salary" };
+  const batchUuid = computeBatchUuid("March");
+  const debit = { ...row, type: "debit", counterparty: recipient, id: "old", salt: "12345678" };
+  const ownDebit = { ...debit, id: computeRowId(batchUuid, recipient, 0n) };
+  const needsConfirmation = (edit: object, ...entries: object[]) => {
+    const history = new BatchHistory(batchUuid, [{ ...row, ...edit }]);
+    for (const entry of entries) history.addEntry(entry as WalletEntry);
+    history.excludeOwnDebits(new Set([ownDebit.id]));
+    return history.findSimilarPayment({ ...row, ...edit })?.needsConfirmation;
+  };
+  for (const edit of [{}, { recipient: "other" }, { amount: 6n }, { memo: "" }])
+    assert.equal(needsConfirmation(edit, debit), true);
+  assert.equal(needsConfirmation({ recipient: "other", amount: 6n }, debit), undefined);
+  assert.equal(needsConfirmation({}, debit, { ...debit, type: "refund" }), undefined);
+  assert.equal(needsConfirmation({}, debit, { ...debit, id: "new", salt: "00000000" }), false);
+  assert.equal(needsConfirmation({}, debit, ownDebit), false);
 });

@@ -87,6 +87,43 @@ test("an interrupted, reordered and repeated batch pays each row once", async ()
   assert.equal(await payer.getBalance(), 1_000_000n - 7500n - 3000n * (await payer.getFee()));
 });
 
+test("the ledger shows a paid row's edited address, an equal payment and an unopened recipient", async () => {
+  const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
+  const row = { to: treasury.address, amount: 5n, memo: "salary" };
+  const moved = { ...row, to: getKeyAddress(createKey(1)) };
+  const [paid] = await payer.sendBatch({ id: "March", rows: [row] });
+  await assert.rejects(payer.sendBatch({ id: "March", rows: [moved] }), /already sent amount=5/);
+
+  const { rows } = await payer.reviewBatch({ id: "April", rows: [row, moved] });
+  assert.deepEqual(
+    rows.map(({ isRecipientOpen, similarPayment }) => [isRecipientOpen, similarPayment?.debit.id]),
+    [
+      [true, paid?.id],
+      [false, undefined],
+    ],
+  );
+
+  const bonus = { ...row, amount: 7n, memo: "bonus" };
+  await payer.sendBatch({ id: "a3bb189e-8bf9-3888-9912-ace4e6543002", rows: [bonus] });
+  await assert.rejects(payer.sendBatch({ id: "May", rows: [bonus] }), /earlier release/);
+  await payer.sendBatch({ id: "May", rows: [bonus], allowsSimilarRows: true });
+  assert.equal(await payer.getBalance(), 100n - 19n - 3n * (await payer.getFee()));
+});
+
+test("a request's id gives the request's status, and never that of another payment", async () => {
+  const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
+  const [request, unpaid] = [5n, 6n].map((amount) =>
+    createPaymentRequest({ to: treasury.address, amount }),
+  );
+  assert.ok(request && unpaid);
+  await payer.payRequest(request);
+  for (const wallet of [payer, treasury])
+    assert.equal((await wallet.getStatus(request.id)).status, "completed");
+  await payer.sendPayment({ id: unpaid.id, to: treasury.address, amount: 1n });
+  await assert.rejects(payer.getStatus(unpaid.id), ConflictError);
+  assert.equal((await treasury.getStatus(unpaid.id)).status, "unknown");
+});
+
 test("a bad row is named, and nothing is sent", async () => {
   const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
   const row = { to: payer.address, amount: 1n };
@@ -208,7 +245,12 @@ test("refunds go to the named payer, apply once per id, and never exceed the pay
   await shop.sendPayment({ to: stranger.address, amount: 290n });
   assert.equal((await refundPart("a", 100n)).status, "rejected");
   await treasury.sendPayment({ to: shop.address, amount: 1000n });
-  assert.equal(formatResult(await refundPart("a", 100n)), "completed");
+  const equalRefunds = [1, 2, 3].map(() => refundPart("a", 100n).then(formatResult));
+  assert.deepEqual((await Promise.all(equalRefunds)).sort(), [
+    "completed",
+    "completed repeat",
+    "completed repeat",
+  ]);
   assert.equal(formatResult(await refundPart("a", 100n)), "completed repeat");
   await assert.rejects(refundPart("a", 99n), ConflictError);
   await assert.rejects(shop.refundPayment(payment), { remainingAmount: 200n });
@@ -227,7 +269,8 @@ test("refunds go to the named payer, apply once per id, and never exceed the pay
   const received = await shop.getIncomingStatus(id, customer.address);
   assert.ok(received.status === "completed" && received.credit);
   const { refunds, refundedAmount } = await shop.listRefunds(received.credit);
-  assert.deepEqual([refunds.length, refundedAmount, refunds[0]?.memo], [3, 300n, `refund ${id} a`]);
+  assert.deepEqual([refunds.length, refundedAmount], [3, 300n]);
+  assert.match(refunds[0]?.memo ?? "", new RegExp(`^refund ${id} a #[0-9a-f]{12}$`));
   const refund = await customer.getIncomingStatus(
     computeRefundId(customer.address, id, 1),
     shop.address,

@@ -48,10 +48,12 @@ test("a batch continues after a reload, and the review of a repeat shows the pai
   await waitForText(panel, "Nothing is left to pay under this name.");
   await clickButton(panel, "Back");
   await reviewFile(panel, text, "Payroll 2");
-  await waitForText(panel, 'sent the same rows as "Payroll January"');
+  await waitForText(panel, "earlier payments like 2 of these lines");
   await clickButton(panel, "Back");
   await reviewFile(panel, text.replace(",20,", ",25,"));
-  await waitForText(panel, /Line 3: This batch has already paid this recipient 20/);
+  await waitForText(panel, /Line 3: This batch has already sent 20 to/);
+  await reviewFile(panel, text.replace(payee.address, wallet.address));
+  await waitForText(panel, /Line 2: This batch has already sent 10 to/);
   await reviewFile(panel, `${text}${payee.address},30,third\n`);
   await waitForText(panel, "1 to pay, 2 paid earlier");
   await saveScreenshot(page, "batch-review");
@@ -68,6 +70,7 @@ test("a failed row is named with its reason, and can be retried and corrected", 
   const panel = page.locator("#batch");
   const text = `${HEADER}${payee.address},10,\n${getKeyAddress(lateKey)},20,\n`;
   await reviewFile(panel, text);
+  await waitForText(panel, "No wallet has the address of 1 of these lines");
   await confirmPayment(panel);
   await waitForText(panel, "1 not paid, 1 paid now");
   assert.match(await panel.locator("li").first().innerText(), /^Line 3: 20 .*No wallet has this/s);
@@ -118,5 +121,13 @@ test("the review accepts files as people save them, and knows the SDK's and an e
     await waitForText(panel, "1 paid earlier");
     await clickButton(panel, "Back");
   }
+
+  const rows = [{ to, amount: 7n }];
+  await wallet.sendBatch({ id: "a3bb189e-8bf9-3888-9912-ace4e6543002", rows });
+  await reviewFile(panel, `${HEADER}${to},7,\n`, "April");
+  assert.ok(await panel.getByRole("button", { name: "Pay 8" }).isDisabled());
+  await panel.getByLabel("Pay them anyway").check();
+  await clickButton(panel, "Pay 8");
+  await waitForText(panel, "1 paid now");
   await page.context().close();
 });

@@ -1,11 +1,11 @@
 import {
-  type BatchReview,
+  type BatchRowState,
   ChangedRowError,
   InsufficientFundsError,
   InvalidRowError,
   type RequestResult,
 } from "@tarnwell/sdk";
-import { formatExact } from "../formatting.js";
+import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { describeError } from "../messages.js";
 import type { BatchRow } from "./batch-file.js";
 import type { RowStatus } from "./batch-table.js";
@@ -15,14 +15,34 @@ function describeRowReason(result: RequestResult | undefined): string | undefine
   return result && "reason" in result ? describeReason(result.reason) : undefined;
 }
 
-export function describeReviewedRow({ status, result }: BatchReview["rows"][number]): RowStatus {
-  switch (status) {
+function describeFindings({
+  status,
+  similarPayment,
+  isRecipientOpen,
+}: BatchRowState): string | undefined {
+  if (isRecipientOpen === false) return describeReason("unknown_recipient");
+  if (similarPayment) {
+    const { amount, counterparty = "", timeMillis } = similarPayment.debit;
+    return `You sent ${formatExact(amount)} to ${abbreviateAddress(counterparty)}${timeMillis ? ` on ${formatDate(Number(timeMillis))}` : " earlier"}.`;
+  }
+  return status === "unpaid" && isRecipientOpen === undefined
+    ? "The recipient's ledger did not answer, so the address is unchecked."
+    : undefined;
+}
+
+export function describeReviewedRow(row: BatchRowState): RowStatus {
+  const detail = describeFindings(row);
+  switch (row.status) {
     case "paid":
       return { color: "serving", label: "Paid earlier" };
     case "unpaid":
-      return { color: "idle", label: "To pay" };
+      return { color: detail ? "degraded" : "idle", label: "To pay", detail };
     case "failed":
-      return { color: "stalled", label: "To try again", detail: describeRowReason(result) };
+      return {
+        color: "stalled",
+        label: "To try again",
+        detail: detail ?? describeRowReason(row.result),
+      };
     case "unknown":
       return { color: "degraded", label: "Not confirmed yet" };
   }
@@ -46,7 +66,7 @@ export function describeBatchError(error: unknown, rows: BatchRow[]): string {
   const { cause, rowIndex } = error;
   const reason =
     cause instanceof ChangedRowError
-      ? `This batch has already paid this recipient ${formatExact(cause.paidAmount)}${cause.paidMemo && ` with the memo "${cause.paidMemo}"`}, and no line has that payment any more. Restore that line. A new name would pay every line again.`
+      ? `This batch has already sent ${formatExact(cause.paidAmount)} to ${cause.paidRecipient}${cause.paidMemo && ` with the memo "${cause.paidMemo}"`}, and no line has that payment any more. Restore that line. A new name would pay every line again.`
       : describeError(cause);
   return `Line ${rows[rowIndex]?.line}: ${reason}`;
 }

@@ -2,17 +2,11 @@ import { type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form, readFileBytes } from "../form.js";
-import { formatDate, formatExact } from "../formatting.js";
+import { formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
 import { type BatchRow, parseBatchFile } from "./batch-file.js";
 import { describeBatchError, describeReviewedRow, describeRowResult } from "./batch-messages.js";
-import {
-  type BatchRun,
-  findEqualBatch,
-  isInterrupted,
-  type PendingBatch,
-  useBatchRuns,
-} from "./batch-runs.js";
+import { type BatchRun, isInterrupted, type PendingBatch, useBatchRuns } from "./batch-runs.js";
 import { BatchTable } from "./batch-table.js";
 import { formatBatchResults } from "./csv.js";
 import { downloadText } from "./download.js";
@@ -51,6 +45,10 @@ async function reviewDraft(
   } catch (error) {
     throw new InputError(describeBatchError(error, rows));
   }
+}
+
+function needsConfirmation({ rows }: BatchReview): boolean {
+  return rows.some(({ similarPayment }) => similarPayment?.needsConfirmation);
 }
 
 function RunStatus(props: { run: BatchRun; onRetry(): Promise<void>; onAbandon(): void }) {
@@ -105,14 +103,13 @@ function RunStatus(props: { run: BatchRun; onRetry(): Promise<void>; onAbandon()
   );
 }
 
-function DraftReview(props: { session: Session; draft: Draft; onPay(): void; onCancel(): void }) {
-  const { session, draft, onPay, onCancel } = props;
+function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
+  const { draft, onPay, onCancel } = props;
   const { name, rows, maxFee, review } = draft;
   const [error, setError] = useState<unknown>();
   const openRows = rows.filter((_, index) => review.rows[index]?.status !== "paid");
-  const equalBatch =
-    openRows.length === rows.length &&
-    findEqualBatch(session.storage, session.wallet.address, rows);
+  const similarCount = review.rows.filter(({ similarPayment }) => similarPayment).length;
+  const unopenedCount = review.rows.filter((row) => row.isRecipientOpen === false).length;
   const table = <BatchTable rows={rows} statuses={review.rows.map(describeReviewedRow)} />;
   if (openRows.length === 0 || error !== undefined) {
     return (
@@ -141,10 +138,15 @@ function DraftReview(props: { session: Session; draft: Draft; onPay(): void; onC
         warnings={[
           hasUnknownRows &&
             "The total includes the rows that are not confirmed yet. Those that have been paid are not paid again.",
-          equalBatch &&
-            equalBatch.name !== name &&
-            `This browser sent the same rows as "${equalBatch.name}" on ${formatDate(equalBatch.timeMs)}. Under a new name, all of them are paid again.`,
+          similarCount > 0 &&
+            `Your history has earlier payments like ${formatExact(similarCount)} of these lines. Under this name, they are paid again.`,
+          unopenedCount > 0 &&
+            `No wallet has the address of ${formatExact(unopenedCount)} of these lines, so they would fail.`,
         ]}
+        acceptance={
+          needsConfirmation(review) &&
+          "A batch from before the upgrade may have paid these lines. Pay them anyway."
+        }
         onConfirm={() => {
           try {
             onPay();
@@ -209,11 +211,10 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
       </div>
       {draft && (
         <DraftReview
-          session={session}
           draft={draft}
           onPay={() => {
             dismissFinishedRuns();
-            startRun(draft);
+            startRun({ ...draft, allowsSimilarRows: needsConfirmation(draft.review) });
             setDraft(undefined);
           }}
           onCancel={() => setDraft(undefined)}

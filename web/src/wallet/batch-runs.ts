@@ -1,5 +1,5 @@
 // A batch is stored while it is being paid, so that any unlocked tab continues it after a reload.
-import { deriveId, type RequestResult, TimeoutError } from "@tarnwell/sdk";
+import { type RequestResult, TimeoutError } from "@tarnwell/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import type { BatchRow } from "./batch-file.js";
 import type { Session } from "./session.js";
@@ -11,6 +11,8 @@ export interface PendingBatch {
   rows: BatchRow[];
   /** The fee per row that the user has accepted. */
   maxFee: bigint;
+  /** Whether the user has confirmed rows that resemble payments of an earlier release. */
+  allowsSimilarRows?: boolean;
 }
 
 export interface BatchRun extends PendingBatch {
@@ -28,19 +30,20 @@ export function isInterrupted({ results = [], error }: BatchRun): boolean {
 
 type StoredRow = [line: number, to: string, amount: string, memo: string];
 
-function formatBatch({ name, rows, maxFee }: PendingBatch): string {
+function formatBatch({ name, rows, maxFee, allowsSimilarRows }: PendingBatch): string {
   const storedRows = rows.map(
     ({ line, payment: { to, amount, memo = "" } }): StoredRow => [line, to, `${amount}`, memo],
   );
-  return JSON.stringify({ name, maxFee: `${maxFee}`, rows: storedRows });
+  return JSON.stringify({ name, maxFee: `${maxFee}`, allowsSimilarRows, rows: storedRows });
 }
 
 function parseBatch(id: string, text: string): PendingBatch {
-  const { name, maxFee, rows } = JSON.parse(text);
+  const { name, maxFee, allowsSimilarRows, rows } = JSON.parse(text);
   return {
     id,
     name,
     maxFee: BigInt(maxFee),
+    allowsSimilarRows,
     rows: rows.map(([line, to, amount, memo]: StoredRow) => ({
       line,
       payment: { to, amount: BigInt(amount), memo },
@@ -54,18 +57,6 @@ export function loadPendingBatches(storage: WalletStorage, address: string) {
     .listRecords("batch")
     .filter(([key]) => key.startsWith(`${address}/`))
     .map(([key, text]) => [key.slice(address.length + 1), text] as const);
-}
-
-/** The same for any order of the rows. */
-function computeRowsKey(address: string, rows: BatchRow[]): string {
-  const payments = rows.map(({ payment: { to, amount } }) => `${to}:${amount}`).sort();
-  return deriveId("00000000-0000-0000-0000-000000000000", `${address}/${payments}`);
-}
-
-/** Returns the last batch in which this browser sent these amounts to these recipients. */
-export function findEqualBatch(storage: WalletStorage, address: string, rows: BatchRow[]) {
-  const text = storage.loadRecord("sent-batch", computeRowsKey(address, rows));
-  return text === undefined ? undefined : (JSON.parse(text) as { name: string; timeMs: number });
 }
 
 export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
@@ -83,7 +74,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   }
 
   async function runBatch(batch: PendingBatch, text: string, isResumed: boolean) {
-    const { id, rows, maxFee } = batch;
+    const { id, rows, maxFee, allowsSimilarRows } = batch;
     const run: BatchRun = { ...batch, isResumed, finishedCount: 0 };
     const updateRun = (change: Partial<BatchRun>) => {
       const updatedRun = { ...Object.assign(run, change) };
@@ -93,7 +84,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     updateRun({});
     try {
       const results = await wallet.sendBatch(
-        { id, rows: rows.map(({ payment }) => ({ ...payment, maxFee })) },
+        { id, allowsSimilarRows, rows: rows.map(({ payment }) => ({ ...payment, maxFee })) },
         {
           signal,
           onResult: () => updateRun({ finishedCount: run.finishedCount + 1 }),
@@ -115,12 +106,10 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   }, [storageVersion]);
 
   /** Throws, and sends nothing, if the batch cannot be stored. */
-  function startRun({ id, name, rows, maxFee }: PendingBatch) {
-    const batch = { id, name, rows, maxFee };
+  function startRun({ id, name, rows, maxFee, allowsSimilarRows }: PendingBatch) {
+    const batch = { id, name, rows, maxFee, allowsSimilarRows };
     const text = formatBatch(batch);
     storage.requireKeyFile(keyFile);
-    const note = JSON.stringify({ name: batch.name, timeMs: Date.now() });
-    storage.saveRecord("sent-batch", computeRowsKey(wallet.address, batch.rows), note);
     storage.saveRecord("batch", getRecordKey(batch.id), text);
     runBatch(batch, text, false);
   }

@@ -12,6 +12,8 @@ interface Props {
   /** Absent until the ledger has answered. */
   balance?: bigint;
   warnings?: (string | false | undefined)[];
+  /** A statement that the user must tick. */
+  acceptance?: string | false;
   onConfirm(): void;
   onCancel(): void;
 }
@@ -23,16 +25,21 @@ export function Review({
   fee,
   balance,
   warnings = [],
+  acceptance,
   onConfirm,
   onCancel,
 }: Props) {
-  const [isFeeAccepted, setFeeAccepted] = useState(false);
+  const [accepted, setAccepted] = useState<Record<string, boolean>>({});
   const container = useRef<HTMLDivElement>(null);
   const isConfirmed = useRef(false);
   useEffect(() => container.current?.focus(), []);
   const amount = amounts.reduce((sum, value) => sum + value, 0n);
   const fees = fee * BigInt(amounts.length);
-  const needsAcceptance = amounts.some((value) => isUnusualFee(value, fee));
+  const statements = [
+    amounts.some((value) => isUnusualFee(value, fee)) &&
+      "The fee is unusually high for this amount. I accept it.",
+    acceptance,
+  ].filter((statement) => typeof statement === "string");
   const balanceWarning =
     balance !== undefined &&
     amount + fees > balance &&
@@ -51,20 +58,22 @@ export function Review({
           {warning}
         </p>
       ))}
-      {needsAcceptance && (
-        <label class="notice">
+      {statements.map((statement) => (
+        <label key={statement} class="notice">
           <input
             type="checkbox"
-            onChange={(event) => setFeeAccepted(event.currentTarget.checked)}
+            onChange={({ currentTarget: { checked } }) =>
+              setAccepted((current) => ({ ...current, [statement]: checked }))
+            }
           />{" "}
-          The fee is unusually high for this amount. I accept it.
+          {statement}
         </label>
-      )}
+      ))}
       <p class="controls">
         <button
           type="button"
           class="primary"
-          disabled={needsAcceptance && !isFeeAccepted}
+          disabled={statements.some((statement) => !accepted[statement])}
           onClick={() => {
             // A double click can arrive before the next render removes the button.
             if (!isConfirmed.current) onConfirm();

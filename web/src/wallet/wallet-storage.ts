@@ -4,20 +4,13 @@ import { InputError } from "../messages.js";
 /**
  * payment: a signed request. attempt: its time and final status.
  * request: the URI of a payment request that the wallet has issued.
- * batch: the rows of a batch that is being paid. sent-batch: by a hash of its rows, its name and time.
+ * batch: the rows of a batch that is being paid.
  * unsaved-key: by public key, an encrypted key file that the user has not downloaded.
  * key-name: by public key, the name of a view key.
  * own-recovery-key: the public key of a recovery key that the user holds.
  */
 type RecordKind =
-  | "payment"
-  | "attempt"
-  | "request"
-  | "batch"
-  | "sent-batch"
-  | "unsaved-key"
-  | "key-name"
-  | "own-recovery-key";
+  "payment" | "attempt" | "request" | "batch" | "unsaved-key" | "key-name" | "own-recovery-key";
 
 /** next-key holds the new key file during a rotation, until the ledger has accepted it. */
 type KeySlot = "key" | "next-key";

@@ -173,7 +173,8 @@ function formatUuid(bytes: Buffer, version: number): string {
 /** Returns the id of the payment request that `transfer` pays. Version 15 gives its lookup id. */
 export function computeRequestId(transfer: Transfer, version: 8 | 15 = 8): string {
   const input = { ...transfer, reference: transfer.memo };
-  return formatUuid(Buffer.from(hashRecord("RequestTerms.IdInput", input), "hex"), version);
+  const bytes = Buffer.from(hashRecord("RequestTerms.IdInput", input), "hex");
+  return formatUuid(bytes.fill(0, 14), version);
 }
 
 /** `deriveId` of docs/client.md, for a `parent` whose version is not 7. */

@@ -156,24 +156,30 @@ class BusinessIT {
 
     KeyFile unopened = KeyFile.generateKey(1);
     String rows = header + unopened.getAddress() + ",1\n";
-    CommandRun failed = payBatch(Files.writeString(file, rows), "a");
+    payBatch(Files.writeString(file, rows), "a", "--dry-run")
+        .requireFailure("batch.csv:3: the recipient's wallet is not open");
+    cluster
+        .runWallet("pay", payer, "--to", unopened.getAddress(), "--amount", 1, "--dry-run")
+        .requireFailure("not open");
+    CommandRun failed = payBatch(file, "a");
     assertThat(failed.exitCode()).isEqualTo(3);
     assertThat(failed.errors()).contains("batch.csv:3: unknown_recipient");
-    assertThat(payBatch(file, "a", "--dry-run").requireSuccess().output())
-        .contains(
-            "{\"line\":2,\"status\":\"paid\"},"
-                + "{\"line\":3,\"status\":\"failed\",\"reason\":\"unknown_recipient\"}");
     Path unopenedFile = directory.resolve("unopened.key");
     KeyFiles.writeKeyFile(unopenedFile, unopened, null);
     cluster.runWallet("open", unopenedFile).requireSuccess();
+    assertThat(payBatch(file, "a", "--dry-run").requireSuccess().output())
+        .contains(
+            "{\"line\":2,\"status\":\"paid\"},"
+                + "{\"line\":3,\"status\":\"failed\",\"reason\":\"unknown_recipient\",\"recipient_open\":true}");
     payBatch(file, "a").requireSuccess();
     assertThat(CommandRun.parseCsv(Files.readString(resultFile)))
         .extracting(row -> row.get("status") + " " + row.get("paid_earlier"))
         .containsExactly("completed true", "completed false");
     payBatch(Files.writeString(file, rows.replace(",5", ",6")), "a")
         .requireFailure("batch.csv:2: ");
+    Files.delete(resultFile);
     payBatch(Files.writeString(file, rows.replace(payeeAddress, "" + unopened.getAddress())), "a")
-        .requireFailure("batch.csv:2: the row replaces one");
+        .requireFailure("batch.csv:2: this batch has already sent amount=5");
     assertThat(cluster.getBalance(payee)).isEqualTo("5");
   }
 
@@ -183,7 +189,11 @@ class BusinessIT {
     Files.writeString(file, "address,amount\n" + payeeAddress + ",5\n");
     payBatch(file, "January").requireSuccess();
     payBatch(file, "February").requireFailure("results of another batch");
-    payBatch(file, "February", "--results", directory.resolve("2.csv")).requireSuccess();
+    assertThat(
+            payBatch(file, "February", "--results", directory.resolve("2.csv"))
+                .requireSuccess()
+                .errors())
+        .contains("batch.csv:2: amount=5 was sent to " + payeeAddress);
     String implicitId =
         UUID.nameUUIDFromBytes(
                 "[\"%s\",\"5\",\"\"]".formatted(payeeAddress).getBytes(StandardCharsets.UTF_8))
@@ -222,6 +232,9 @@ class BusinessIT {
     assertThat(repeat.getString("id")).isEqualTo(id);
     assertThat(repeat.getValue("repeat")).isEqualTo(true);
     cluster.runWallet("pay", payee, "--request", uri).requireFailure("already_paid");
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 1, "--id", id)
+        .requireFailure("--request");
     cluster.runWallet("status", payer, "--id", id).requireSuccess();
     cluster.runWallet("status", viewKey, "--id", id).requireSuccess();
     assertThat(
@@ -253,7 +266,8 @@ class BusinessIT {
     }
     assertThat(repeat.getValue("repeat")).isEqualTo(true);
     cluster.runWallet("refund", payee, "--id", id).requireFailure("remaining 0");
-    assertThat(cluster.verifyReceipt(receipt).getString("memo")).endsWith(" item-1");
+    assertThat(cluster.verifyReceipt(receipt).getString("memo"))
+        .matches("refund .{36} item-1 #[0-9a-f]{12}");
     assertThat(cluster.getBalance(payer)).isEqualTo(Long.toString(OPENING_BALANCE - 1));
     assertThat(cluster.getBalance(payee)).isEqualTo("8");
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -179,6 +180,11 @@ class MigrationIT {
             "--results",
             directory.resolve("new.csv"))
         .requireFailure("--id " + batchId);
+    List<String> lines = Files.readAllLines(payroll);
+    Path edited = Files.write(directory.resolve("edited.csv"), lines.subList(0, lines.size() - 1));
+    cluster
+        .runWallet("pay-batch", getKey("frank"), edited, "--id", UUID.randomUUID())
+        .requireFailure("edited.csv:2: amount=");
     assertThat(
             cluster
                 .runWallet("pay-batch", getKey("frank"), payroll, "--id", batchId)

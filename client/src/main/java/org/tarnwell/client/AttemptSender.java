@@ -57,11 +57,24 @@ final class AttemptSender {
         "all %d attempts to pay id=%s have failed".formatted(RequestIds.MAX_ATTEMPTS, requestId));
   }
 
-  /**
-   * Returns the status of this wallet's attempts to pay requestId, or null if none has an outcome.
-   */
-  @Nullable RequestResult findPaymentStatus(UUID requestId, long deadlineNs)
+  /** Returns the status of a payment request that this wallet was paid, or else pays. */
+  RequestResult getRequestStatus(UUID requestId, IncomingPayments incoming, long deadlineNs)
       throws InterruptedException {
+    Optional<Answer.Outcome> own = tracker.findCurrentOutcome(wallet, requestId, deadlineNs);
+    if (own.isPresent()) {
+      throw new ConflictException(
+          "id=%s is ambiguous: it is that of a payment request, and this wallet has signed another payment under it; look up the request by its URI, and the payment in the history"
+              .formatted(requestId),
+          own.get().proof());
+    }
+    Result.Posting credit = incoming.findRequestCredit(requestId, 0, deadlineNs);
+    return credit != null
+        ? incoming.proveCredit(requestId, credit, deadlineNs)
+        : getPayerStatus(requestId, deadlineNs);
+  }
+
+  /** Returns the status of this wallet's attempts to pay requestId. */
+  RequestResult getPayerStatus(UUID requestId, long deadlineNs) throws InterruptedException {
     RequestResult failed = null;
     for (int attempt = 0; attempt < RequestIds.MAX_ATTEMPTS; attempt++) {
       RequestResult result = findResult(RequestIds.deriveAttemptId(requestId, attempt), deadlineNs);
@@ -74,14 +87,14 @@ final class AttemptSender {
       failed = result;
     }
     // A later attempt may be signed and still apply, so the failure is not the final status.
-    return failed == null
-        ? null
-        : new RequestResult(
-            requestId,
-            Status.UNKNOWN,
-            null,
-            null,
-            "the last attempt ended with %s, and no later one has an outcome"
+    return new RequestResult(
+        requestId,
+        Status.UNKNOWN,
+        null,
+        null,
+        failed == null
+            ? "this wallet has not paid the payment request or been paid for it; only its recipient, with its URI, can prove an expiry"
+            : "the last attempt ended with %s, and no later one has an outcome"
                 .formatted(Objects.requireNonNullElse(failed.getReason(), failed.status())));
   }
 
@@ -91,10 +104,11 @@ final class AttemptSender {
         && result.getReason() != Reason.ALREADY_PAID;
   }
 
-  /** Sends refund, whose memo identifies it among the refunds of credit. */
-  RequestResult refundCredit(Result.Posting credit, Action.Transfer refund, long deadlineNs)
+  /** Sends transfer, the payment of refund, unless a slot holds that refund already. */
+  RequestResult refundCredit(Refund refund, Action.Transfer transfer, long deadlineNs)
       throws InterruptedException {
-    Address payer = refund.recipient();
+    Result.Posting credit = refund.credit();
+    Address payer = transfer.recipient();
     long remainingAmount = credit.amount();
     int slot = 0;
     while (slot < MAX_REFUND_SLOTS) {
@@ -108,7 +122,8 @@ final class AttemptSender {
                   .formatted(refund.amount(), remainingAmount, credit.amount()));
         }
         try {
-          RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, refund, deadlineNs));
+          RequestResult result =
+              Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
           return result.outcome() == null ? result.withId(NO_ID) : result;
         } catch (ConflictException _) {
           continue; // A concurrent refund has taken the slot.
@@ -119,7 +134,7 @@ final class AttemptSender {
           && debit.type() == EntryType.DEBIT
           && payer.equals(debit.counterparty())
           && !hasFailed(earlier)) {
-        if (debit.memo().equals(refund.memo())) {
+        if (refund.matchesMemo(debit.memo())) {
           return describeRepeat(earlier, debit, refund);
         }
         if (earlier.status() == Status.UNKNOWN) {
@@ -141,11 +156,11 @@ final class AttemptSender {
   }
 
   private static RequestResult describeRepeat(
-      RequestResult earlier, Result.Posting debit, Action.Transfer refund) {
+      RequestResult earlier, Result.Posting debit, Refund refund) {
     if (debit.amount() != refund.amount()) {
       throw new ConflictException(
           "\"%s\" was already sent with amount=%d, not %d; another refund needs another refund id"
-              .formatted(refund.memo(), debit.amount(), refund.amount()),
+              .formatted(refund.getName(), debit.amount(), refund.amount()),
           Objects.requireNonNull(earlier.outcome()));
     }
     return earlier.markAsRepeat();

@@ -56,4 +56,14 @@ public final class BatchIds {
         ? UUID.fromString(name)
         : RequestIds.deriveId(BATCH_NAMESPACE, "batch:" + name);
   }
+
+  /** Returns whether id starts as the id of every row of the batch does. */
+  public static boolean canBeRowId(UUID batchUuid, UUID id) {
+    return (batchUuid.getMostSignificantBits() ^ id.getMostSignificantBits()) >>> Short.SIZE == 0;
+  }
+
+  /** Returns whether id, of a batch or of its row, derives from a name. */
+  static boolean isNamed(UUID id) {
+    return id.version() == 8 && canBeRowId(BATCH_NAMESPACE, id);
+  }
 }

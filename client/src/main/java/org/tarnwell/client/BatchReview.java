@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.Result;
 
 /**
  * The state of a batch on the ledger.
@@ -19,8 +20,25 @@ public record BatchReview(List<Row> rows, BigInteger requiredAmount, long balanc
     UNKNOWN
   }
 
-  /** result is null exactly if status is UNPAID. */
-  public record Row(Status status, @Nullable RequestResult result) {}
+  /**
+   * A debit under another id that equals a row, or differs from it in one field.
+   *
+   * @param needsConfirmation whether it may belong to a batch of an earlier release, so that the
+   *     row is sent only with allowsSimilarRows
+   */
+  public record SimilarPayment(Result.WalletEntry debit, boolean needsConfirmation) {}
+
+  /**
+   * One row. similarPayment and isRecipientOpen are null unless status is UNPAID or FAILED.
+   *
+   * @param result null exactly if status is UNPAID
+   * @param isRecipientOpen null too if the recipient's ledger did not answer
+   */
+  public record Row(
+      Status status,
+      @Nullable RequestResult result,
+      @Nullable SimilarPayment similarPayment,
+      @Nullable Boolean isRecipientOpen) {}
 
   public boolean hasSufficientBalance() {
     return requiredAmount.compareTo(BigInteger.valueOf(balance)) <= 0;

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.SlotTree.Content;
@@ -45,9 +48,14 @@ final class BatchSender {
 
   private static final int ROWS_PER_SIGNATURE = 256;
 
+  /** Of a recipient without rows. Release 0.2 may have used a later slot and not slot 0. */
+  private static final int MAX_FIRST_SLOTS = 16;
+
   private final NetworkClient client;
   private final WalletReader wallet;
   private final Signer signer;
+  private final UUID batchUuid;
+  private final List<Payment> payments;
   private final List<Action.Transfer> transfers = new ArrayList<>();
   private final Map<Address, SlotTree> trees = new LinkedHashMap<>();
   private final @Nullable RequestResult[] results;
@@ -68,6 +76,8 @@ final class BatchSender {
     this.client = client;
     this.wallet = wallet;
     this.signer = signer;
+    this.batchUuid = batchUuid;
+    this.payments = payments;
     this.results = new RequestResult[payments.size()];
     for (Payment payment : payments) {
       int rowIndex = transfers.size();
@@ -84,27 +94,62 @@ final class BatchSender {
   }
 
   BatchReview reviewRows() throws InterruptedException {
+    BatchReview review = readBatch();
+    Map<Address, Boolean> openStates =
+        new RecipientChecker(client)
+            .checkRecipients(
+                trees.values().stream()
+                    .filter(SlotTree::hasOpenRows)
+                    .map(SlotTree::getRecipient)
+                    .toList());
+    List<BatchReview.Row> rows = new ArrayList<>();
+    for (BatchReview.Row row : review.rows()) {
+      int rowIndex = rows.size();
+      Boolean isOpen =
+          results[rowIndex] == null ? openStates.get(payments.get(rowIndex).recipient()) : null;
+      rows.add(new BatchReview.Row(row.status(), row.result(), row.similarPayment(), isOpen));
+    }
+    return new BatchReview(List.copyOf(rows), review.requiredAmount(), review.balance());
+  }
+
+  private BatchReview readBatch() throws InterruptedException {
     requireLedgers();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
     WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
-    long balance = view.getBalance();
     startHeight = view.header().height();
+    BatchHistory history = new BatchHistory(batchUuid, payments);
+    client.readHistory(wallet, null, null, history::addEntry);
+    history.getDebitCounts().forEach(this::addRemovedRecipient);
 
     List<Slot> absentSlots = new ArrayList<>();
     readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
-    BatchReview review = createReview(balance);
-    if (review.hasSufficientBalance()) {
-      return review;
+    if (computeRequiredAmount().compareTo(BigInteger.valueOf(view.getBalance())) > 0) {
+      // Members may not yet have committed the rows that an interrupted run has just paid.
+      TimeUnit.NANOSECONDS.sleep(client.getTiming().getStatementPollIntervalNs());
+      readTrees(absentSlots, new ArrayList<>());
     }
-    // Members may not yet have committed the rows that an interrupted run has just paid.
-    TimeUnit.NANOSECONDS.sleep(client.getTiming().getStatementPollIntervalNs());
-    readTrees(absentSlots, new ArrayList<>());
-    return createReview(balance);
+    refuseReplacedRows();
+    history.excludeOwnDebits(
+        trees.values().stream().flatMap(SlotTree::listUsedIds).collect(Collectors.toSet()));
+    return createReview(view.getBalance(), history);
   }
 
-  List<RequestResult> sendRows(BiConsumer<Integer, RequestResult> onResult)
+  /** Batches may share the start of their ids, so only the recipient's slots decide. */
+  private void addRemovedRecipient(Address recipient, int debitCount) {
+    if (!trees.containsKey(recipient)) {
+      SlotTree tree = new SlotTree(batchUuid, recipient, this::finishRow);
+      tree.setFirstSlotCount(Math.min(debitCount + 1, MAX_FIRST_SLOTS));
+      trees.put(recipient, tree);
+    }
+  }
+
+  List<RequestResult> sendRows(
+      boolean allowsSimilarRows, BiConsumer<Integer, RequestResult> onResult)
       throws InterruptedException {
-    BatchReview review = reviewRows();
+    BatchReview review = readBatch();
+    if (!allowsSimilarRows) {
+      refuseSimilarRows(review);
+    }
     if (!review.hasSufficientBalance()) {
       throw new ClientException(
           ProblemCode.INVALID_TRANSACTION,
@@ -156,40 +201,85 @@ final class BatchSender {
     }
   }
 
-  /** Reads firstSlots and the descendants of the used ones. Adds the others to absentSlots. */
+  /**
+   * Reads firstSlots and the descendants of the used ones, while a row is unpaid. Adds the others
+   * to absentSlots.
+   */
   private void readTrees(List<Slot> firstSlots, List<Slot> absentSlots)
       throws InterruptedException {
     for (List<Slot> slots = firstSlots;
-        !slots.isEmpty();
+        !slots.isEmpty() && trees.values().stream().anyMatch(SlotTree::hasOpenRows);
         slots = collectSlots(SlotTree::listNextSlots)) {
       readSlots(slots, chooseExpiry(), false);
       slots.stream().filter(slot -> !slot.hasResult()).forEach(absentSlots::add);
     }
   }
 
-  private BatchReview createReview(long balance) {
-    BatchReview.Row[] rows = new BatchReview.Row[transfers.size()];
-    BigInteger requiredAmount = BigInteger.ZERO;
+  private IntStream listOpenRowIndexes() {
+    return IntStream.range(0, results.length).filter(rowIndex -> results[rowIndex] == null);
+  }
+
+  private BigInteger computeRequiredAmount() {
+    return listOpenRowIndexes()
+        .mapToObj(transfers::get)
+        .map(row -> BigInteger.valueOf(row.amount()).add(BigInteger.valueOf(row.maxFee())))
+        .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
+  private void refuseReplacedRows() {
     for (SlotTree tree : trees.values()) {
-      Content paid = tree.findUnmatchedPayment();
-      if (paid != null) {
-        throw new InvalidRowException(
-            tree.listOpenRows().keySet().iterator().next(),
-            ProblemCode.CONFLICT,
-            "this batch has already paid the recipient amount=%d with memo='%s', and no row has that payment"
-                .formatted(paid.amount(), paid.memo()));
+      Content sent = tree.findUnmatchedPayment();
+      if (sent == null) {
+        continue;
       }
+      Payment missing = new Payment(tree.getRecipient(), sent.amount(), sent.memo());
+      Optional<Integer> closestRowIndex =
+          listOpenRowIndexes()
+              .boxed()
+              .max(
+                  Comparator.comparingInt(index -> countEqualFields(payments.get(index), missing)));
+      if (closestRowIndex.isEmpty()) {
+        return;
+      }
+      throw new InvalidRowException(
+          closestRowIndex.get(),
+          ProblemCode.CONFLICT,
+          "this batch has already sent amount=%d with memo='%s' to %s, and no row has that payment"
+              .formatted(missing.amount(), missing.memo(), missing.recipient()));
+    }
+  }
+
+  private static int countEqualFields(Payment left, Payment right) {
+    return (left.recipient().equals(right.recipient()) ? 1 : 0)
+        + (left.amount() == right.amount() ? 1 : 0)
+        + (left.memo().equals(right.memo()) ? 1 : 0);
+  }
+
+  private static void refuseSimilarRows(BatchReview review) {
+    for (int rowIndex = 0; rowIndex < review.rows().size(); rowIndex++) {
+      BatchReview.SimilarPayment similar = review.rows().get(rowIndex).similarPayment();
+      if (similar != null && similar.needsConfirmation()) {
+        Result.WalletEntry debit = similar.debit();
+        throw new InvalidRowException(
+            rowIndex,
+            ProblemCode.CONFLICT,
+            "a batch of an earlier release may have paid this row, as id=%s with amount=%d and memo='%s' to %s; remove the paid rows, or pass allowsSimilarRows"
+                .formatted(debit.id(), debit.amount(), debit.memo(), debit.counterparty()));
+      }
+    }
+  }
+
+  private BatchReview createReview(long balance, BatchHistory history) {
+    BatchReview.Row[] rows = new BatchReview.Row[transfers.size()];
+    for (SlotTree tree : trees.values()) {
       tree.finishBlockedRows();
       for (var row : tree.listOpenRows().entrySet()) {
-        Action.Transfer transfer = transfers.get(row.getKey());
-        requiredAmount =
-            requiredAmount
-                .add(BigInteger.valueOf(transfer.amount()))
-                .add(BigInteger.valueOf(transfer.maxFee()));
         rows[row.getKey()] =
             new BatchReview.Row(
                 row.getValue() == null ? BatchReview.Status.UNPAID : BatchReview.Status.FAILED,
-                row.getValue());
+                row.getValue(),
+                history.findSimilarPayment(payments.get(row.getKey())),
+                null);
       }
     }
     for (int rowIndex : unreportedRowIndexes) {
@@ -199,9 +289,11 @@ final class BatchSender {
               result.status() == Status.COMPLETED
                   ? BatchReview.Status.PAID
                   : BatchReview.Status.UNKNOWN,
-              result);
+              result,
+              null,
+              null);
     }
-    return new BatchReview(List.of(rows), requiredAmount, balance);
+    return new BatchReview(List.of(rows), computeRequiredAmount(), balance);
   }
 
   /** Records each slot's result, or an absence that allows a signature with expiry. */

@@ -40,7 +40,7 @@ final class IncomingPayments {
   Result.@Nullable Posting findCredit(UUID id, @Nullable Address payer, long deadlineNs)
       throws InterruptedException {
     Result.Posting credit =
-        RequestIds.canBeRequestId(id) ? findRequestCredit(id, 0, deadlineNs) : null;
+        RequestTerms.isRequestId(id) ? findRequestCredit(id, 0, deadlineNs) : null;
     if (payer == null || (credit != null && payer.equals(credit.counterparty()))) {
       return credit;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -323,6 +324,26 @@ public final class NetworkClient implements AutoCloseable {
   /** Reads linearizably. Fails with NOT_FOUND if the wallet is not open. */
   public CompletableFuture<WalletView> getBalance(Address wallet) {
     return readBalance(getReader(wallet));
+  }
+
+  /** Returns whether any wallet is open, without a proof. It needs no key of that wallet. */
+  public CompletableFuture<Boolean> isWalletOpen(Address wallet) {
+    return isWalletOpen(wallet, computeDeadlineNs());
+  }
+
+  CompletableFuture<Boolean> isWalletOpen(Address wallet, long deadlineNs) {
+    return history.isWalletOpen(wallet, deadlineNs);
+  }
+
+  /** Implements {@link Wallet#readHistory} on the calling thread. */
+  long readHistory(
+      WalletReader wallet,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      Consumer<Result.WalletEntry> consumer)
+      throws InterruptedException {
+    EntryTimes times = new EntryTimes(getChain(), this::computeDeadlineNs);
+    return history.readRange(wallet, from, to, times, this::computeDeadlineNs, consumer);
   }
 
   CompletableFuture<WalletView> readBalance(WalletReader wallet) {

@@ -42,10 +42,6 @@ public final class RequestIds {
         requestId.getMostSignificantBits(), requestId.getLeastSignificantBits() ^ (attempt + 1));
   }
 
-  static boolean canBeRequestId(UUID id) {
-    return id.version() == 8;
-  }
-
   /** Keeps the first 48 bits of parent, which are the time of a version 7 UUID. */
   static UUID deriveId(UUID parent, String label) {
     byte[] text = label.getBytes(StandardCharsets.UTF_8);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -111,7 +112,7 @@ final class SlotTree {
   private final Map<BigInteger, Slot> slots = new HashMap<>();
   private final Map<Content, Group> groups = new LinkedHashMap<>();
   private final List<Slot> unexpandedSlots = new ArrayList<>();
-  private int rowCount;
+  private int firstSlotCount;
   private int openRowCount;
   private @Nullable RequestResult unknownResult;
   private @Nullable Content unmatchedPayment;
@@ -130,29 +131,40 @@ final class SlotTree {
     Group group = groups.computeIfAbsent(content, _ -> new Group());
     group.openRowIndexes.add(rowIndex);
     group.paths.add(new Path(content, group.rowCount++));
-    rowCount++;
+    firstSlotCount++;
     openRowCount++;
+  }
+
+  /** Makes a tree without rows read count first slots. */
+  void setFirstSlotCount(int count) {
+    firstSlotCount = count;
+  }
+
+  boolean hasOpenRows() {
+    return openRowCount > 0;
+  }
+
+  Stream<UUID> listUsedIds() {
+    return slots.values().stream().filter(Slot::hasResult).map(slot -> slot.id);
   }
 
   /** Returns one slot per row. Release 0.2 sent these concurrently, so any subset may be used. */
   List<Slot> listFirstSlots() {
     List<Slot> firstSlots = new ArrayList<>();
-    for (int index = 0; index < rowCount; index++) {
+    for (int index = 0; index < firstSlotCount; index++) {
       firstSlots.add(getSlot(BigInteger.valueOf(index)));
     }
     return firstSlots;
   }
 
-  /** Returns the unread children of the used slots, while a row may still be unpaid. */
+  /** Returns the unread children of the used slots. */
   List<Slot> listNextSlots() {
     List<Slot> children = new ArrayList<>();
-    if (openRowCount > 0 && unknownResult == null) {
-      for (Slot parent : unexpandedSlots) {
-        for (int bit = 0; bit < 2; bit++) {
-          Slot child = getChild(parent, bit);
-          if (child.index.compareTo(BigInteger.valueOf(rowCount)) >= 0) {
-            children.add(child);
-          }
+    for (Slot parent : unexpandedSlots) {
+      for (int bit = 0; bit < 2; bit++) {
+        Slot child = getChild(parent, bit);
+        if (child.index.compareTo(BigInteger.valueOf(firstSlotCount)) >= 0) {
+          children.add(child);
         }
       }
     }
@@ -174,9 +186,7 @@ final class SlotTree {
     }
     Group group = groups.get(content);
     boolean hasFailed = result.status() != Status.COMPLETED && result.status() != Status.UNKNOWN;
-    if (content != null
-        && result.status() == Status.COMPLETED
-        && (group == null || ++group.paidCount > group.rowCount)) {
+    if (content != null && !hasFailed && (group == null || ++group.paidCount > group.rowCount)) {
       unmatchedPayment = content;
     } else if (group != null && hasFailed && slot.deadlineNs == null) {
       group.earlierFailures.add(result);
@@ -185,12 +195,9 @@ final class SlotTree {
     }
   }
 
-  /**
-   * Returns a payment that no row has, if a row is unpaid too. That row may be an edited copy of
-   * the paid one, so it must not be sent.
-   */
+  /** Returns a debit that no row has. Any unpaid row of the batch may be an edited copy of it. */
   @Nullable Content findUnmatchedPayment() {
-    return openRowCount > 0 && unknownResult == null ? unmatchedPayment : null;
+    return unmatchedPayment;
   }
 
   /** Returns the rows without a result, each with an earlier attempt's failure or null. */

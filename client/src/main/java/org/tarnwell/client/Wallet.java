@@ -10,11 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
@@ -23,6 +21,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
@@ -32,8 +31,6 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 public final class Wallet {
   /** Without {@link #withMaxFee}, a fee may be this much or a hundredth of the amount. */
   private static final long USUAL_FEE_LIMIT = 100;
-
-  private static final Pattern REFUND_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
 
   private final NetworkClient client;
   private final WalletReader reader;
@@ -172,17 +169,30 @@ public final class Wallet {
   /**
    * Pays the rows that batchId has not paid yet, and returns the results in the order of the rows.
    * A repeat retries failed rows, and may reorder rows, add some and correct unpaid ones. Nothing
-   * is sent if a row is invalid or replaces a paid one ({@link InvalidRowException}), or the
-   * balance does not cover the unpaid rows. The timeout applies to each row from its submission.
+   * is sent if a row is invalid, a row is unpaid while a paid one is missing, or an earlier release
+   * may have paid a row ({@link InvalidRowException}), or if the balance does not cover the unpaid
+   * rows. It reads the wallet's whole history first. The timeout applies to each row from its
+   * submission.
    *
    * @param batchId any name or UUID, which no other batch of this wallet has
    * @param onResult gets each row's index and result as it ends, on one thread, and may block
    */
   public CompletableFuture<List<RequestResult>> sendBatch(
       String batchId, List<Payment> rows, BiConsumer<Integer, RequestResult> onResult) {
+    return sendBatch(batchId, rows, false, onResult);
+  }
+
+  /** With allowsSimilarRows, also pays rows whose {@link BatchReview.SimilarPayment} needs it. */
+  public CompletableFuture<List<RequestResult>> sendBatch(
+      String batchId,
+      List<Payment> rows,
+      boolean allowsSimilarRows,
+      BiConsumer<Integer, RequestResult> onResult) {
     List<Payment> payments = List.copyOf(rows);
     UUID uuid = BatchIds.deriveBatchUuid(batchId);
-    return client.getScheduler().runBlocking(() -> createBatch(uuid, payments).sendRows(onResult));
+    return client
+        .getScheduler()
+        .runBlocking(() -> createBatch(uuid, payments).sendRows(allowsSimilarRows, onResult));
   }
 
   public CompletableFuture<List<RequestResult>> sendBatch(
@@ -190,7 +200,10 @@ public final class Wallet {
     return sendBatch(batchId.toString(), rows, onResult);
   }
 
-  /** Reads from the ledger which rows are paid. Checks them as {@link #sendBatch} does. */
+  /**
+   * Reads from the ledgers which rows are paid, resemble other payments, or have no open recipient.
+   * Sends nothing.
+   */
   public CompletableFuture<BatchReview> reviewBatch(String batchId, List<Payment> rows) {
     List<Payment> payments = List.copyOf(rows);
     UUID uuid = BatchIds.deriveBatchUuid(batchId);
@@ -277,12 +290,7 @@ public final class Wallet {
 
   /** As {@link #refundPayment(Result.Posting, long, String)}, for the credit's whole amount. */
   public CompletableFuture<RequestResult> refundPayment(Result.Posting credit, long amount) {
-    if (amount < credit.amount()) {
-      throw new IllegalArgumentException(
-          "a refund of amount=%d from a payment of %d needs a refund id, which tells a repeat from another refund"
-              .formatted(amount, credit.amount()));
-    }
-    return sendRefund(credit, amount, "refund " + credit.id());
+    return sendRefund(new Refund(getAddress(), credit, amount, null));
   }
 
   /**
@@ -294,30 +302,18 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> refundPayment(
       Result.Posting credit, long amount, String refundId) {
-    if (!REFUND_ID.matcher(refundId).matches()) {
-      throw new IllegalArgumentException(
-          "a refund id must be 1 to 64 ASCII letters, digits or the characters ._:-");
-    }
-    return sendRefund(credit, amount, "refund " + credit.id() + " " + refundId);
+    return sendRefund(new Refund(getAddress(), credit, amount, Objects.requireNonNull(refundId)));
   }
 
-  private CompletableFuture<RequestResult> sendRefund(
-      Result.Posting credit, long amount, String memo) {
-    if (credit.type() != EntryType.CREDIT || !credit.wallet().equals(getAddress().key())) {
-      throw new IllegalArgumentException("the entry must be a CREDIT of wallet=" + getAddress());
-    }
-    if (amount > credit.amount()) {
-      throw new IllegalArgumentException(
-          "amount=" + amount + " exceeds the payment's amount=" + credit.amount());
-    }
+  private CompletableFuture<RequestResult> sendRefund(Refund refund) {
     long deadlineNs = client.computeDeadlineNs();
     return sendTransfer(
         AttemptSender.NO_ID,
-        new Payment(Objects.requireNonNull(credit.counterparty()), amount, memo),
-        refund ->
+        refund.createPayment(),
+        transfer ->
             client
                 .getScheduler()
-                .runBlocking(() -> attempts.refundCredit(credit, refund, deadlineNs)));
+                .runBlocking(() -> attempts.refundCredit(refund, transfer, deadlineNs)));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */
@@ -359,24 +355,17 @@ public final class Wallet {
   }
 
   /**
-   * Returns the status of this wallet's request with id, or of the payment request with id that
-   * this wallet pays or that was paid to it. A wallet from a key file also proves a request's
-   * expiry.
+   * Returns the status of the payment request with id, which this wallet pays or was paid; or, if
+   * id does not have that form, of this wallet's own request. A wallet from a key file also proves
+   * its own request's expiry. Fails with CONFLICT if the wallet has signed a payment request's id.
    */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
     long deadlineNs = client.computeDeadlineNs();
-    return queryStatus(
-        id,
-        () -> {
-          RequestResult own = Scheduler.awaitResult(sender.getStatus(id, deadlineNs));
-          if (!own.equals(RequestTracker.createAbsent(id)) || !RequestIds.canBeRequestId(id)) {
-            return own;
-          }
-          Result.Posting credit = incoming.findRequestCredit(id, 0, deadlineNs);
-          return credit != null
-              ? incoming.proveCredit(id, credit, deadlineNs)
-              : getPayerStatus(id, deadlineNs);
-        });
+    return RequestTerms.isRequestId(id)
+        ? queryStatus(id, () -> attempts.getRequestStatus(id, incoming, deadlineNs))
+        : sender
+            .getStatus(id, deadlineNs)
+            .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
   /**
@@ -390,7 +379,7 @@ public final class Wallet {
         () ->
             request.recipient().equals(getAddress())
                 ? watcher.getStatus(request, deadlineNs)
-                : getPayerStatus(request.id(), deadlineNs));
+                : attempts.getPayerStatus(request.id(), deadlineNs));
   }
 
   /** Returns COMPLETED with the receipt of payer's payment to this wallet with id, or UNKNOWN. */
@@ -411,12 +400,6 @@ public final class Wallet {
                   true,
                   false);
         });
-  }
-
-  private RequestResult getPayerStatus(UUID requestId, long deadlineNs)
-      throws InterruptedException {
-    return Objects.requireNonNullElse(
-        attempts.findPaymentStatus(requestId, deadlineNs), RequestTracker.createAbsent(requestId));
   }
 
   private CompletableFuture<RequestResult> queryStatus(UUID id, Callable<RequestResult> query) {
@@ -463,19 +446,7 @@ public final class Wallet {
    */
   public CompletableFuture<Long> readHistory(
       @Nullable Instant from, @Nullable Instant to, Consumer<Result.WalletEntry> consumer) {
-    return client
-        .getScheduler()
-        .runBlocking(
-            () ->
-                client
-                    .getHistoryReader()
-                    .readRange(
-                        reader,
-                        from,
-                        to,
-                        new EntryTimes(client.getChain(), client::computeDeadlineNs),
-                        client::computeDeadlineNs,
-                        consumer));
+    return client.getScheduler().runBlocking(() -> client.readHistory(reader, from, to, consumer));
   }
 
   /** Deposits under a new id, which the message of a TIMEOUT names. */
@@ -492,41 +463,7 @@ public final class Wallet {
     return client
         .getScheduler()
         .runBlocking(
-            () -> {
-              HistoryReader history = client.getHistoryReader();
-              try {
-                WalletView latest = history.readLatest(reader, deadlineNs);
-                long height =
-                    client
-                        .getChain()
-                        .applyOrder(
-                            id,
-                            account,
-                            new AccountOrder.Deposit(getAddress(), amount),
-                            deadlineNs);
-                return history.followUntil(
-                    reader,
-                    history.findCursor(
-                        reader, latest, deadlineNs, entry -> entry.chainHeight() >= height),
-                    deadlineNs,
-                    entry ->
-                        entry.type() == EntryType.DEPOSIT
-                            && entry.id().equals(id)
-                            && Objects.requireNonNull(entry.counterparty())
-                                .key()
-                                .equals(account.getPublicKey()));
-              } catch (ClientException exception) {
-                throw exception.getCode() == ProblemCode.TIMEOUT
-                    ? new ClientException(
-                        ProblemCode.TIMEOUT,
-                        "the deposit may still be credited; repeat it only with id="
-                            + id
-                            + " ("
-                            + exception.getMessage()
-                            + ")")
-                    : exception;
-              }
-            });
+            () -> new DepositSender(client, reader).sendDeposit(id, account, amount, deadlineNs));
   }
 
   /**

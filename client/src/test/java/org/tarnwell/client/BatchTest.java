@@ -129,7 +129,7 @@ class BatchTest extends NetworkFixture {
   @Test
   void signatureCoversOnlyIdsThatAreProvenAbsentForItsExpiry() {
     Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
-    Payment other = new Payment(new Address(0, SENDER.getPublicKey()), 9, "");
+    Payment other = new Payment(new Address(0, FakeLedger.createSigner(12).getPublicKey()), 9, "");
     wallet.sendBatch(ID, List.of(other), (_, _) -> {}).join();
     UUID paidId = RequestIds.deriveRowId(ID, local.recipient(), BigInteger.ZERO);
     wallet

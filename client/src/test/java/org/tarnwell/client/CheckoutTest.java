@@ -172,4 +172,13 @@ class CheckoutTest extends NetworkFixture {
   private long countWatches() {
     return network.receivedCalls.stream().filter(call -> call.call() instanceof Call.Watch).count();
   }
+
+  @Test
+  void ownPaymentUnderARequestsIdNeverAnswersForTheRequest() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 300);
+    wallet.sendPayment(request.id(), RECIPIENT, 1, "").join();
+
+    assertFailsWith(wallet.getStatus(request.id()), ProblemCode.CONFLICT);
+    assertThat(wallet.getStatus(request).join().status()).isEqualTo(Status.UNKNOWN);
+  }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ final class FakeLedger {
   final Map<Integer, EpochRecord> epochs = new ConcurrentHashMap<>();
   final Map<UUID, Answer.Outcome> outcomes = new ConcurrentHashMap<>();
   final Map<Long, Answer.Outcome> decisions = new ConcurrentHashMap<>();
+  final Set<PublicKey> unopenedWallets = ConcurrentHashMap.newKeySet();
   volatile boolean isRefusing;
   volatile int currentEpoch;
   volatile long chainHeight = 100;

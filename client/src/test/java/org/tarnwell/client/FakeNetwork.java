@@ -191,7 +191,9 @@ final class FakeNetwork implements AutoCloseable {
           ledger.getState(watch.wallet()).sequence() > watch.after()
               ? ledger.readPage(new Call.Read(watch.wallet(), null, watch.after(), 2))
               : createProblem(ProblemCode.TIMEOUT);
-      case Call.GetHead _ ->
+      case Call.CheckOpen check when ledger.unopenedWallets.contains(check.wallet()) ->
+          createProblem(ProblemCode.NOT_FOUND);
+      case Call.GetHead _, Call.CheckOpen _ ->
           new Answer.Head(ledger.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO).certificate());
       case Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
           new Answer.UpdatePage(List.of());

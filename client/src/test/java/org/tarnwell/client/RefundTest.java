@@ -34,7 +34,7 @@ class RefundTest extends NetworkFixture {
     source.isRefusing = false;
     RequestResult refund = merchant.refundPayment(credit, 500).join();
     assertThat(refund.isRepeat()).isFalse();
-    assertThat(refund.getCredit().memo()).isEqualTo("refund " + ID);
+    assertThat(refund.getCredit().memo()).matches("refund " + ID + " #[0-9a-f]{12}");
     assertThat(merchant.refundPayment(credit, 500).join()).isEqualTo(refund.markAsRepeat());
     assertFailsWith(merchant.refundPayment(credit, 1, "extra"), ProblemCode.CONFLICT);
     assertThatThrownBy(() -> merchant.refundPayment(credit, 501))
@@ -75,6 +75,27 @@ class RefundTest extends NetworkFixture {
             .toList();
     assertThat(completions.stream().filter(CompletableFuture::join)).hasSize(3);
     assertThat(getRefundedAmount()).isEqualTo(450);
+  }
+
+  @Test
+  void exactlyOneOfConcurrentEqualRefundsIsNoRepeat() {
+    List<CompletableFuture<RequestResult>> refunds =
+        IntStream.range(0, 8)
+            .mapToObj(_ -> client.getWallet(1, RECIPIENT_KEY).refundPayment(credit, 150, "item"))
+            .toList();
+    assertThat(refunds.stream().map(CompletableFuture::join))
+        .allMatch(refund -> refund.status() == Status.COMPLETED)
+        .filteredOn(refund -> !refund.isRepeat())
+        .hasSize(1);
+    assertThat(getRefundedAmount()).isEqualTo(150);
+  }
+
+  @Test
+  void refundOfAnEarlierReleaseIsARepeat() {
+    UUID id = RequestIds.deriveRefundId(ID, wallet.getAddress(), 0);
+    merchant.sendPayment(id, wallet.getAddress(), 500, "refund " + ID).join();
+    assertThat(merchant.refundPayment(credit, 500).join().isRepeat()).isTrue();
+    assertThat(getRefundedAmount()).isEqualTo(500);
   }
 
   @Test

@@ -2,6 +2,8 @@ package org.tarnwell.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Update;
@@ -12,15 +14,20 @@ public final class GenesisUpdates {
 
   private GenesisUpdates() {}
 
-  /** Returns consecutive updates from the ledger's origin; none if wallets is empty. */
-  public static List<Update> createUpdates(int ledgerId, List<Entry.OpeningBalance> wallets) {
+  /**
+   * Returns consecutive updates from the ledger's origin; none if wallets is empty.
+   *
+   * @param salt hides the balances; if null, the ledger's first update of format 3 does that
+   */
+  public static List<Update> createUpdates(
+      int ledgerId, List<Entry.OpeningBalance> wallets, @Nullable Hash salt) {
     Ledger ledger = Ledger.createEmpty(ledgerId);
     Signature noSignature = Signature.wrapArray(new byte[Signature.LENGTH]);
     List<Update> updates = new ArrayList<>();
     for (int start = 0; start < wallets.size(); start += WALLETS_PER_UPDATE) {
       int end = Math.min(wallets.size(), start + WALLETS_PER_UPDATE);
       UpdateBuilder builder = ledger.beginGenesisUpdate();
-      Entry allocation = new Entry.Allocation(List.copyOf(wallets.subList(start, end)));
+      Entry allocation = new Entry.Allocation(List.copyOf(wallets.subList(start, end)), salt);
       if (builder.addEntry(allocation) != Admission.APPLIED) {
         throw new IllegalArgumentException(
             ("ledger=%d needs at most %d wallets with distinct keys and non-negative balances"

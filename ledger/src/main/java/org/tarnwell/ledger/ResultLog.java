@@ -74,7 +74,7 @@ final class ResultLog {
         new Result.WalletEntry(
             wallet.key(),
             wallet.sequence() + 1,
-            wallet.head(),
+            wallet.sequence() == 0 ? Hash.ZERO : wallet.head(),
             state.chainHeight,
             type,
             amount,
@@ -99,6 +99,8 @@ final class ResultLog {
     }
     ByteBuffer words =
         ByteBuffer.wrap(Hashing.hashRecord(new SaltInput(salt, results.size())).getArray());
-    return new UUID(words.getLong(), words.getLong());
+    // A new field would mark the format too, but clients of format 2 could not decode it.
+    long mask = state.hasFormatThreeRules() ? -1L >>> Integer.SIZE : -1L;
+    return new UUID(words.getLong() & mask, words.getLong());
   }
 }

@@ -65,6 +65,11 @@ public final class UpdateBuilder {
     state = ledger.getState();
     this.upgradeFormat = upgradeFormat;
     state.upgradeFormat = Math.max(state.upgradeFormat, upgradeFormat);
+    if (upgradeFormat == 3) {
+      for (int index = 0; index < state.wallets.getWalletCount(); index++) {
+        state.wallets.saltIfUntouched(index, Objects.requireNonNull(salt));
+      }
+    }
     state.timeMillis = timeMillis;
     state.paidRequests.removeExpired(timeMillis);
     log = new ResultLog(state, salt);
@@ -222,7 +227,11 @@ public final class UpdateBuilder {
       }
     }
     for (Entry.OpeningBalance wallet : allocation.wallets()) {
-      state.wallets.appendWallet(new WalletState(wallet.key(), wallet.balance(), 0, Hash.ZERO));
+      int index =
+          state.wallets.appendWallet(new WalletState(wallet.key(), wallet.balance(), 0, Hash.ZERO));
+      if (allocation.salt() != null) {
+        state.wallets.saltIfUntouched(index, allocation.salt());
+      }
     }
     state.accounting.bookDeposit(total);
     return Admission.APPLIED;

@@ -29,6 +29,10 @@ final class WalletTable {
   @Domain(31)
   record EnrollmentWord(long flags) {}
 
+  /** Hashed into the head of the wallet at index, while that has no entry. */
+  @Domain(79)
+  record HeadSaltInput(Hash secret, int index) {}
+
   private final PagedArray rows = new PagedArray(HEAD_OFFSET + Hash.LENGTH);
   private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
   private final KeyIndex<PublicKey> keyIndex = new KeyIndex<>(WalletTable::hashKey, this::getKey);
@@ -127,6 +131,14 @@ final class WalletTable {
     rows.setLong(index, SEQUENCE_OFFSET, sequence);
     rows.setBytes(index, HEAD_OFFSET, head.getArray());
     tree.markDirty(index);
+  }
+
+  /** A wallet's leaf is its neighbor's sibling, and with a zero head it would confirm a balance. */
+  void saltIfUntouched(int index, Hash secret) {
+    if (rows.getLong(index, SEQUENCE_OFFSET) == 0 && getState(index).head().equals(Hash.ZERO)) {
+      updateWallet(
+          index, getBalance(index), 0, Hashing.hashRecord(new HeadSaltInput(secret, index)));
+    }
   }
 
   long getBalance(int index) {

@@ -2,11 +2,14 @@ package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 
@@ -59,5 +62,40 @@ final class EntryPrivacyTest {
         .isEqualTo(credit.computeLinkHash())
         .isNotIn(shown.commitment(), shown.computeHash());
     assertThat(credit.salt()).isNotEqualTo(debit.salt());
+  }
+
+  @Test
+  void genesisSaltHidesAnOpeningBalance() {
+    List<Entry.OpeningBalance> wallets =
+        List.of(new Entry.OpeningBalance(PublicKey.wrapArray(new byte[PublicKey.LENGTH]), 1000));
+    assertThat(
+            Stream.of(null, Hash.ZERO, Hashing.hashBytes(new byte[1]))
+                .map(salt -> GenesisUpdates.createUpdates(0, wallets, salt).getFirst())
+                .map(update -> update.header().stateRoot()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void upgradeSaltsEveryUntouchedWalletOnceAndMarksLaterEntries() {
+    TestLedger ledger = new TestLedger(0, new TestChain(), 4, 1000, 200);
+    ledger.skipsUpgrade = true;
+    ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 10));
+    PublicKey untouched = ledger.getAddress(2).key();
+    assertThat(ledger.operator.findWallet(untouched).head()).isEqualTo(Hash.ZERO);
+    assertThat(((Result.WalletEntry) ledger.results.getLast()).predatesFormatThree()).isTrue();
+
+    ledger.skipsUpgrade = false;
+    ledger.applyEntries();
+    Hash salt = ledger.operator.findWallet(untouched).head();
+    assertThat(salt)
+        .isNotIn(Hash.ZERO, ledger.operator.findWallet(ledger.getAddress(3).key()).head());
+    ledger.restoreMember();
+    int debitIndex = ledger.results.size();
+    ledger.applyEntries(ledger.createTransfer(3, ledger.getAddress(1), 10));
+
+    assertThat(ledger.member.findWallet(untouched).head()).isEqualTo(salt);
+    Result.WalletEntry debit = (Result.WalletEntry) ledger.results.get(debitIndex);
+    assertThat(debit.previous()).isEqualTo(Hash.ZERO);
+    assertThat(debit.predatesFormatThree()).isFalse();
   }
 }

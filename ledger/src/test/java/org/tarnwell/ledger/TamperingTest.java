@@ -170,7 +170,8 @@ final class TamperingTest {
   @Test
   void refusesAllocationsRepeatsAndForeignRequests() {
     Entry allocation =
-        new Entry.Allocation(List.of(new Entry.OpeningBalance(ledger.getAddress(9).key(), 1)));
+        new Entry.Allocation(
+            List.of(new Entry.OpeningBalance(ledger.getAddress(9).key(), 1)), null);
     Entry repeated = ledger.updates.getLast().body().entries().getFirst();
     Entry foreign = peer.createTransfer(0, ledger.getAddress(0), 1);
     assertInvalid(
@@ -197,7 +198,7 @@ final class TamperingTest {
             new Entry.OpeningBalance(large.key(), 0),
             new Entry.OpeningBalance(other, 1),
             new Entry.OpeningBalance(other, -1))) {
-      assertThatThrownBy(() -> GenesisUpdates.createUpdates(0, List.of(large, second)))
+      assertThatThrownBy(() -> GenesisUpdates.createUpdates(0, List.of(large, second), null))
           .isInstanceOf(IllegalArgumentException.class);
     }
   }

@@ -57,7 +57,7 @@ final class TestLedger {
         IntStream.range(0, walletCount)
             .mapToObj(index -> new Entry.OpeningBalance(getAddress(index).key(), balance))
             .toList();
-    for (Update update : GenesisUpdates.createUpdates(id, wallets)) {
+    for (Update update : GenesisUpdates.createUpdates(id, wallets, null)) {
       operator.executeUpdate(update, chain);
       member.executeUpdate(update, chain);
       updates.add(update);

@@ -86,7 +86,8 @@ public record ClusterGenesis(
             .parallel()
             .mapToObj(
                 ledger ->
-                    createUpdates(ledger, spec.ledgers().get(ledger), accountKeys.get(ledger)))
+                    createUpdates(
+                        ledger, spec.ledgers().get(ledger), accountKeys.get(ledger), spec.seed()))
             .toList();
 
     List<GenesisAccount> accounts = new ArrayList<>(spec.accounts());
@@ -141,10 +142,12 @@ public record ClusterGenesis(
   }
 
   /** Returns one ledger's genesis updates, for a host that needs no other ledger's. */
-  public static List<Update> createUpdates(int ledger, LedgerSpec spec, PublicKey operatorKey) {
+  public static List<Update> createUpdates(
+      int ledger, LedgerSpec spec, PublicKey operatorKey, @Nullable Long seed) {
     List<Entry.OpeningBalance> wallets = new ArrayList<>(spec.wallets());
     wallets.add(new Entry.OpeningBalance(operatorKey, spec.operatorBalance()));
-    return GenesisUpdates.createUpdates(ledger, wallets);
+    return GenesisUpdates.createUpdates(
+        ledger, wallets, ClusterKeys.createGenesisSalt(seed, ledger));
   }
 
   private static GenesisLedger createLedger(

@@ -3,6 +3,7 @@ package org.tarnwell.cli.cluster;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -17,11 +18,11 @@ public record ClusterKeys(
   /** Returns the same keys for the same spec if it has a seed, and else random ones. */
   public static ClusterKeys createKeys(ClusterSpec spec) {
     return new ClusterKeys(
-        Hash.wrapArray(createSeed(spec, "network").getArray()),
-        createSeed(spec, "chain"),
-        createSeed(spec, "auditor"),
+        Hash.wrapArray(createSeed(spec.seed(), "network").getArray()),
+        createSeed(spec.seed(), "chain"),
+        createSeed(spec.seed(), "auditor"),
         IntStream.range(0, spec.getOperatorCount())
-            .mapToObj(index -> createSeed(spec, "operator/" + index))
+            .mapToObj(index -> createSeed(spec.seed(), "operator/" + index))
             .toList());
   }
 
@@ -37,11 +38,16 @@ public record ClusterKeys(
     return new Signer(scheme, networkId, operatorSeeds.get(operator).getArray());
   }
 
-  private static Bytes createSeed(ClusterSpec spec, String purpose) {
-    if (spec.seed() == null) {
+  /** Returns the secret that hides a ledger's opening balances; a random one without a seed. */
+  static Hash createGenesisSalt(@Nullable Long seed, int ledger) {
+    return Hash.wrapArray(createSeed(seed, "salt/" + ledger).getArray());
+  }
+
+  private static Bytes createSeed(@Nullable Long seed, String purpose) {
+    if (seed == null) {
       return Bytes.wrapArray(KeyFiles.generateSeed());
     }
-    String label = "tarnwell/cluster/" + spec.seed() + "/" + purpose;
+    String label = "tarnwell/cluster/" + seed + "/" + purpose;
     return Bytes.wrapArray(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());
   }
 }

@@ -66,8 +66,14 @@ final class BatchCommand extends WalletSubcommand {
   @Mixin private FeeOption feeLimit;
 
   @Option(
+      names = "--allow-similar",
+      description = "Also pay rows that resemble payments of an earlier release.")
+  private boolean allowsSimilarRows;
+
+  @Option(
       names = "--dry-run",
-      description = "Check the file and the balance, show which rows are paid, and send nothing.")
+      description =
+          "Check the file, the recipients and the balance, show which rows are paid, and send nothing.")
   private boolean dryRun;
 
   /**
@@ -99,8 +105,22 @@ final class BatchCommand extends WalletSubcommand {
     output.requireOwnFile();
     BatchEdits.refuseReplacedRows(file, batch, getResultFile());
     try {
-      refuseEarlierBatch(wallet, uuid, batch);
-      return dryRun ? printPreview(wallet, uuid, batch) : payRows(wallet, uuid, batch, output);
+      BatchReview review = wallet.reviewBatch(batchId, batch.listPayments()).join();
+      BatchFindings findings = new BatchFindings(file, batch, review);
+      findings.listNotices().forEach(this::printDiagnostic);
+      if (dryRun) {
+        BatchPreview preview =
+            BatchPreview.createPreview(uuid, batch, wallet.getFee().join(), review);
+        printResult(preview, preview.describePreview());
+      }
+      if (!allowsSimilarRows) {
+        findings.refuseSimilarRows();
+      }
+      if (!dryRun) {
+        return payRows(wallet, uuid, batch, output);
+      }
+      findings.requirePayableRows();
+      return EXIT_SUCCESS;
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof InvalidRowException invalid) {
         throw new CommandException(
@@ -108,7 +128,7 @@ final class BatchCommand extends WalletSubcommand {
                     .formatted(
                         file, batch.rows().get(invalid.getRowIndex()).line(), invalid.getReason())
                 + (invalid.getCode() == ProblemCode.CONFLICT
-                    ? "\nRestore the paid row. If the file is a new batch, give a new --id."
+                    ? "\nRestore the sent row: a repeat keeps all paid rows. If the file is a new batch, give a new --id."
                     : ""),
             failure);
       }
@@ -122,38 +142,6 @@ final class BatchCommand extends WalletSubcommand {
     } catch (IllegalArgumentException invalid) {
       throw createUsageError("--id: " + invalid.getMessage());
     }
-  }
-
-  /** Release 0.2 derived a missing id from the rows, so its user cannot know that id. */
-  private void refuseEarlierBatch(Wallet wallet, UUID uuid, BatchFile batch) {
-    for (UUID earlierId : batch.listImplicitIds()) {
-      if (!earlierId.equals(uuid)
-          && hasDebits(wallet, earlierId, batch)
-          && !hasDebits(wallet, uuid, batch)) {
-        throw new CommandException(
-            "nothing was sent: an earlier release paid or began a batch of exactly these rows. To check or finish it, give --id %s. To pay the rows again on purpose, change a memo."
-                .formatted(earlierId));
-      }
-    }
-  }
-
-  private static boolean hasDebits(Wallet wallet, UUID uuid, BatchFile batch) {
-    return wallet.reviewBatch(uuid.toString(), batch.listPayments()).join().rows().stream()
-        .map(BatchReview.Row::status)
-        .anyMatch(
-            status -> status == BatchReview.Status.PAID || status == BatchReview.Status.UNKNOWN);
-  }
-
-  private int printPreview(Wallet wallet, UUID uuid, BatchFile batch) {
-    BatchReview review = wallet.reviewBatch(batchId, batch.listPayments()).join();
-    BatchPreview preview = BatchPreview.createPreview(uuid, batch, wallet.getFee().join(), review);
-    printResult(preview, preview.describePreview());
-    if (!review.hasSufficientBalance()) {
-      throw new CommandException(
-          "the unpaid rows need %d with their fees, which exceeds the balance of %d"
-              .formatted(review.requiredAmount(), review.balance()));
-    }
-    return EXIT_SUCCESS;
   }
 
   private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
@@ -173,6 +161,7 @@ final class BatchCommand extends WalletSubcommand {
               .sendBatch(
                   batchId,
                   batch.listPayments(),
+                  allowsSimilarRows,
                   (_, result) -> {
                     if (writes.isEmpty()) {
                       writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));

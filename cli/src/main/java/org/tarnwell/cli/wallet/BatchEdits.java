@@ -20,8 +20,8 @@ import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.Payment;
 
 /**
- * Compares a batch with its last result file, to refuse the edits that the ledger cannot detect: a
- * sent row with another address, and an edit of a row whose signature may still apply.
+ * Compares a batch with its last result file, to refuse the edit of a row whose signature may still
+ * apply, which the ledger cannot know yet.
  */
 final class BatchEdits {
   /** A spreadsheet may have saved the result file with another delimiter. */
@@ -34,11 +34,9 @@ final class BatchEdits {
     }
   }
 
-  private record EarlierRow(Cells cells, String status) {}
-
   private BatchEdits() {}
 
-  /** Throws if a row of batch replaces one that resultFile reports as completed or unknown. */
+  /** Throws if a row of batch replaces one that resultFile reports as unknown. */
   static void refuseReplacedRows(Path batchPath, BatchFile batch, Path resultFile)
       throws IOException {
     if (!Files.exists(resultFile)) {
@@ -50,20 +48,18 @@ final class BatchEdits {
           .computeIfAbsent(formatCells(row.payment()), _ -> new ArrayDeque<>(1))
           .add(row.line());
     }
-    Map<List<String>, EarlierRow> removedByContent = new HashMap<>();
-    Map<String, EarlierRow> removedByAddress = new HashMap<>();
-    for (EarlierRow earlier : readSentRows(resultFile)) {
-      Queue<Long> lines = addedLines.get(earlier.cells);
+    Map<List<String>, Cells> removedByContent = new HashMap<>();
+    Map<String, Cells> removedByAddress = new HashMap<>();
+    for (Cells earlier : readUnknownRows(resultFile)) {
+      Queue<Long> lines = addedLines.get(earlier);
       if (lines == null || lines.poll() == null) {
-        removedByContent.put(earlier.cells.getContent(), earlier);
-        if (earlier.status.equals("unknown")) {
-          removedByAddress.put(earlier.cells.address, earlier);
-        }
+        removedByContent.put(earlier.getContent(), earlier);
+        removedByAddress.put(earlier.address, earlier);
       }
     }
     addedLines.forEach(
         (cells, lines) -> {
-          EarlierRow replaced =
+          Cells replaced =
               removedByContent.getOrDefault(
                   cells.getContent(), removedByAddress.get(cells.address));
           if (replaced != null && !lines.isEmpty()) {
@@ -72,19 +68,10 @@ final class BatchEdits {
         });
   }
 
-  private static CommandException createRefusal(
-      String location, EarlierRow replaced, Path resultFile) {
+  private static CommandException createRefusal(String location, Cells replaced, Path resultFile) {
     return new CommandException(
-        "nothing was sent:\n%s: the row replaces one that %s reports as %s, with address=%s and amount=%s.\n%s"
-            .formatted(
-                location,
-                resultFile,
-                replaced.status,
-                replaced.cells.address,
-                replaced.cells.amount,
-                replaced.status.equals("unknown")
-                    ? "Restore that row. Or wait 30 blocks for its signature to expire, and if wallet history then lacks it, remove the result file."
-                    : "Restore the paid row. To pay the new row as well, keep both."));
+        "nothing was sent:\n%s: the row replaces one that %s reports as unknown, with address=%s and amount=%s.\nRestore that row. Or wait 30 blocks for its signature to expire, and remove the result file."
+            .formatted(location, resultFile, replaced.address, replaced.amount));
   }
 
   private static Cells formatCells(Payment payment) {
@@ -94,8 +81,7 @@ final class BatchEdits {
         CsvText.protectText(payment.memo()));
   }
 
-  /** Returns the completed and unknown rows. */
-  private static List<EarlierRow> readSentRows(Path resultFile) throws IOException {
+  private static List<Cells> readUnknownRows(Path resultFile) throws IOException {
     String text = new String(Files.readAllBytes(resultFile), StandardCharsets.UTF_8);
     Matcher delimiter = DELIMITER.matcher(text);
     CSVFormat format =
@@ -105,15 +91,12 @@ final class BatchEdits {
             .setHeader()
             .setAllowMissingColumnNames(true)
             .get();
-    List<EarlierRow> rows = new ArrayList<>();
+    List<Cells> rows = new ArrayList<>();
     try (CSVParser parser = format.parse(new StringReader(text))) {
       parser.forEach(
           record -> {
-            String status = record.get("status");
-            if (status.equals("completed") || status.equals("unknown")) {
-              Cells cells =
-                  new Cells(record.get("address"), record.get("amount"), record.get("memo"));
-              rows.add(new EarlierRow(cells, status));
+            if (record.get("status").equals("unknown")) {
+              rows.add(new Cells(record.get("address"), record.get("amount"), record.get("memo")));
             }
           });
     } catch (IllegalArgumentException | UncheckedIOException malformed) {

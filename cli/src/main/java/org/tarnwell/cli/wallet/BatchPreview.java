@@ -23,7 +23,27 @@ record BatchPreview(
     String requiredAmount,
     long balance,
     List<BatchPreview.Line> lines) {
-  record Line(int line, Status status, @Nullable Reason reason) {}
+  /**
+   * One row of the file.
+   *
+   * @param similarPayment the id of a debit of another batch that resembles the row
+   */
+  record Line(
+      int line,
+      Status status,
+      @Nullable Reason reason,
+      @Nullable Boolean recipientOpen,
+      @Nullable UUID similarPayment) {
+    String describeNote() {
+      return Boolean.FALSE.equals(recipientOpen)
+          ? "the recipient is not open"
+          : similarPayment == null ? "" : "resembles a payment under another id";
+    }
+  }
+
+  static boolean isSendable(Status status) {
+    return status == Status.UNPAID || status == Status.FAILED;
+  }
 
   static BatchPreview createPreview(UUID id, BatchFile batch, long fee, BatchReview review) {
     List<Line> lines = new ArrayList<>();
@@ -35,7 +55,9 @@ record BatchPreview(
           new Line(
               (int) fileRow.line(),
               row.status(),
-              row.result() == null ? null : row.result().getReason()));
+              row.result() == null ? null : row.result().getReason(),
+              row.isRecipientOpen(),
+              row.similarPayment() == null ? null : row.similarPayment().debit().id()));
     }
     return new BatchPreview(
         id,
@@ -47,20 +69,22 @@ record BatchPreview(
         lines);
   }
 
-  /** Consecutive rows with one status and reason share a line of the table. */
+  /** Consecutive rows with one status, reason and note share a line of the table. */
   String describePreview() {
-    TextTable table = new TextTable("LINES", "STATUS", "REASON");
+    TextTable table = new TextTable("LINES", "STATUS", "REASON", "NOTE");
     for (int start = 0, end = 0; start < lines.size(); start = end) {
       Line first = lines.get(start);
       while (end < lines.size()
           && lines.get(end).status == first.status
-          && lines.get(end).reason == first.reason) {
+          && lines.get(end).reason == first.reason
+          && lines.get(end).describeNote().equals(first.describeNote())) {
         end++;
       }
       table.addRow(
           first.line + (end - start > 1 ? "-" + lines.get(end - 1).line : ""),
           first.status,
-          first.reason);
+          first.reason,
+          first.describeNote());
     }
     return """
         The batch has %d rows with a total of %s, plus %s in fees.
@@ -71,9 +95,7 @@ record BatchPreview(
             amount,
             fees,
             table,
-            lines.stream()
-                .filter(line -> line.status == Status.UNPAID || line.status == Status.FAILED)
-                .count(),
+            lines.stream().filter(line -> isSendable(line.status)).count(),
             requiredAmount,
             balance);
   }

@@ -15,6 +15,7 @@ import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,6 +70,9 @@ final class PaymentCommands {
     }
 
     private Payment getPayment() {
+      if (request == null && id.isChosen() && RequestTerms.isRequestId(id.getId())) {
+        throw createUsageError("--id is that of a payment request; pay its URI with --request");
+      }
       if (request == null && recipient != null && amount != null) {
         return new Payment(recipient, amount, memo);
       }
@@ -89,11 +93,11 @@ final class PaymentCommands {
       Wallet wallet = feeLimit.applyLimit(unlimited);
       // Even if this run sends nothing, an earlier one with the same id may still apply.
       return id.isChosen() && !dryRun
-          ? reportTimeoutAsUnknown(id.getId(), () -> sendPayment(wallet))
-          : sendPayment(wallet);
+          ? reportTimeoutAsUnknown(id.getId(), () -> sendPayment(client, wallet))
+          : sendPayment(client, wallet);
     }
 
-    private int sendPayment(Wallet wallet) {
+    private int sendPayment(NetworkClient client, Wallet wallet) {
       Payment payment = getPayment();
       long fee = wallet.getFee().join();
       String terms =
@@ -104,6 +108,10 @@ final class PaymentCommands {
           throw new CommandException(
               "balance=%d does not cover amount=%d and fee=%d"
                   .formatted(balance, payment.amount(), fee));
+        }
+        if (!client.isWalletOpen(payment.recipient()).join()) {
+          throw new CommandException(
+              "the recipient's wallet is not open; check the address with its owner");
         }
         return printResult(
             new Preview(payment.recipient(), payment.amount(), fee, payment.memo()),

@@ -88,7 +88,8 @@ final class MemoryNetwork implements AuditSource {
     for (int id = 0; id < LEDGER_COUNT; id++) {
       operators.add(new GenesisOperator(getSigner(id).getPublicKey(), "node:1", "http://node"));
       Entry.OpeningBalance wallet = new Entry.OpeningBalance(getAddress(id).key(), OPENING_BALANCE);
-      List<Update> history = new ArrayList<>(GenesisUpdates.createUpdates(id, List.of(wallet)));
+      List<Update> history =
+          new ArrayList<>(GenesisUpdates.createUpdates(id, List.of(wallet), null));
       histories.add(history);
       List<Seat> seats =
           listMembers(id).stream()

@@ -28,18 +28,17 @@ class BatchEditsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "x,A,5,m,completed | B,5,m | 2 | completed",
-        "x,A,5,m,unknown | C,1,m B,5,m | 3 | unknown",
-        "x,A,5,m,unknown x,A,7,n,unknown | A,5,m A,8,n | 3 | unknown",
-        "x,A,5,m,completed x,A,5,m,completed | A,5,m B,5,m | 3 | completed",
-        "x,A,5,m,completed x,B,5,m,completed | B,5,m B,5,m | 3 | completed",
-        "x,A,5,'=m,completed | B,5,=m | 2 | completed"
+        "x,A,5,m,unknown | C,1,m B,5,m | 3",
+        "x,A,5,m,unknown x,A,7,n,unknown | A,5,m A,8,n | 3",
+        "x,A,5,m,unknown x,A,5,m,unknown | A,5,m B,5,m | 3",
+        "x,A,5,m,unknown x,B,5,m,unknown | B,5,m B,5,m | 3",
+        "x,A,5,'=m,unknown | B,5,=m | 2"
       },
       quoteCharacter = '`')
-  void refusesRowThatReplacesASentOne(String results, String rows, int line, String status) {
+  void refusesRowThatReplacesAnUnknownOne(String results, String rows, int line) {
     assertThatThrownBy(() -> compareFiles(RESULT_HEADER + results, rows))
         .isInstanceOf(CommandException.class)
-        .hasMessageContainingAll("f.csv:" + line + ": ", "as " + status, expandRows("address=A"));
+        .hasMessageContainingAll("f.csv:" + line + ": ", "as unknown", expandRows("address=A"));
   }
 
   @ParameterizedTest
@@ -59,9 +58,9 @@ class BatchEditsTest {
   @ParameterizedTest
   @ValueSource(strings = {",", ";", "\t"})
   void readsResultFileThatASpreadsheetSaved(String delimiter) {
-    String results = "\uFEFF" + RESULT_HEADER + "x,\"A\",5,m,completed\r";
+    String results = "\uFEFF" + RESULT_HEADER + "x,\"A\",5,m,unknown\r";
     assertThatThrownBy(() -> compareFiles(results.replace(",", delimiter), "B,5,m"))
-        .hasMessageContaining("as completed");
+        .hasMessageContaining("as unknown");
   }
 
   @Test

@@ -83,7 +83,7 @@ public final class WalletAudit {
 
   /** Compares the replay with the state that the ledger proved. Returns whether all checks held. */
   public boolean finishAudit(WalletState state) {
-    if (state.sequence() != sequence || !state.head().equals(head)) {
+    if (state.sequence() != sequence || (sequence > 0 && !state.head().equals(head))) {
       addViolation(
           "P3",
           "history ends at sequence=" + sequence + " head=" + head + ", but the state is " + state);

@@ -176,7 +176,8 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             ClusterGenesis.createUpdates(
                 ledger,
                 createLedgerSpec(network, wallets, ledger, quorums.get(ledger)),
-                genesis.operators().get(ledger).key()));
+                genesis.operators().get(ledger).key(),
+                workload.seed()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.record;
 
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /** What a shard's linearizable reads asked and got. Times count from the first phase. */
@@ -54,7 +55,10 @@ public final class ReadLog {
   public void recordAnswer(int row, WalletState state, long finishedUs) {
     table.setCell(row, Column.SEQUENCE, state.sequence());
     table.setCell(row, Column.BALANCE, state.balance());
-    table.setCell(row, Column.HEAD_DIGEST, TransferLog.computeDigest(state.head()));
+    table.setCell(
+        row,
+        Column.HEAD_DIGEST,
+        TransferLog.computeDigest(state.sequence() == 0 ? Hash.ZERO : state.head()));
     table.setCell(row, Column.FINISHED_US, finishedUs);
   }
 

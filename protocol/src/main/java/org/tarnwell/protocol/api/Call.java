@@ -105,4 +105,11 @@ public sealed interface Call {
       }
     }
   }
+
+  /**
+   * Answered with an {@link Answer.Head} if the wallet is open, and otherwise with NOT_FOUND.
+   * Neither is a proof.
+   */
+  @Tag(11)
+  record CheckOpen(PublicKey wallet) implements Call {}
 }

@@ -1,6 +1,7 @@
 package org.tarnwell.protocol.update;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
@@ -42,9 +43,13 @@ public sealed interface Entry {
   @Tag(3)
   record Acknowledge(int source) implements Entry {}
 
-  /** Opens wallets backed by the genesis vault, with no history entry. Valid only in epoch 0. */
+  /**
+   * Opens wallets backed by the genesis vault, with no history entry. Valid only in epoch 0.
+   *
+   * @param salt the secret from which each wallet's salt derives; null in formats 1 and 2
+   */
   @Tag(4)
-  record Allocation(List<OpeningBalance> wallets) implements Entry {}
+  record Allocation(List<OpeningBalance> wallets, @Since(3) @Nullable Hash salt) implements Entry {}
 
   /** One wallet of an {@link Allocation}. */
   record OpeningBalance(PublicKey key, long balance) {}

@@ -112,6 +112,11 @@ public sealed interface Result {
           null);
     }
 
+    /** Returns whether an earlier format wrote this entry. Later salts start with 32 zero bits. */
+    public boolean predatesFormatThree() {
+      return salt == null || salt.getMostSignificantBits() >>> Integer.SIZE != 0;
+    }
+
     /** Returns the value of the next entry's previous, which only the wallet's readers learn. */
     public Hash computeLinkHash() {
       return Hashing.hashRecord(this);

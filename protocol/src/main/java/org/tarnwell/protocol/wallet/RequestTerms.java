@@ -17,6 +17,7 @@ public record RequestTerms(long expires, UUID nonce) {
   public static final long MAX_EXPIRES = 253_402_300_799L;
 
   private static final long VERSION_MASK = 0xf000;
+  private static final long SUFFIX_MASK = 0xffff;
 
   /** The input of a payment request's id. */
   @Domain(70)
@@ -29,14 +30,21 @@ public record RequestTerms(long expires, UUID nonce) {
     }
   }
 
-  /** Returns the request's id: the first 16 bytes of its hash, as a version 8 UUID. */
+  /**
+   * Returns the request's id: the first 14 bytes of its hash and two zeros, as a version 8 UUID.
+   */
   public UUID computeRequestId(Address recipient, long amount, String reference) {
     ByteBuffer words =
         ByteBuffer.wrap(
             Hashing.hashRecord(new IdInput(recipient, amount, reference, this)).getArray());
     return new UUID(
         (words.getLong() & ~VERSION_MASK) | 0x8000,
-        (words.getLong() & (-1L >>> 2)) | Long.MIN_VALUE);
+        (words.getLong() & (-1L >>> 2) & ~SUFFIX_MASK) | Long.MIN_VALUE);
+  }
+
+  /** Returns whether id has the form of a payment request's id. No id of an attempt has it. */
+  public static boolean isRequestId(UUID id) {
+    return id.version() == 8 && (id.getLeastSignificantBits() & SUFFIX_MASK) == 0;
   }
 
   /**

@@ -10,7 +10,7 @@ import org.tarnwell.protocol.encoding.Since;
  * A leaf of the state tree.
  *
  * @param sequence the number of history entries
- * @param head the link hash of the newest history entry, or zero
+ * @param head the link hash of the newest history entry; without one, a salt that hides the balance
  * @param keys null until the first key change
  * @param awaitsFunds whether the wallet was opened by {@link Action.Open} and has never held money
  */

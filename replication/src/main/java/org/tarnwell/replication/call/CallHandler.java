@@ -112,6 +112,11 @@ public final class CallHandler {
         }
       }
       case Call.GetIncoming get -> reply.accept(getIncoming(get));
+      case Call.CheckOpen check -> {
+        if (requireWallet(ledger, check.wallet(), reply)) {
+          handleCall(new LedgerCall(log.getLedgerId(), escalate, new Call.GetHead()), reply);
+        }
+      }
       case Call.GetHead _, Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
           reply.accept(createUnavailable("this node holds no certificate yet"));
     }

@@ -20,7 +20,7 @@ import org.tarnwell.replication.host.NodeQueries.ReadAccess;
  * journal/read-authorization.md). Confined to the core loop.
  */
 final class ReadAuthorizer {
-  /** One text for every cause, so that it reveals neither a wallet's existence nor its keys. */
+  /** One text for every cause, so that it reveals nothing about a wallet's keys. */
   private static final Answer DENIED =
       Answer.Problem.createProblem(
           ProblemCode.UNAUTHORIZED,
@@ -44,7 +44,8 @@ final class ReadAuthorizer {
 
   void handleCall(LedgerCall call, Consumer<Answer> reply) {
     switch (call.call()) {
-      case Call.Submit _, Call.GetHead _, Call.GetCommit _ -> node.onCall(call, reply);
+      case Call.Submit _, Call.GetHead _, Call.GetCommit _, Call.CheckOpen _ ->
+          node.onCall(call, reply);
       case Call.Read read -> readWallet(call, read.wallet(), reply);
       case Call.Watch watch -> readWallet(call, watch.wallet(), reply);
       case Call.GetOutcome get when call.credential() instanceof Credential.Payment ->

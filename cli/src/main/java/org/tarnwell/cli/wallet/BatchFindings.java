@@ -1,0 +1,113 @@
+package org.tarnwell.cli.wallet;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.client.BatchIds;
+import org.tarnwell.client.BatchReview;
+import org.tarnwell.client.BatchReview.Row;
+import org.tarnwell.protocol.update.Result;
+
+/** Turns a batch's review into notices and refusals that name the lines of its file. */
+record BatchFindings(Path file, BatchFile batch, BatchReview review) {
+  private static final int MAX_LISTED_ROWS = 20;
+
+  List<String> listNotices() {
+    List<String> notices = new ArrayList<>();
+    String equalRows =
+        describeRows(
+            row -> row.similarPayment() != null && !row.similarPayment().needsConfirmation(),
+            BatchFindings::describeSimilarPayment);
+    if (!equalRows.isEmpty()) {
+      notices.add(
+          "These rows equal payments under other ids, and count as new ones:\n" + equalRows);
+    }
+    String uncheckedRows =
+        describeRows(
+            row -> BatchPreview.isSendable(row.status()) && row.isRecipientOpen() == null,
+            _ -> "the recipient's ledger did not answer, so its wallet is unchecked");
+    if (!uncheckedRows.isEmpty()) {
+      notices.add(uncheckedRows);
+    }
+    return notices;
+  }
+
+  /** Throws if a batch of an earlier release may have paid a row. */
+  void refuseSimilarRows() {
+    for (UUID implicitId : batch.listImplicitIds()) {
+      if (review.rows().stream()
+          .map(Row::similarPayment)
+          .anyMatch(
+              similar ->
+                  similar != null && BatchIds.canBeRowId(implicitId, similar.debit().id()))) {
+        throw new CommandException(
+            "nothing was sent: an earlier release paid or began a batch of exactly these rows. To check or finish it, give --id %s. To pay the rows again on purpose, add --allow-similar."
+                .formatted(implicitId));
+      }
+    }
+    String rows =
+        describeRows(
+            row -> row.similarPayment() != null && row.similarPayment().needsConfirmation(),
+            BatchFindings::describeSimilarPayment);
+    if (!rows.isEmpty()) {
+      throw new CommandException(
+          "nothing was sent: a batch of an earlier release may have paid these rows:\n%s\nTo finish that batch, give its id or remove the paid rows. If they are new payments, add --allow-similar."
+              .formatted(rows));
+    }
+  }
+
+  /** Throws if a run would refuse the batch, or a row of it would fail. */
+  void requirePayableRows() {
+    if (!review.hasSufficientBalance()) {
+      throw new CommandException(
+          "the unpaid rows need %d with their fees, which exceeds the balance of %d"
+              .formatted(review.requiredAmount(), review.balance()));
+    }
+    String rows =
+        describeRows(
+            row -> Boolean.FALSE.equals(row.isRecipientOpen()),
+            _ -> "the recipient's wallet is not open; check the address with its owner");
+    if (!rows.isEmpty()) {
+      throw new CommandException("these rows would fail:\n" + rows);
+    }
+  }
+
+  private static String describeSimilarPayment(Row row) {
+    Result.WalletEntry debit = Objects.requireNonNull(row.similarPayment()).debit();
+    return "amount=%d was sent to %s%s, with id=%s"
+        .formatted(
+            debit.amount(),
+            debit.counterparty(),
+            debit.timeMillis() == 0 ? "" : " at " + Instant.ofEpochMilli(debit.timeMillis()),
+            debit.id());
+  }
+
+  /** Returns one line for each of the first rows that meet condition; empty if none does. */
+  private String describeRows(Predicate<Row> condition, Function<Row, String> describeRow) {
+    int[] indexes =
+        IntStream.range(0, review.rows().size())
+            .filter(index -> condition.test(review.rows().get(index)))
+            .toArray();
+    return IntStream.of(indexes)
+            .limit(MAX_LISTED_ROWS)
+            .mapToObj(
+                index ->
+                    "%s:%d: %s"
+                        .formatted(
+                            file,
+                            batch.rows().get(index).line(),
+                            describeRow.apply(review.rows().get(index))))
+            .collect(Collectors.joining("\n"))
+        + (indexes.length > MAX_LISTED_ROWS
+            ? "\nand %d more, which --dry-run lists".formatted(indexes.length - MAX_LISTED_ROWS)
+            : "");
+  }
+}

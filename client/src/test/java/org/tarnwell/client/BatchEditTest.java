@@ -1,0 +1,126 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.wallet.Address;
+
+class BatchEditTest extends NetworkFixture {
+  private static final Address OTHER = new Address(1, FakeLedger.createSigner(12).getPublicKey());
+  private static final Payment SALARY = new Payment(RECIPIENT, 5, "salary");
+  private static final Payment BONUS = new Payment(RECIPIENT, 7, "bonus");
+  private static final Payment NEW_ROW = new Payment(OTHER, 9, "travel");
+  private static final List<Payment> EDITED_SALARIES =
+      List.of(
+          new Payment(OTHER, 5, "salary"),
+          new Payment(RECIPIENT, 6, "salary"),
+          new Payment(RECIPIENT, 5, "Salary"));
+
+  private List<RequestResult> sendRows(String batchId, Payment... rows) {
+    return wallet.sendBatch(batchId, List.of(rows), (_, _) -> {}).join();
+  }
+
+  private void assertRefused(String batchId, int rowIndex, String reason, Payment... rows) {
+    int outcomeCount = source.outcomes.size();
+    assertThatThrownBy(() -> sendRows(batchId, rows))
+        .cause()
+        .hasMessageContaining(reason)
+        .isInstanceOfSatisfying(
+            InvalidRowException.class,
+            exception -> assertThat(exception.getRowIndex()).isEqualTo(rowIndex));
+    assertThat(source.outcomes).hasSize(outcomeCount);
+  }
+
+  @Test
+  void everyEditOfAPaidRowIsRefused() {
+    sendRows("March", SALARY);
+    for (Payment edited : EDITED_SALARIES) {
+      assertRefused("March", 1, "to " + RECIPIENT, NEW_ROW, edited);
+    }
+    assertRefused("March", 0, "already sent amount=5", NEW_ROW);
+  }
+
+  @Test
+  void movedRowOfARecipientWhoseOtherRowsArePaidIsRefused() {
+    sendRows("March", SALARY, BONUS);
+    assertRefused("March", 1, "amount=7", SALARY, new Payment(OTHER, 7, "bonus"));
+  }
+
+  @Test
+  void rowThatWasPaidAfterARejectionIsFoundWithoutItsRecipient() {
+    network.ledgers.get(1).isRefusing = true;
+    for (int run = 0; run < 6; run++) {
+      sendRows("March", SALARY);
+    }
+    network.ledgers.get(1).isRefusing = false;
+    sendRows("March", SALARY);
+    assertRefused("March", 0, "amount=5", EDITED_SALARIES.getFirst());
+  }
+
+  @Test
+  void failedRowMayGetAnotherAddressAndOtherBatchesDoNotCount() {
+    sendRows("February", BONUS);
+    network.ledgers.get(1).isRefusing = true;
+    sendRows("March", SALARY);
+    network.ledgers.get(1).isRefusing = false;
+    assertThat(sendRows("March", EDITED_SALARIES.getFirst()).getFirst().status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void editedBatchOfAnEarlierReleaseNeedsConfirmationUnderANewId() {
+    String earlierId = RequestIds.createId().toString();
+    source.timeMillis = 0;
+    sendRows(earlierId, SALARY);
+    source.timeMillis = 1_800_000_000_000L;
+    for (String batchId : List.of("March", UUID.randomUUID().toString())) {
+      assertRefused(batchId, 1, "earlier release", NEW_ROW, SALARY);
+      EDITED_SALARIES.forEach(edited -> assertRefused(batchId, 0, "earlier release", edited));
+    }
+    assertThat(sendRows(earlierId, SALARY, EDITED_SALARIES.getFirst()))
+        .extracting(RequestResult::isRepeat)
+        .containsExactly(true, false);
+
+    wallet.sendBatch("April", List.of(SALARY), true, (_, _) -> {}).join();
+    assertThat(sendRows("May", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void implicitBatchOnAnUpgradedLedgerNeedsConfirmationUnderAName() {
+    sendRows(UUID.nameUUIDFromBytes(new byte[1]).toString(), SALARY);
+    assertRefused("March", 1, "earlier release", NEW_ROW, SALARY);
+  }
+
+  @Test
+  void reviewNamesEqualPaymentsAndUnopenedRecipients() {
+    UUID paidId = sendRows("February", SALARY).getFirst().id();
+    network.ledgers.get(1).unopenedWallets.add(OTHER.key());
+
+    List<BatchReview.Row> rows =
+        wallet.reviewBatch("March", List.of(SALARY, NEW_ROW)).join().rows();
+
+    assertThat(rows).extracting(BatchReview.Row::isRecipientOpen).containsExactly(true, false);
+    assertThat(rows.getFirst().similarPayment().debit().id()).isEqualTo(paidId);
+    assertThat(rows.getFirst().similarPayment().needsConfirmation()).isFalse();
+    assertThat(rows.getLast().similarPayment()).isNull();
+  }
+
+  @Test
+  void reviewClaimsNothingAboutARecipientWhoseLedgerIsSilent() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
+    for (int node = 1; node < 5; node++) {
+      int index = node;
+      network.behaviors.put(
+          node,
+          call -> call.call() instanceof Call.CheckOpen ? null : network.answerByRole(index, call));
+    }
+    assertThat(wallet.reviewBatch("March", List.of(SALARY)).join().rows())
+        .containsExactly(new BatchReview.Row(BatchReview.Status.UNPAID, null, null, null));
+  }
+}

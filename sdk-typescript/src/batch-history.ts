@@ -1,0 +1,93 @@
+// Collects what a wallet's history shows about a batch beyond the ids of its rows: the recipients
+// that an edit may have removed, and payments under other ids (docs/client.md, "Batches").
+import { canBeRowId, isNamedId } from "./ids.js";
+import type { WalletEntry } from "./verification.js";
+
+export interface RowFields {
+  recipient: string;
+  amount: bigint;
+  memo: string;
+}
+
+/** A debit under another id that equals a row, or differs from it in one field. */
+export interface SimilarPayment {
+  debit: WalletEntry;
+  /** It may belong to a batch of an earlier release, so the row needs allowsSimilarRows. */
+  needsConfirmation: boolean;
+}
+
+/** Each has two of the three fields, so that a row with one edited cell still shares a key. */
+function listKeys({ recipient, amount, memo }: RowFields): string[] {
+  return [`${recipient}:${amount}:`, `${recipient}::${memo}`, `:${amount}:${memo}`];
+}
+
+function getFields({ counterparty = "", amount, memo }: WalletEntry): RowFields {
+  return { recipient: counterparty, amount, memo };
+}
+
+export function countEqualFields(left: RowFields, right: RowFields): number {
+  return (["recipient", "amount", "memo"] as const).filter((name) => left[name] === right[name])
+    .length;
+}
+
+/** From format 3 on, a salt starts with 32 zero bits. */
+function predatesFormatThree({ salt }: WalletEntry): boolean {
+  return !salt?.startsWith("00000000");
+}
+
+export class BatchHistory {
+  /** Per recipient, the number of debits whose ids may be the batch's. */
+  readonly debitCounts = new Map<string, number>();
+  readonly #debitsByKey = new Map<string, WalletEntry[]>();
+  readonly #refundedIds = new Set<string>();
+  #olderFormatIds: string[] = [];
+
+  constructor(
+    private readonly batchUuid: string,
+    rows: RowFields[],
+  ) {
+    for (const key of rows.flatMap(listKeys)) this.#debitsByKey.set(key, []);
+  }
+
+  /** Takes the wallet's entries, oldest first. */
+  addEntry(entry: WalletEntry): void {
+    if (entry.type === "refund") this.#refundedIds.add(entry.id);
+    if (entry.type !== "debit") return;
+    const fields = getFields(entry);
+    if (canBeRowId(this.batchUuid, entry.id)) {
+      this.debitCounts.set(fields.recipient, (this.debitCounts.get(fields.recipient) ?? 0) + 1);
+      if (predatesFormatThree(entry)) this.#olderFormatIds.push(entry.id);
+    }
+    for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);
+  }
+
+  /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
+  excludeOwnDebits(ownIds: Set<string>): void {
+    this.#olderFormatIds = this.#olderFormatIds.filter((id) => ownIds.has(id));
+    for (const [key, debits] of this.#debitsByKey) {
+      const others = debits.filter(({ id }) => !ownIds.has(id) && !this.#refundedIds.has(id));
+      this.#debitsByKey.set(key, others.slice(-1));
+    }
+  }
+
+  /** Call excludeOwnDebits first. */
+  findSimilarPayment(row: RowFields): SimilarPayment | undefined {
+    const debits = listKeys(row).flatMap((key) => this.#debitsByKey.get(key) ?? []);
+    const equalDebits = debits.filter((debit) => countEqualFields(getFields(debit), row) === 3);
+    const debit =
+      [...equalDebits, ...debits].find((other) => this.#needsConfirmation(other)) ?? equalDebits[0];
+    return debit && { debit, needsConfirmation: this.#needsConfirmation(debit) };
+  }
+
+  /**
+   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A batch that
+   * has debits of an older format is itself the one that was begun then.
+   */
+  #needsConfirmation(debit: WalletEntry): boolean {
+    return (
+      this.#olderFormatIds.length === 0 &&
+      (predatesFormatThree(debit) ||
+        (isNamedId(this.batchUuid) && debit.id[14] === "8" && !isNamedId(debit.id)))
+    );
+  }
+}
