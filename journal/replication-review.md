@@ -78,3 +78,17 @@ member's refusal of an inherited update is what had stalled a quorum of 3. With 
 | --- | --- |
 | A false pause limits payments to the sender's ledger to the rate of escalations. | A leader has the same power over payments from its ledger, by answering `OVERLOADED`. A source cannot check the claim, and a limit on the share of paused time would also limit the protection of an overloaded ledger. |
 | By reading, an operator and the last member in view order can also alternate by closing their connections, if that member claims the most cores. | Each view then costs a reconnection, and the timers run. Delaying that suspicion would slow the failover after a crash. |
+
+## Fourth review
+
+It read all of `replication`, `ledger`, `settlement` and `server/storage`, the read authorization, and the Java SDK's payment paths. Each
+test failed before its fix.
+
+| finding | cause | fix | test |
+| --- | --- | --- | --- |
+| Anyone could test whether a wallet has used an id | With a wrong `payment` credential, a node that does not lead answered `not_found` for a used id and `not_operator` for an unused one. The ids of batch rows, refunds and payment requests are derivable, so that showed whom a payroll paid, and who paid a request. The earlier test compared only a leader's answers. | A used id gets the node's answer for a random one. | `ReadAuthorizationTest` |
+| A chain outage and a partition of 2 blocks had an honest operator's stake seized, with no Byzantine node | Without blocks, each node ends a credit's wait for headroom 2.5 intervals after it received the credit. The operator returned during the wait, so its members' waits ended first. | Work that only such a timer made due counts against the lead, and not against the stake. | `HeadroomContentionTest` |
+| So did a lag behind the chain | An operator without access to the chain asks one peer per tick for blocks. With 41 nodes that claimed a higher height and sent none, it could not verify a source's new epoch, and lost its stake in 3 of 6 seeds. | Only an update at or above the member's chain height at the start of the check counts as an omission. | `LaggingOperatorTest`, `CensorshipCheckTest` |
+
+The last two are one kind: the check proved that the operator had the work, but not that the work was due by the operator's own inputs.
+A censor can use either excuse to keep its stake, as it could by acknowledging no heartbeat. It still loses the lead.

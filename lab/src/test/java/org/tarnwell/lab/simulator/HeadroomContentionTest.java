@@ -7,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Credits from two sources compete for headroom that suffices for only one at a time. */
@@ -44,5 +45,31 @@ class HeadroomContentionTest {
     assertThat(waiting.isFinal()).isTrue();
     assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
     assertThat(accusations).isEmpty();
+  }
+
+  /**
+   * Without blocks, a credit's wait ends 2.5 block intervals after a node has received it. An
+   * operator that returns from a partition during that wait ends it later than its members do.
+   */
+  @ParameterizedTest
+  @ValueSource(doubles = {1.4, 2.0})
+  void operatorThatReceivedAWaitingCreditLateKeepsItsLedger(double partitionBlocks) {
+    Scenario scenario =
+        new Scenario(
+            Topology.createTopology(5).withLiquidity(LIQUIDITY),
+            1,
+            world -> Scenario.preventTopUps(world, 0));
+    scenario.simulation.runBlocks(3);
+    List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
+    scenario.faults.crashChain(6);
+    scenario.faults.isolateNodes(List.of(0), 0.5 + partitionBlocks);
+    scenario.simulation.runBlocks(0.5);
+
+    scenario.sendPayment(1, 0, AMOUNT);
+    SimulatedRequest waiting = scenario.sendPayment(1, 0, AMOUNT);
+    scenario.simulation.runBlocks(9);
+
+    assertThat(waiting.getState()).isEqualTo(SimulatedRequest.State.REFUNDED);
+    assertThat(seizures).isEmpty();
   }
 }

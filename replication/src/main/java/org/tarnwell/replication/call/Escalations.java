@@ -200,10 +200,10 @@ public final class Escalations {
   }
 
   /**
-   * Returns whether the last {@link #advanceTimers} found a request that the leader had to defer
-   * until then.
+   * Returns whether an honest leader may have deferred work that the last {@link #advanceTimers}
+   * timed: a request that was paused until then, or a credit whose wait only a local timer ended.
    */
-  public boolean hasResumedRequest() {
-    return hasResumedRequest;
+  public boolean hasDeferrableWork() {
+    return hasResumedRequest || inbound.hasExpiredHeadroomWait();
   }
 }

@@ -89,6 +89,10 @@ final class HeldDelivery {
         >= timedSequence - ledger.getInboundSequence(source);
   }
 
+  boolean hasExpiredHeadroomWait(Ledger ledger) {
+    return overdueSequence > ledger.getInboundSequence(delivery.getSource());
+  }
+
   private List<ChannelMessage> listUnprocessed(Ledger ledger) {
     List<ChannelMessage> messages = delivery.messages();
     long processedCount =

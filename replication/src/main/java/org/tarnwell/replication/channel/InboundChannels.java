@@ -399,6 +399,13 @@ public final class InboundChannels {
     return longest;
   }
 
+  /** A leader that received a delivery later than this node also ends its wait later. */
+  public boolean hasExpiredHeadroomWait() {
+    Ledger ledger = log.findLedger();
+    return ledger != null
+        && held.values().stream().anyMatch(waiting -> waiting.hasExpiredHeadroomWait(ledger));
+  }
+
   /** Offers the sources' certificates to their open report windows, again in every block. */
   public void onChainAdvanced() {
     sourceCertificates.storeCertificates();

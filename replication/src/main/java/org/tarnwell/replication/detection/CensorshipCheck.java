@@ -1,5 +1,6 @@
 package org.tarnwell.replication.detection;
 
+import java.util.function.LongSupplier;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -7,7 +8,7 @@ import org.tarnwell.replication.message.PeerMessage;
  * Tells censorship, which costs the operator its stake, from delay. Time alone shows nothing about
  * a slow or partitioned operator, so the check follows the operator's own messages: it leads, has
  * received what this member sent after the work, has run for a while since, and has then signed an
- * update that still omits the work.
+ * update that still omits the work, although it knew the blocks on which the work depends.
  */
 public final class CensorshipCheck {
   /** Covers a leader's signature checks of the work, and is less than a heartbeat's period. */
@@ -25,19 +26,27 @@ public final class CensorshipCheck {
   private record Due(long headHeight) implements Stage {}
 
   private final RunClock clock;
+  private final LongSupplier getChainHeight;
   private Stage stage;
+
+  /** The chain height since which this member has found the work admissible. */
+  private long minChainHeight;
 
   /** The operator's newest update in the log since it last gained the lead, or 0. */
   private long proposedHeight;
 
-  public CensorshipCheck(RunClock clock) {
+  private long proposedChainHeight;
+
+  public CensorshipCheck(RunClock clock, LongSupplier getChainHeight) {
     this.clock = clock;
+    this.getChainHeight = getChainHeight;
     stage = new Sent(clock.getTimeMicros());
   }
 
   /** Call it when other work has become the oldest. */
   public void restartCheck() {
     stage = new Sent(clock.getTimeMicros());
+    minChainHeight = getChainHeight.getAsLong();
   }
 
   /** Suspends the check until the operator's next update, which shows that it accepts work. */
@@ -49,9 +58,10 @@ public final class CensorshipCheck {
    * Handles an update that the operator signed, in its started view. Returns whether that resumes
    * the check, in which case the caller must send the work again.
    */
-  public boolean onOperatorUpdate(long height) {
+  public boolean onOperatorUpdate(long height, long chainHeight) {
     boolean wasSuspended = proposedHeight == 0;
     proposedHeight = height;
+    proposedChainHeight = chainHeight;
     if (wasSuspended) {
       restartCheck();
     }
@@ -73,6 +83,8 @@ public final class CensorshipCheck {
               new Due(status.head().height());
           case Sent _, Received _, Due _ -> stage;
         };
-    return stage instanceof Due due && proposedHeight > due.headHeight();
+    return stage instanceof Due due
+        && proposedHeight > due.headHeight()
+        && proposedChainHeight >= minChainHeight;
   }
 }

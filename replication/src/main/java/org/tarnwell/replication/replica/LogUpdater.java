@@ -145,7 +145,7 @@ final class LogUpdater implements LogWriter {
     parts.escalations.onExecuted(execution);
     parts.pendingCalls.onExecuted(execution);
     EpochSession session = sessions.findSession(execution.header().epoch());
-    parts.timers.onAppended(session, execution.id().height(), proposal.signer());
+    parts.timers.onAppended(session, execution.header(), proposal.signer());
     if (session != null) {
       session.assembleProof(execution.id().height());
     }

@@ -71,7 +71,7 @@ final class ReplicaTimers {
             rows.findRow(SilenceTimer.State.class, createKey()), SilenceTimer.State.INITIAL);
     progress = new ProgressTimer(context.getTimeouts(), clock);
     silence = new SilenceTimer(context.getBlockMicros(), storedSilence);
-    censorship = new CensorshipCheck(clock);
+    censorship = new CensorshipCheck(clock, context.chain()::getHeight);
     tickAtMicros = clock.getTimeMicros();
   }
 
@@ -80,13 +80,13 @@ final class ReplicaTimers {
   }
 
   /** session is that of the update's epoch, if this node has one. */
-  void onAppended(@Nullable EpochSession session, long height, int proposer) {
+  void onAppended(@Nullable EpochSession session, Header header, int proposer) {
     progress.onAppended();
     silence.onAppended(proposer);
     if (session != null
         && proposer == session.rules.getRecord().operator()
         && isOperatorLeading(session.rules)
-        && censorship.onOperatorUpdate(height)) {
+        && censorship.onOperatorUpdate(header.height(), header.chainHeight())) {
       escalations.forwardAll();
     }
   }
@@ -168,7 +168,7 @@ final class ReplicaTimers {
     boolean isSameWork =
         escalationWaitMicros > 0
             && waitMicros == escalationWaitMicros + elapsedMicros
-            && !escalations.hasResumedRequest();
+            && !escalations.hasDeferrableWork();
     if (!isSameWork) {
       censorship.restartCheck();
     }

@@ -8,18 +8,19 @@ import org.junit.jupiter.api.Test;
 
 class CensorshipCheckTest {
   private final DetectorFixture fixture = new DetectorFixture(10 * SECOND);
-  private final CensorshipCheck check = new CensorshipCheck(fixture.clock);
+  private long chainHeight;
+  private final CensorshipCheck check = new CensorshipCheck(fixture.clock, () -> chainHeight);
 
   @BeforeEach
   void resumeCheck() {
-    check.onOperatorUpdate(1);
+    check.onOperatorUpdate(1, 0);
   }
 
   /** Receives the operator's next heartbeat, and its update at ownHeight. */
   private boolean checkHeartbeat(long echoMicros, long operatorHeight, long ownHeight) {
     fixture.runFor(2 * SECOND, () -> {});
     fixture.receiveStatus(0, echoMicros, operatorHeight);
-    check.onOperatorUpdate(ownHeight);
+    check.onOperatorUpdate(ownHeight, 0);
     return check.checkOmission(fixture.peers, 0);
   }
 
@@ -46,6 +47,20 @@ class CensorshipCheckTest {
     check.suspendCheck();
 
     assertThat(checkHeartbeat(0, 10, 11)).isFalse();
+  }
+
+  @Test
+  void onlyBlocksThatPrecedeTheCheckExcuseAnOperatorThatLacksThem() {
+    chainHeight = 1;
+    checkHeartbeat(0, 10, 10);
+    assertThat(checkHeartbeat(0, 10, 11)).isTrue();
+
+    check.restartCheck();
+    long restartedAtMicros = fixture.clock.getTimeMicros();
+    checkHeartbeat(restartedAtMicros, 20, 20);
+    assertThat(checkHeartbeat(restartedAtMicros, 20, 21)).isFalse();
+    check.onOperatorUpdate(22, 1);
+    assertThat(check.checkOmission(fixture.peers, 0)).isTrue();
   }
 
   @Test
