@@ -86,9 +86,20 @@ test failed before its fix.
 
 | finding | cause | fix | test |
 | --- | --- | --- | --- |
-| Anyone could test whether a wallet has used an id | With a wrong `payment` credential, a node that does not lead answered `not_found` for a used id and `not_operator` for an unused one. The ids of batch rows, refunds and payment requests are derivable, so that showed whom a payroll paid, and who paid a request. The earlier test compared only a leader's answers. | A used id gets the node's answer for a random one. | `ReadAuthorizationTest` |
+| Anyone could test whether a wallet has used an id | With a wrong `payment` credential, a node that does not lead answered `not_found` for a used id and `not_operator` for an unused one. The ids of batch rows, refunds and payment requests are derivable, so that showed whom a payroll paid, and who paid a request. The earlier test compared only a leader's answers. A backfilling node likewise answered a stranger's signature with `unauthorized` or `unavailable`. | A used id gets the answer of an unused one. | `ReadAuthorizationTest`, `CallScenariosTest` |
 | A chain outage and a partition of 2 blocks had an honest operator's stake seized, with no Byzantine node | Without blocks, each node ends a credit's wait for headroom 2.5 intervals after it received the credit. The operator returned during the wait, so its members' waits ended first. | Work that only such a timer made due counts against the lead, and not against the stake. | `HeadroomContentionTest` |
 | So did a lag behind the chain | An operator without access to the chain asks one peer per tick for blocks. With 41 nodes that claimed a higher height and sent none, it could not verify a source's new epoch, and lost its stake in 3 of 6 seeds. | Only an update at or above the member's chain height at the start of the check counts as an omission. | `LaggingOperatorTest`, `CensorshipCheckTest` |
 
 The last two are one kind: the check proved that the operator had the work, but not that the work was due by the operator's own inputs.
 A censor can use either excuse to keep its stake, as it could by acknowledging no heartbeat. It still loses the lead.
+
+**Checkers.** The black-box checker's exemption of a refusal is sound. That of a dishonest majority's vacancy covered every cause, and now
+covers only those that accusations have. The coalition's exemption for a source that it controls skips no check.
+
+**Left open**, by reading and without a test unless stated:
+
+| finding | why it stays |
+| --- | --- |
+| Registered keys that claim a higher chain height delay the relay of blocks by a tick each (tested). | It affects only a node that cannot reach the chain, and now costs the lead at most. A node that has just been drawn knows no peer that it could prefer. |
+| An update that is just under half full can leave no room for a delivery near the largest size, and members count that as an omission. | It needs over 10 MiB of deliveries from colluding sources, and delayed votes so that no further update follows. |
+| The answer for a used id takes longer than that for an unused one. | It reads the stored result. Equal times would need a fixed delay. |

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -384,6 +385,26 @@ class CallScenariosTest {
     List<Answer> answers = escalateCall(1, submit);
     scenario.simulation.runBlocks(0.2);
     assertProblem(answers.getFirst(), ProblemCode.UNAUTHORIZED);
+  }
+
+  @Test
+  void backfillingMemberGivesAStrangerOneAnswerForUsedAndUnusedIds() {
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    scenario.faults.wipeDisk(1, 0.01);
+    scenario.simulation.runBlocks(4);
+    SimulatedRequest payment = scenario.payLocally();
+    scenario.awaitOutcome(payment, 2);
+    scenario.simulation.runBlocks(0.2);
+
+    List<List<Answer>> answers =
+        Stream.of(payment.getRequest().id(), new UUID(9, 2))
+            .map(id -> SignedRequest.signRequest(stranger, createRequest(id, new Action.Cancel())))
+            .map(signed -> escalateCall(1, new Call.Submit(signed)))
+            .toList();
+    scenario.simulation.runBlocks(0.5);
+
+    assertThat(scenario.getReplica(1).backfillHeight()).isPositive();
+    assertThat(answers.getFirst()).hasSize(1).isEqualTo(answers.getLast());
   }
 
   /** Returns the list that receives the answer. */

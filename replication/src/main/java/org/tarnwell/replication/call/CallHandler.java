@@ -370,10 +370,10 @@ public final class CallHandler {
         page instanceof Answer.WalletPage open
             ? open.state().getKeys()
             : WalletKeys.createDefault(request.wallet().key());
+    // During a backfill the answer must not depend on location, or it would show the id's use.
     boolean isOutcomeUnknown =
-        location == null
-            ? log.getStorage().getState().backfillHeight() > 0
-            : findOutcome(location) == null;
+        log.getStorage().getState().backfillHeight() > 0
+            || (location != null && findOutcome(location) == null);
     return isOutcomeUnknown || keys.canSign(signed.getSigner(), request)
         ? createUnavailable("this node lacks committed updates of ledger=" + log.getLedgerId())
         : Answer.Problem.createProblem(
