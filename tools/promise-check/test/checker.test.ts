@@ -594,6 +594,10 @@ test("false accusers excuse a vacancy only as a majority, and only while they ac
     [countViolations(1, 50), countViolations(2, 49), countViolations(2, 50)],
     [1, 1, 0],
   );
+  // Accusations cause neither of these.
+  vacateLedger(record, "resignation");
+  vacateLedger(record, "fraud");
+  assert.equal(countViolations(2, 50), 2);
 });
 
 test("a rollback of every disk, which is outside the fault model, violates P1 and P3", async () => {

@@ -50,12 +50,14 @@ export function listVacancies(record: RunRecord): VacancyEvent[] {
  */
 export function* checkLedgersKept(record: RunRecord): Iterable<string> {
   for (const { ledger, operator, members, cause, height } of listVacancies(record)) {
-    const wasCaptured = record.falseAccusations.some(
-      ({ operators, startHeight, endHeight }) =>
-        startHeight <= height &&
-        height <= endHeight &&
-        2 * members.filter((member) => operators.includes(member)).length > members.length,
-    );
+    const wasCaptured =
+      (cause === "silence" || cause === "censorship") &&
+      record.falseAccusations.some(
+        ({ operators, startHeight, endHeight }) =>
+          startHeight <= height &&
+          height <= endHeight &&
+          2 * members.filter((member) => operators.includes(member)).length > members.length,
+      );
     const isJustified =
       cause === "silence"
         ? record.longAbsences.some(
