@@ -291,7 +291,7 @@ public final class LedgerHead implements LogView {
   public void resetChecks() {
     for (long height = getFinalHeight() + 1; ledger != null && height <= getHeight(); height++) {
       Update stored = getStoredUpdate(height);
-      unchecked.addChecks(stored, UncheckedSignatures.listRequestChecks(stored));
+      unchecked.addChecks(stored, UncheckedSignatures.listRequests(stored));
     }
   }
 

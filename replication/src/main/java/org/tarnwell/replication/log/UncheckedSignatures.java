@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeHost;
 
 /**
@@ -24,12 +24,12 @@ public final class UncheckedSignatures {
 
   private static final class Deferred {
     final Update update;
-    final List<SignatureCheck> checks;
+    final List<SignedRequest> requests;
     boolean isStarted;
 
-    Deferred(Update update, List<SignatureCheck> checks) {
+    Deferred(Update update, List<SignedRequest> requests) {
       this.update = update;
-      this.checks = checks;
+      this.requests = requests;
     }
   }
 
@@ -40,33 +40,37 @@ public final class UncheckedSignatures {
     this.host = host;
   }
 
-  public static List<SignatureCheck> listRequestChecks(Update update) {
-    List<SignatureCheck> checks = new ArrayList<>();
+  public static List<SignedRequest> listRequests(Update update) {
+    List<SignedRequest> requests = new ArrayList<>();
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.Submission submission) {
-        checks.add(submission.request().createCheck());
+        requests.add(submission.request());
       }
     }
-    return checks;
+    return requests;
   }
 
-  /** Removes from checks, and returns, those outside the share of the member at seatIndex. */
-  public static List<SignatureCheck> takeDeferrable(
-      List<SignatureCheck> checks, long height, int seatIndex, Thresholds thresholds) {
-    List<SignatureCheck> all = List.copyOf(checks);
-    List<SignatureCheck> deferred = new ArrayList<>();
-    checks.clear();
-    for (int index = 0; index < all.size(); index++) {
+  /**
+   * Removes from requests, and returns, those outside the share of the member at seatIndex. The
+   * signature selects the majority, so that no other member checks a signed batch.
+   */
+  public static List<SignedRequest> takeDeferrable(
+      List<SignedRequest> requests, long height, int seatIndex, Thresholds thresholds) {
+    List<SignedRequest> all = List.copyOf(requests);
+    List<SignedRequest> deferred = new ArrayList<>();
+    requests.clear();
+    for (SignedRequest request : all) {
+      int offset = Byte.toUnsignedInt(request.signature().getArray()[0]);
       boolean isOwn =
-          (height + seatIndex + index) % thresholds.memberCount() < thresholds.majority();
-      (isOwn ? checks : deferred).add(all.get(index));
+          (height + seatIndex + offset) % thresholds.memberCount() < thresholds.majority();
+      (isOwn ? requests : deferred).add(request);
     }
     return deferred;
   }
 
-  public void addChecks(Update update, List<SignatureCheck> checks) {
-    if (!checks.isEmpty()) {
-      byHeight.put(update.header().height(), new Deferred(update, checks));
+  public void addChecks(Update update, List<SignedRequest> requests) {
+    if (!requests.isEmpty()) {
+      byHeight.put(update.header().height(), new Deferred(update, requests));
     }
   }
 
@@ -91,9 +95,9 @@ public final class UncheckedSignatures {
       if (!deferred.isStarted) {
         deferred.isStarted = true;
         host.verifySignatures(
-            deferred.checks,
+            deferred.requests.stream().map(SignedRequest::createCheck).toList(),
             passed ->
-                onChecked(deferred, passed.cardinality() == deferred.checks.size(), listener));
+                onChecked(deferred, passed.cardinality() == deferred.requests.size(), listener));
       }
     }
   }

@@ -3,10 +3,10 @@ package org.tarnwell.replication.replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.log.LedgerHead;
@@ -59,9 +59,9 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
   }
 
   @Override
-  public List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks) {
+  public List<SignedRequest> takeDeferrable(Header header, List<SignedRequest> requests) {
     EpochSession session = parts.sessions.findSession(header.epoch());
-    if (checks.isEmpty()
+    if (requests.isEmpty()
         || session == null
         || !session.rules.isMember()
         || session.rules.isFrozen()
@@ -70,7 +70,7 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     }
     EpochRecord record = session.rules.getRecord();
     return UncheckedSignatures.takeDeferrable(
-        checks,
+        requests,
         header.height(),
         record.members().indexOf(record.findSeat(parts.context.self())),
         record.getThresholds());

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
@@ -57,7 +58,7 @@ public final class UpdateIngest {
     final Bytes tags;
     Stage stage;
     long meteredBytes;
-    List<SignatureCheck> deferredChecks = List.of();
+    List<SignedRequest> deferredRequests = List.of();
 
     Candidate(Update update, SignedAttestation proposal, Bytes tags, Stage stage) {
       this.update = update;
@@ -243,8 +244,10 @@ public final class UpdateIngest {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
     }
-    List<SignatureCheck> checks = UncheckedSignatures.listRequestChecks(candidate.update);
-    candidate.deferredChecks = validator.takeDeferrable(candidate.update.header(), checks);
+    List<SignedRequest> requests = UncheckedSignatures.listRequests(candidate.update);
+    candidate.deferredRequests = validator.takeDeferrable(candidate.update.header(), requests);
+    List<SignatureCheck> checks = new ArrayList<>();
+    requests.forEach(request -> checks.add(request.createCheck()));
     int requestCheckCount = checks.size();
     checks.addAll(deliveryChecks);
     if (checks.isEmpty()) {
@@ -350,7 +353,7 @@ public final class UpdateIngest {
       return false;
     }
     if (candidate.stage != Stage.COMMITTED) {
-      log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredChecks);
+      log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredRequests);
     }
     writer.appendUpdate(execution, candidate.proposal, context.getTimeMicros() - startMicros);
     return true;

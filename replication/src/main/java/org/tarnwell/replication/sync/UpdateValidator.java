@@ -2,10 +2,10 @@ package org.tarnwell.replication.sync;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** What the epochs' signing rules say about the updates that peers send. */
 public interface UpdateValidator {
@@ -19,8 +19,10 @@ public interface UpdateValidator {
 
   Permission getPermission(Update update, SignedAttestation proposal);
 
-  /** Removes from checks, and returns, those that this node may leave to other members. */
-  List<SignatureCheck> takeDeferrable(Header header, List<SignatureCheck> checks);
+  /**
+   * Removes from requests, and returns, those whose checks this node may leave to other members.
+   */
+  List<SignedRequest> takeDeferrable(Header header, List<SignedRequest> requests);
 
   /**
    * Handles a verified proposal that is not in the log. sibling is a waiting one with the same

@@ -1,5 +1,6 @@
 package org.tarnwell.server.node;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -66,7 +67,30 @@ final class SignatureVerifier implements AutoCloseable {
   }
 
   void verifyChecks(List<SignatureCheck> checks, Consumer<BitSet> callback) {
-    Job job = new Job(List.copyOf(checks), callback);
+    // The requests of a signed batch are adjacent, and several threads would miss the cache at
+    // once.
+    List<SignatureCheck> distinct = new ArrayList<>(checks.size());
+    int[] distinctIndexes = new int[checks.size()];
+    for (int index = 0; index < distinctIndexes.length; index++) {
+      SignatureCheck check = checks.get(index);
+      if (index == 0 || !check.equals(distinct.getLast())) {
+        distinct.add(check);
+      }
+      distinctIndexes[index] = distinct.size() - 1;
+    }
+    startJob(
+        distinct,
+        distinctPassed -> {
+          BitSet passed = new BitSet(distinctIndexes.length);
+          for (int index = 0; index < distinctIndexes.length; index++) {
+            passed.set(index, distinctPassed.get(distinctIndexes[index]));
+          }
+          callback.accept(passed);
+        });
+  }
+
+  private void startJob(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    Job job = new Job(checks, callback);
     pendingChecks += checks.size();
     if (pool == null || checks.size() < MIN_POOLED_CHECKS) {
       loop.deferEvent(job::runInline);

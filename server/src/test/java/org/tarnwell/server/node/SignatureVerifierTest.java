@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,13 +24,19 @@ class SignatureVerifierTest {
   @ValueSource(ints = {0, 1})
   void smallJobOvertakesALargeOne(int threadCount) {
     Signer signer = new Signer(Ed25519.SCHEME, Hash.ZERO, new byte[32]);
-    SignatureCheck check =
-        new SignatureCheck(signer.getPublicKey(), Hash.ZERO, signer.signDigest(Hash.ZERO));
+    List<SignatureCheck> pair =
+        Stream.of(Hash.ZERO, Hashing.hashBytes(new byte[0]))
+            .map(
+                digest ->
+                    new SignatureCheck(signer.getPublicKey(), digest, signer.signDigest(digest)))
+            .toList();
     try (CoreLoop loop = new CoreLoop();
         SignatureVerifier verifier =
             new SignatureVerifier(loop, new Verifier(Ed25519.SCHEME, Hash.ZERO), threadCount)) {
       for (int checkCount : List.of(1_000_000, 40)) {
-        verifier.verifyChecks(Collections.nCopies(checkCount, check), _ -> loop.stopLoop());
+        verifier.verifyChecks(
+            IntStream.range(0, checkCount).mapToObj(index -> pair.get(index % 2)).toList(),
+            _ -> loop.stopLoop());
       }
       assertThat(loop.runUntilStopped()).isNull();
       assertThat(verifier.getCompletedChecks()).isEqualTo(40);
@@ -45,12 +52,14 @@ class SignatureVerifierTest {
     List<SignatureCheck> checks = new ArrayList<>();
     for (int index = 0; index < checkCount; index++) {
       Hash digest = Hashing.hashBytes(new byte[index]);
-      expected.set(index, random.nextBoolean());
-      checks.add(
+      boolean isValid = random.nextBoolean();
+      SignatureCheck check =
           new SignatureCheck(
-              signer.getPublicKey(),
-              digest,
-              signer.signDigest(expected.get(index) ? digest : Hash.ZERO)));
+              signer.getPublicKey(), digest, signer.signDigest(isValid ? digest : Hash.ZERO));
+      for (int copyCount = 1 + random.nextInt(3); copyCount > 0; copyCount--) {
+        expected.set(checks.size(), isValid);
+        checks.add(check);
+      }
     }
     List<BitSet> results = new ArrayList<>();
     try (CoreLoop loop = new CoreLoop();
@@ -66,6 +75,7 @@ class SignatureVerifierTest {
       assertThat(verifier.isBacklogged()).isEqualTo(threadCount == 0 && checkCount > 256);
       assertThat(loop.runUntilStopped()).isNull();
       assertThat(verifier.isBacklogged()).isFalse();
+      assertThat(verifier.getCompletedChecks()).isEqualTo(checkCount);
     }
     assertThat(results).containsExactly(expected);
   }
