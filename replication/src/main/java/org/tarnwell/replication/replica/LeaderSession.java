@@ -27,8 +27,8 @@ final class LeaderSession implements Role {
   /** Members verify only every so many certificates; that keeps their voting window open. */
   private static final int CERTIFICATE_STRIDE = 12;
 
-  /** Keeping an update of this size in memory costs a member more than checking a certificate. */
-  private static final int LARGE_UPDATE_ENTRIES = 128;
+  /** Keeping this many requests and credits in memory costs a member more than a certificate. */
+  private static final int CERTIFICATE_STRIDE_ITEMS = 1024;
 
   /** An idle ledger commits an empty update after this many ticks. */
   private static final int IDLE_TICKS = 3;
@@ -65,6 +65,10 @@ final class LeaderSession implements Role {
   private long pauseMicros;
 
   private long passedOnHeight;
+
+  /** The requests and credits proposed since a certificate was last passed on. */
+  private int strideItemCount;
+
   private long lockRequestedHeight;
   private long minCosignedHeight = 1;
   private boolean isLocking = true;
@@ -255,6 +259,7 @@ final class LeaderSession implements Role {
     long executionMicros = context.getTimeMicros() - startMicros;
     long height = execution.id().height();
     window.onProposed(height, messageCount + requestCount);
+    strideItemCount += messageCount + requestCount;
     pauseMicros = 0;
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
@@ -296,7 +301,7 @@ final class LeaderSession implements Role {
             (member, own) ->
                 context.broadcastMessage(
                     List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
-    int stride = update.body().entries().size() < LARGE_UPDATE_ENTRIES ? CERTIFICATE_STRIDE : 1;
+    int stride = strideItemCount < CERTIFICATE_STRIDE_ITEMS ? CERTIFICATE_STRIDE : 1;
     context.broadcastMessage(
         log.getEpochs().listParticipants(),
         new PeerMessage.Propose(log.getLedgerId(), update, takeCertificate(stride)));
@@ -347,6 +352,7 @@ final class LeaderSession implements Role {
       return null;
     }
     passedOnHeight = certificate.header().height();
+    strideItemCount = 0;
     return certificate;
   }
 
