@@ -21,7 +21,7 @@ import org.tarnwell.lab.workload.Workload.Phase;
  */
 final class ArrivalGenerator {
   /** Bounds the wake-ups per thread. The delay that it adds counts as latency. */
-  private static final long MIN_SLEEP_US = 200;
+  private static final long MIN_SLEEP_US = 1000;
 
   private static final int MAX_SENDER_REDRAWS = 256;
   private static final double HISTORY_READ_FRACTION = 0.2;

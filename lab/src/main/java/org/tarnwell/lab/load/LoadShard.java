@@ -152,7 +152,7 @@ public final class LoadShard implements AutoCloseable {
             coreCount,
             Math.max(
                 MIN_THREADS, (int) Math.ceil(peakRate / shard.count() / OPERATIONS_PER_THREAD)));
-    int ioThreadCount = Math.min(coreCount, Math.max(MIN_IO_THREADS, 2 * threadCount));
+    int ioThreadCount = Math.min(coreCount, Math.max(MIN_IO_THREADS, threadCount));
     NetworkDescriptor descriptor = shared.cluster().getNetwork();
     transport =
         new ChainFaultTransport(
