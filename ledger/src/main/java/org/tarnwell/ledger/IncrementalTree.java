@@ -81,6 +81,20 @@ final class IncrementalTree {
     if (parent == parents.getRowCount()) {
       parents.appendRow();
     }
+    if (childLevel > 0 && 2 * parent + 1 < levels.get(childLevel - 1).getRowCount()) {
+      // Two siblings share a page, which holds an even number of rows.
+      PagedArray children = levels.get(childLevel - 1);
+      byte[] page = children.getPage(2 * parent);
+      int offset = children.getOffset(2 * parent);
+      Hashing.combineHashes(
+          page,
+          offset,
+          page,
+          offset + Hash.LENGTH,
+          parents.getPage(parent),
+          parents.getOffset(parent));
+      return;
+    }
     Hashing.combineHashes(
         getNode(childLevel, 2 * parent).getArray(),
         0,

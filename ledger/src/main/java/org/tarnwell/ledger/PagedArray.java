@@ -1,6 +1,8 @@
 package org.tarnwell.ledger;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.List;
 final class PagedArray {
   private static final int PAGE_SHIFT = 10;
   private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final int rowBytes;
   private final List<byte[]> pages = new ArrayList<>(1);
@@ -45,11 +49,11 @@ final class PagedArray {
   }
 
   long getLong(int row, int fieldOffset) {
-    return ByteBuffer.wrap(getPage(row)).getLong(getOffset(row) + fieldOffset);
+    return (long) LONG_VIEW.get(getPage(row), getOffset(row) + fieldOffset);
   }
 
   void setLong(int row, int fieldOffset, long value) {
-    ByteBuffer.wrap(getPage(row)).putLong(getOffset(row) + fieldOffset, value);
+    LONG_VIEW.set(getPage(row), getOffset(row) + fieldOffset, value);
   }
 
   byte[] getBytes(int row, int fieldOffset, int length) {
