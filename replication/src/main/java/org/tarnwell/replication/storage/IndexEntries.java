@@ -105,14 +105,29 @@ final class IndexEntries {
   }
 
   IndexEntries createSorted() {
-    Integer[] order = new Integer[count];
+    int[] order = new int[count];
     Arrays.setAll(order, index -> index);
-    Arrays.sort(order, (left, right) -> compareKeys(left, this, right));
+    sortIndexes(order.clone(), order, 0, count);
     IndexEntries sorted = new IndexEntries(count);
     for (int index : order) {
       sorted.copyEntry(this, index);
     }
     return sorted;
+  }
+
+  /** A merge sort of a range that both arrays hold. The JDK's would box every index. */
+  private void sortIndexes(int[] scratch, int[] target, int from, int to) {
+    if (to - from < 2) {
+      return;
+    }
+    int middle = (from + to) >>> 1;
+    sortIndexes(target, scratch, from, middle);
+    sortIndexes(target, scratch, middle, to);
+    for (int left = from, right = middle, next = from; next < to; next++) {
+      boolean isLeftNext =
+          right == to || (left < middle && compareKeys(scratch[left], this, scratch[right]) <= 0);
+      target[next] = scratch[isLeftNext ? left++ : right++];
+    }
   }
 
   /** Encodes the count, then each word as a zigzag varint of its change from the previous entry. */

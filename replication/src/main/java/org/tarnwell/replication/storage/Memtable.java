@@ -2,18 +2,25 @@ package org.tarnwell.replication.storage;
 
 /** A hash table of recent index entries, which exist only in memory and in the log's results. */
 final class Memtable {
+  private static final int LINK_MASK = Character.MAX_VALUE;
+
   private final IndexEntries entries = new IndexEntries(16);
 
-  /** Each holds an entry's index plus 1, or 0: per bucket its newest entry, per entry the next. */
-  private final char[] buckets;
+  /**
+   * The low half is a link to the newest entry. The high half is a Bloom filter of the keys, so
+   * that a lookup of an absent key reads no entry.
+   */
+  private final int[] buckets;
 
+  /** Each entry's link to the next. A link is an entry's index plus 1, or 0. */
   private final char[] chain;
+
   private int remainingWork;
   private long minHeight = Long.MAX_VALUE;
 
   /** capacity is a power of two below 65,536. An entry uses one unit of it. */
   Memtable(int capacity) {
-    buckets = new char[2 * capacity];
+    buckets = new int[capacity];
     chain = new char[capacity];
     remainingWork = capacity;
   }
@@ -30,20 +37,28 @@ final class Memtable {
 
   void addEntry(IndexKey key, int qualifier, Location location) {
     addWork(location.height(), 1);
-    int bucket = (int) key.computeHash() & (buckets.length - 1);
-    chain[entries.getCount()] = buckets[bucket];
+    long keyHash = key.computeHash();
+    int bucket = (int) keyHash & (buckets.length - 1);
+    chain[entries.getCount()] = (char) buckets[bucket];
     entries.addEntry(key, qualifier, location.packBits());
-    buckets[bucket] = (char) entries.getCount();
+    buckets[bucket] = (buckets[bucket] & ~LINK_MASK) | createMask(keyHash) | entries.getCount();
   }
 
   void visitEntries(IndexKey key, long keyHash, IndexEntries.Visitor visitor) {
-    for (int link = buckets[(int) keyHash & (buckets.length - 1)];
-        link != 0;
-        link = chain[link - 1]) {
+    int bucket = buckets[(int) keyHash & (buckets.length - 1)];
+    int mask = createMask(keyHash);
+    if ((bucket & mask) != mask) {
+      return;
+    }
+    for (int link = bucket & LINK_MASK; link != 0; link = chain[link - 1]) {
       if (entries.compareKey(key, link - 1) == 0) {
         entries.visitEntry(link - 1, visitor);
       }
     }
+  }
+
+  private static int createMask(long keyHash) {
+    return (1 << (keyHash >>> 60) | 1 << (keyHash >>> 56 & 15)) << Character.SIZE;
   }
 
   long getMinHeight() {
