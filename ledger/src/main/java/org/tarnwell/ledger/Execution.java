@@ -7,11 +7,16 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 
-/** An executed update, with the trees that prove its results and reads. */
+/**
+ * An executed update, with the trees that prove its results and reads.
+ *
+ * @param redactedResults the {@link Result#redact} of each result
+ */
 public record Execution(
     Header header,
     UpdateId id,
     UpdateBody body,
     List<Result> results,
+    List<Result> redactedResults,
     MerkleTree resultsTree,
     MerkleTree readsTree) {}

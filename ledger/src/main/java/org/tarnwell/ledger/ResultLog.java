@@ -26,6 +26,7 @@ final class ResultLog {
   private final LedgerState state;
   private final @Nullable Hash salt;
   private final List<Result> results = new ArrayList<>();
+  private final List<Result> redactedResults = new ArrayList<>();
   private final List<Hash> leaves = new ArrayList<>();
 
   /** The wallets' net change, which must equal that of the accounted balances. */
@@ -40,6 +41,10 @@ final class ResultLog {
     return Collections.unmodifiableList(results);
   }
 
+  List<Result> getRedactedResults() {
+    return Collections.unmodifiableList(redactedResults);
+  }
+
   long getBalanceChange() {
     return balanceChange;
   }
@@ -49,8 +54,13 @@ final class ResultLog {
   }
 
   void appendResult(Result result) {
+    appendResult(result, result.redact());
+  }
+
+  private void appendResult(Result result, Result redacted) {
     results.add(result);
-    leaves.add(result.computeHash());
+    redactedResults.add(redacted);
+    leaves.add(redacted.computeHash());
   }
 
   void postEntry(
@@ -87,8 +97,7 @@ final class ResultLog {
             state.timeMillis,
             deriveEntrySalt());
     Hash linkHash = entry.computeLinkHash();
-    results.add(entry);
-    leaves.add(salt == null ? linkHash : entry.redact(linkHash).computeHash());
+    appendResult(entry, salt == null ? entry : entry.redact(linkHash));
     state.wallets.updateWallet(walletIndex, balance, entry.sequence(), linkHash);
     balanceChange += change;
   }

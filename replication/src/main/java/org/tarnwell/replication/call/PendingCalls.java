@@ -1,4 +1,5 @@
 package org.tarnwell.replication.call;
+import java.util.function.IntFunction;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -192,13 +193,8 @@ public final class PendingCalls {
 
   public void onCertified(List<Execution> committed) {
     for (Execution execution : committed) {
-      List<Result> results = execution.results();
-      for (int index = 0;
-          index < results.size() && requests.getCount() + credits.getCount() > 0;
-          index++) {
-        Result result = results.get(index);
-        answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), execution, index);
-        answerWaiters(credits.takeWaiters(CreditKey.findForResult(result)), execution, index);
+      if (requests.getCount() + credits.getCount() > 0) {
+        answerOutcomes(execution);
       }
     }
     for (long height : denials.listKeys()) {
@@ -246,10 +242,22 @@ public final class PendingCalls {
     expired.forEach(page -> page.waiter().reply().accept(problem));
   }
 
-  private <V> void answerWaiters(List<Waiter<V>> waiters, Execution execution, int index) {
+  private void answerOutcomes(Execution execution) {
+    HeaderProof header = Objects.requireNonNull(log.findHeaderProof(execution.id().height()));
+    IntFunction<ResultProof> proofs =
+        index ->
+            new ResultProof(
+                execution.redactedResults().get(index), execution.resultsTree().getPath(index), header);
+    for (int index = 0; index < execution.results().size(); index++) {
+      Result result = execution.results().get(index);
+      answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), proofs, index);
+      answerWaiters(credits.takeWaiters(CreditKey.findForResult(result)), proofs, index);
+    }
+  }
+
+  private <V> void answerWaiters(List<Waiter<V>> waiters, IntFunction<ResultProof> proofs, int index) {
     if (!waiters.isEmpty()) {
-      Answer outcome =
-          Objects.requireNonNull(findOutcome(new Location(execution.id().height(), index)));
+      Answer outcome = createOutcome(proofs.apply(index), proofs);
       waiters.forEach(waiter -> waiter.reply().accept(outcome));
     }
   }
@@ -257,15 +265,19 @@ public final class PendingCalls {
   /** Returns the outcome at location without any balance, or null if it is not committed yet. */
   public @Nullable Answer findOutcome(Location location) {
     ResultProof proof = log.findProof(location.height(), location.index());
-    if (proof == null) {
-      return null;
-    }
+    return proof == null
+        ? null
+        : createOutcome(proof, index -> log.findProof(location.height(), index));
+  }
+
+  /** proofs returns the proof at an index of the same update. */
+  private static Answer createOutcome(
+      ResultProof proof, IntFunction<? extends @Nullable ResultProof> proofs) {
     boolean isLocalTransfer =
-        proof.result() instanceof Result.WalletEntry entry
+        proof.result() instanceof Result.Posting entry
             && entry.type() == EntryType.DEBIT
             && entry.channelSequence() == 0;
-    ResultProof credit =
-        isLocalTransfer ? log.findProof(location.height(), location.index() + 1) : null;
+    ResultProof credit = isLocalTransfer ? proofs.apply(proof.path().index() + 1) : null;
     return new Answer.Outcome(proof.redact(), credit == null ? null : credit.redact());
   }
 
