@@ -225,10 +225,10 @@ public final class CallHandler {
     // Retries pile up while a destination is frozen, and must not cost a signature check each.
     // Anyone can ask this, so the answer must not depend on a balance, as RATIONED does.
     Request request = submission.request().request();
-    Admission admission = checkRequest(submission.request());
-    if (admission == Admission.DESTINATION_UNAVAILABLE
+    if (isDestinationUnavailable(submission.request())
+        && checkRequest(submission.request()) == Admission.DESTINATION_UNAVAILABLE
         && log.getStorage().getIndex().findRequest(RequestKey.createKey(request)) == null) {
-      submission.reply().accept(PendingCalls.createProblem(request, admission));
+      submission.reply().accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
       return;
     }
     verifyingCount++;
@@ -264,14 +264,18 @@ public final class CallHandler {
    * signature check shows that its id is used or its signer replaced, so the answer hides that.
    */
   private Answer refuseForgery(SignedRequest signed) {
-    Ledger ledger = log.findLedger();
-    return queue.hasStalledDestination(signed)
-            || (ledger != null
-                && ledger.isDestinationUnavailable(signed.request(), context.chain()))
+    return isDestinationUnavailable(signed)
         ? PendingCalls.createProblem(signed.request(), Admission.DESTINATION_UNAVAILABLE)
         : Answer.Problem.createProblem(
             ProblemCode.BAD_SIGNATURE,
             "the signature is not the signer's, for this request on this network");
+  }
+
+  /** Depends on no wallet, signer or id. */
+  private boolean isDestinationUnavailable(SignedRequest signed) {
+    Ledger ledger = log.findLedger();
+    return queue.hasStalledDestination(signed)
+        || (ledger != null && ledger.isDestinationUnavailable(signed.request(), context.chain()));
   }
 
   /** Returns the answer, or null if the call now waits for a certificate. */
