@@ -32,9 +32,9 @@ final class RequestSigner {
   }
 
   CompletableFuture<SignedRequest> signRequest(Request request) {
-    CompletableFuture<SignedRequest> signed = scheduler.createFuture();
+    CompletableFuture<SignedRequest> signed = new CompletableFuture<>();
     waiters.addItem(new Waiter(request, signed));
-    return signed;
+    return signed.isDone() ? signed : scheduler.trackFuture(signed);
   }
 
   private void signBatch(List<Waiter> batch) {

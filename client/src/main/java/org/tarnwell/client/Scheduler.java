@@ -54,7 +54,11 @@ final class Scheduler {
 
   /** Returns a future that fails when the client closes, so that no caller waits forever. */
   <T> CompletableFuture<T> createFuture() {
-    CompletableFuture<T> future = new CompletableFuture<>();
+    return trackFuture(new CompletableFuture<>());
+  }
+
+  /** Makes future fail when the client closes, and returns it. */
+  <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
     pendingFutures.add(future);
     future.whenComplete((_, _) -> pendingFutures.remove(future));
     if (closed) {

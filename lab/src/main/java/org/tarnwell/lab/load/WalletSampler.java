@@ -6,10 +6,18 @@ import org.tarnwell.lab.network.WalletLayout;
 
 /** Draws wallets by Zipf weight: from the whole network, from one ledger, or from all others. */
 final class WalletSampler {
+  private static final int GUIDE_SLOTS = 1 << 14;
+
   private final WalletLayout layout;
 
   /** The total weight of the wallets below each index. Ledgers are ranges of it. */
   private final double[] cumulativeWeights;
+
+  /**
+   * The last wallet below each of equally spaced cumulative weights. It narrows a binary search, whose
+   * cache misses took a twentieth of the generator's time.
+   */
+  private final int[] guide;
 
   /** walletsByRank lists every wallet, the busiest first. Excluded wallets get no weight. */
   WalletSampler(WalletLayout layout, int[] walletsByRank, double exponent, BitSet excluded) {
@@ -22,6 +30,18 @@ final class WalletSampler {
     for (int index = 1; index < cumulativeWeights.length; index++) {
       cumulativeWeights[index] += cumulativeWeights[index - 1];
     }
+    guide = new int[GUIDE_SLOTS + 2];
+    for (int index = 0; index < walletsByRank.length; index++) {
+      guide[getGuideSlot(cumulativeWeights[index]) + 1] = index;
+    }
+    for (int slot = 1; slot < guide.length; slot++) {
+      guide[slot] = Math.max(guide[slot], guide[slot - 1]);
+    }
+  }
+
+  private int getGuideSlot(double weight) {
+    return Math.min(
+        GUIDE_SLOTS, (int) (weight / cumulativeWeights[cumulativeWeights.length - 1] * GUIDE_SLOTS));
   }
 
   int drawAny(SplittableRandom random) {
@@ -47,8 +67,9 @@ final class WalletSampler {
     double target =
         cumulativeWeights[start]
             + random.nextDouble() * (cumulativeWeights[end] - cumulativeWeights[start]);
-    int low = start;
-    int high = end - 1;
+    int slot = getGuideSlot(target);
+    int low = Math.clamp(guide[slot], start, Math.max(start, end - 1));
+    int high = Math.min(guide[slot + 1], end - 1);
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (cumulativeWeights[middle] <= target) {
