@@ -158,7 +158,13 @@ public final class UpdateBuilder {
             state.timeMillis);
     ledger.setHead(header);
     return new Execution(
-        header, ledger.getHeadId(), body, log.getResults(), log.getRedactedResults(), resultsTree, readsTree);
+        header,
+        ledger.getHeadId(),
+        body,
+        log.getResults(),
+        log.getRedactedResults(),
+        resultsTree,
+        readsTree);
   }
 
   private Admission applyEntry(UpdateContext context, Entry entry) {

@@ -14,8 +14,8 @@ final class WalletSampler {
   private final double[] cumulativeWeights;
 
   /**
-   * The last wallet below each of equally spaced cumulative weights. It narrows a binary search, whose
-   * cache misses took a twentieth of the generator's time.
+   * The last wallet below each of equally spaced cumulative weights. It narrows a binary search,
+   * whose cache misses took a twentieth of the generator's time.
    */
   private final int[] guide;
 
@@ -41,7 +41,8 @@ final class WalletSampler {
 
   private int getGuideSlot(double weight) {
     return Math.min(
-        GUIDE_SLOTS, (int) (weight / cumulativeWeights[cumulativeWeights.length - 1] * GUIDE_SLOTS));
+        GUIDE_SLOTS,
+        (int) (weight / cumulativeWeights[cumulativeWeights.length - 1] * GUIDE_SLOTS));
   }
 
   int drawAny(SplittableRandom random) {

@@ -228,7 +228,9 @@ public final class CallHandler {
     if (isDestinationUnavailable(submission.request())
         && checkRequest(submission.request()) == Admission.DESTINATION_UNAVAILABLE
         && log.getStorage().getIndex().findRequest(RequestKey.createKey(request)) == null) {
-      submission.reply().accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
+      submission
+          .reply()
+          .accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
       return;
     }
     verifyingCount++;

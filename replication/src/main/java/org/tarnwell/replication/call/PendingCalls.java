@@ -1,5 +1,4 @@
 package org.tarnwell.replication.call;
-import java.util.function.IntFunction;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
@@ -247,7 +247,9 @@ public final class PendingCalls {
     IntFunction<ResultProof> proofs =
         index ->
             new ResultProof(
-                execution.redactedResults().get(index), execution.resultsTree().getPath(index), header);
+                execution.redactedResults().get(index),
+                execution.resultsTree().getPath(index),
+                header);
     for (int index = 0; index < execution.results().size(); index++) {
       Result result = execution.results().get(index);
       answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), proofs, index);
@@ -255,7 +257,8 @@ public final class PendingCalls {
     }
   }
 
-  private <V> void answerWaiters(List<Waiter<V>> waiters, IntFunction<ResultProof> proofs, int index) {
+  private <V> void answerWaiters(
+      List<Waiter<V>> waiters, IntFunction<ResultProof> proofs, int index) {
     if (!waiters.isEmpty()) {
       Answer outcome = createOutcome(proofs.apply(index), proofs);
       waiters.forEach(waiter -> waiter.reply().accept(outcome));
