@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -144,12 +145,10 @@ final class BatchSender {
   }
 
   List<RequestResult> sendRows(
-      boolean allowsSimilarRows, BiConsumer<Integer, RequestResult> onResult)
+      Consumer<BatchReview> checkReview, BiConsumer<Integer, RequestResult> onResult)
       throws InterruptedException {
     BatchReview review = readBatch();
-    if (!allowsSimilarRows) {
-      refuseSimilarRows(review);
-    }
+    checkReview.accept(review);
     if (!review.hasSufficientBalance()) {
       throw new ClientException(
           ProblemCode.INVALID_TRANSACTION,
@@ -255,7 +254,7 @@ final class BatchSender {
         + (left.memo().equals(right.memo()) ? 1 : 0);
   }
 
-  private static void refuseSimilarRows(BatchReview review) {
+  static void refuseSimilarRows(BatchReview review) {
     for (int rowIndex = 0; rowIndex < review.rows().size(); rowIndex++) {
       BatchReview.SimilarPayment similar = review.rows().get(rowIndex).similarPayment();
       if (similar != null && similar.needsConfirmation()) {
@@ -263,7 +262,7 @@ final class BatchSender {
         throw new InvalidRowException(
             rowIndex,
             ProblemCode.CONFLICT,
-            "a batch of an earlier release may have paid this row, as id=%s with amount=%d and memo='%s' to %s; remove the paid rows, or pass allowsSimilarRows"
+            "a batch of an earlier release may have paid this row, as id=%s with amount=%d and memo='%s' to %s; remove the paid rows, or accept it in checkReview"
                 .formatted(debit.id(), debit.amount(), debit.memo(), debit.counterparty()));
       }
     }

@@ -179,20 +179,23 @@ public final class Wallet {
    */
   public CompletableFuture<List<RequestResult>> sendBatch(
       String batchId, List<Payment> rows, BiConsumer<Integer, RequestResult> onResult) {
-    return sendBatch(batchId, rows, false, onResult);
+    return sendBatch(batchId, rows, BatchSender::refuseSimilarRows, onResult);
   }
 
-  /** With allowsSimilarRows, also pays rows whose {@link BatchReview.SimilarPayment} needs it. */
+  /**
+   * As above, but checkReview decides on rows with a {@link BatchReview.SimilarPayment}. It gets
+   * the review, without isRecipientOpen, before anything is sent, and throws to refuse the batch.
+   */
   public CompletableFuture<List<RequestResult>> sendBatch(
       String batchId,
       List<Payment> rows,
-      boolean allowsSimilarRows,
+      Consumer<BatchReview> checkReview,
       BiConsumer<Integer, RequestResult> onResult) {
     List<Payment> payments = List.copyOf(rows);
     UUID uuid = BatchIds.deriveBatchUuid(batchId);
     return client
         .getScheduler()
-        .runBlocking(() -> createBatch(uuid, payments).sendRows(allowsSimilarRows, onResult));
+        .runBlocking(() -> createBatch(uuid, payments).sendRows(checkReview, onResult));
   }
 
   public CompletableFuture<List<RequestResult>> sendBatch(

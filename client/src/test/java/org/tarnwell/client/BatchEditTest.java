@@ -87,7 +87,7 @@ class BatchEditTest extends NetworkFixture {
         .extracting(RequestResult::isRepeat)
         .containsExactly(true, false);
 
-    wallet.sendBatch("April", List.of(SALARY), true, (_, _) -> {}).join();
+    wallet.sendBatch("April", List.of(SALARY), _ -> {}, (_, _) -> {}).join();
     assertThat(sendRows("May", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
   }
 

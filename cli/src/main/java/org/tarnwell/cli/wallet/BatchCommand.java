@@ -105,22 +105,7 @@ final class BatchCommand extends WalletSubcommand {
     output.requireOwnFile();
     BatchEdits.refuseReplacedRows(file, batch, getResultFile());
     try {
-      BatchReview review = wallet.reviewBatch(batchId, batch.listPayments()).join();
-      BatchFindings findings = new BatchFindings(file, batch, review);
-      findings.listNotices().forEach(this::printDiagnostic);
-      if (dryRun) {
-        BatchPreview preview =
-            BatchPreview.createPreview(uuid, batch, wallet.getFee().join(), review);
-        printResult(preview, preview.describePreview());
-      }
-      if (!allowsSimilarRows) {
-        findings.refuseSimilarRows();
-      }
-      if (!dryRun) {
-        return payRows(wallet, uuid, batch, output);
-      }
-      findings.requirePayableRows();
-      return EXIT_SUCCESS;
+      return dryRun ? printPreview(wallet, uuid, batch) : payRows(wallet, uuid, batch, output);
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof InvalidRowException invalid) {
         throw new CommandException(
@@ -144,6 +129,24 @@ final class BatchCommand extends WalletSubcommand {
     }
   }
 
+  private int printPreview(Wallet wallet, UUID uuid, BatchFile batch) {
+    BatchReview review = wallet.reviewBatch(batchId, batch.listPayments()).join();
+    BatchPreview preview = BatchPreview.createPreview(uuid, batch, wallet.getFee().join(), review);
+    printResult(preview, preview.describePreview());
+    BatchFindings findings = new BatchFindings(file, batch, review);
+    findings.describeUncheckedRows().ifPresent(this::printDiagnostic);
+    checkSimilarRows(findings);
+    findings.requirePayableRows();
+    return EXIT_SUCCESS;
+  }
+
+  private void checkSimilarRows(BatchFindings findings) {
+    if (!allowsSimilarRows) {
+      findings.refuseSimilarRows();
+    }
+    findings.describeEqualRows().ifPresent(this::printDiagnostic);
+  }
+
   private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
       throws IOException {
     Files.createDirectories(getReceiptDirectory());
@@ -161,7 +164,7 @@ final class BatchCommand extends WalletSubcommand {
               .sendBatch(
                   batchId,
                   batch.listPayments(),
-                  allowsSimilarRows,
+                  review -> checkSimilarRows(new BatchFindings(file, batch, review)),
                   (_, result) -> {
                     if (writes.isEmpty()) {
                       writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));

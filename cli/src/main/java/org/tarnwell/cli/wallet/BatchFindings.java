@@ -2,9 +2,8 @@ package org.tarnwell.cli.wallet;
 
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -20,24 +19,17 @@ import org.tarnwell.protocol.update.Result;
 record BatchFindings(Path file, BatchFile batch, BatchReview review) {
   private static final int MAX_LISTED_ROWS = 20;
 
-  List<String> listNotices() {
-    List<String> notices = new ArrayList<>();
-    String equalRows =
-        describeRows(
+  Optional<String> describeEqualRows() {
+    return describeRows(
             row -> row.similarPayment() != null && !row.similarPayment().needsConfirmation(),
-            BatchFindings::describeSimilarPayment);
-    if (!equalRows.isEmpty()) {
-      notices.add(
-          "These rows equal payments under other ids, and count as new ones:\n" + equalRows);
-    }
-    String uncheckedRows =
-        describeRows(
-            row -> BatchPreview.isSendable(row.status()) && row.isRecipientOpen() == null,
-            _ -> "the recipient's ledger did not answer, so its wallet is unchecked");
-    if (!uncheckedRows.isEmpty()) {
-      notices.add(uncheckedRows);
-    }
-    return notices;
+            BatchFindings::describeSimilarPayment)
+        .map("These rows equal payments under other ids, and count as new ones:\n"::concat);
+  }
+
+  Optional<String> describeUncheckedRows() {
+    return describeRows(
+        row -> BatchPreview.isSendable(row.status()) && row.isRecipientOpen() == null,
+        _ -> "the recipient's ledger did not answer, so its wallet is unchecked");
   }
 
   /** Throws if a batch of an earlier release may have paid a row. */
@@ -53,14 +45,14 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
                 .formatted(implicitId));
       }
     }
-    String rows =
+    Optional<String> rows =
         describeRows(
             row -> row.similarPayment() != null && row.similarPayment().needsConfirmation(),
             BatchFindings::describeSimilarPayment);
-    if (!rows.isEmpty()) {
+    if (rows.isPresent()) {
       throw new CommandException(
           "nothing was sent: a batch of an earlier release may have paid these rows:\n%s\nTo finish that batch, give its id or remove the paid rows. If they are new payments, add --allow-similar."
-              .formatted(rows));
+              .formatted(rows.get()));
     }
   }
 
@@ -71,12 +63,12 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
           "the unpaid rows need %d with their fees, which exceeds the balance of %d"
               .formatted(review.requiredAmount(), review.balance()));
     }
-    String rows =
+    Optional<String> rows =
         describeRows(
             row -> Boolean.FALSE.equals(row.isRecipientOpen()),
             _ -> "the recipient's wallet is not open; check the address with its owner");
-    if (!rows.isEmpty()) {
-      throw new CommandException("these rows would fail:\n" + rows);
+    if (rows.isPresent()) {
+      throw new CommandException("these rows would fail:\n" + rows.get());
     }
   }
 
@@ -91,23 +83,28 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
   }
 
   /** Returns one line for each of the first rows that meet condition; empty if none does. */
-  private String describeRows(Predicate<Row> condition, Function<Row, String> describeRow) {
+  private Optional<String> describeRows(
+      Predicate<Row> condition, Function<Row, String> describeRow) {
     int[] indexes =
         IntStream.range(0, review.rows().size())
             .filter(index -> condition.test(review.rows().get(index)))
             .toArray();
-    return IntStream.of(indexes)
-            .limit(MAX_LISTED_ROWS)
-            .mapToObj(
-                index ->
-                    "%s:%d: %s"
-                        .formatted(
-                            file,
-                            batch.rows().get(index).line(),
-                            describeRow.apply(review.rows().get(index))))
-            .collect(Collectors.joining("\n"))
-        + (indexes.length > MAX_LISTED_ROWS
-            ? "\nand %d more, which --dry-run lists".formatted(indexes.length - MAX_LISTED_ROWS)
-            : "");
+    if (indexes.length == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        IntStream.of(indexes)
+                .limit(MAX_LISTED_ROWS)
+                .mapToObj(
+                    index ->
+                        "%s:%d: %s"
+                            .formatted(
+                                file,
+                                batch.rows().get(index).line(),
+                                describeRow.apply(review.rows().get(index))))
+                .collect(Collectors.joining("\n"))
+            + (indexes.length > MAX_LISTED_ROWS
+                ? "\nand %d more, which --dry-run lists".formatted(indexes.length - MAX_LISTED_ROWS)
+                : ""));
   }
 }
