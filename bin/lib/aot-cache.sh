@@ -57,7 +57,10 @@ record_aot_cache() (
   flock --nonblock 8 && [[ ! -f $aot_cache ]] || exit 0
   scratch=$(mktemp -d)
   trap 'rm -rf "$scratch"' EXIT
-  java_options=("@$root/bin/lib/$1.options" "-XX:AOTCacheOutput=$aot_cache.partial")
+  # With ten times the default thresholds, the cache omits methods that only a start calls. A node queues
+  # all recorded methods at once, and the JVM scans the whole queue for each; see journal/node-jvm.md.
+  java_options=("@$root/bin/lib/$1.options" "-XX:AOTCacheOutput=$aot_cache.partial"
+    -XX:Tier3InvocationThreshold=2000 -XX:Tier3MinInvocationThreshold=1000 -XX:Tier3CompileThreshold=20000)
   # A truncated cache would crash the JVM that maps it.
   if (TARNWELL_JAVA_OPTS='' exec_java "$2" "org.tarnwell.cli.${1^}Training" "$scratch") >"$scratch/log" 2>&1; then
     sync "$aot_cache.partial" && mv "$aot_cache.partial" "$aot_cache"

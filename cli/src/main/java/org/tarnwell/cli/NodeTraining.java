@@ -1,7 +1,6 @@
 package org.tarnwell.cli;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +24,6 @@ import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.replication.Node;
-import org.tarnwell.server.ChainServer;
 import org.tarnwell.server.NodeServer;
 
 /**
@@ -40,7 +37,7 @@ public final class NodeTraining {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** Bounds the build on a slow machine. */
-  private static final Duration MAX_STAGE_DURATION = Duration.ofSeconds(10);
+  private static final Duration MAX_STAGE_DURATION = Duration.ofSeconds(20);
 
   private NodeTraining() {}
 
@@ -82,7 +79,9 @@ public final class NodeTraining {
       spec = spec.withLedger(ledger, spec.ledgers().get(ledger).withWallets(balances));
     }
     LocalCluster cluster = new ClusterBuilder(spec).buildCluster(directory);
-    cluster.listProcesses().forEach(process -> startServer(cluster, process));
+    NodeServer.loadClasses();
+    startServer("chain", cluster.getChain());
+    cluster.getNodes().forEach(node -> startServer("node", node));
     try (NetworkClient client =
         new NetworkClient(cluster.getNetwork(), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
       List<Wallet> wallets = new ArrayList<>();
@@ -92,28 +91,14 @@ public final class NodeTraining {
         }
       }
       // Small updates first, then large ones.
-      sendTraffic(wallets, 1500, 24);
+      sendTraffic(wallets, 3000, 12);
       sendTraffic(wallets, 12_000, 1000);
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private static void startServer(LocalCluster cluster, ManagedProcess process) {
-    Path configFile = process.getFiles().getConfigFile();
-    Thread.ofPlatform()
-        .daemon()
-        .start(
-            () -> {
-              try {
-                if (process == cluster.getChain()) {
-                  ChainServer.runServer(configFile);
-                } else {
-                  NodeServer.runServer(configFile, Node::new);
-                }
-              } catch (IOException failure) {
-                throw new UncheckedIOException(failure);
-              }
-            });
+  private static void startServer(String command, ManagedProcess process) {
+    String[] arguments = {command, process.getFiles().getConfigFile().toString()};
+    Thread.ofPlatform().daemon().start(() -> Main.main(arguments));
   }
 
   private static void sendTraffic(List<Wallet> wallets, int paymentCount, int maxInFlight)
@@ -132,8 +117,8 @@ public final class NodeTraining {
           sender
               .sendPayment(recipient.getAddress(), 1, "")
               .whenComplete((_, _) -> permits.release()));
-      if (index % 4 == 0) {
-        calls.add(index % 16 == 0 ? recipient.getHistory(0, 10) : recipient.getBalance());
+      if (index % 2 == 0) {
+        calls.add(index % 8 == 0 ? recipient.getHistory(0, 10) : recipient.getBalance());
       }
     }
     calls.forEach(CompletableFuture::join);

@@ -3,10 +3,9 @@ package org.tarnwell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,14 +20,16 @@ import tools.jackson.databind.json.JsonMapper;
 @Execution(ExecutionMode.CONCURRENT)
 class WorkloadIT {
   /** The optimizing compiler would take most of a two-core machine for the length of a test. */
-  private static final String FAST_START_FLAG = "--jvm-flag=-XX:TieredStopAtLevel=1";
+  private static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
+
+  private static final String FAST_START_FLAG = "--jvm-flag=" + FAST_START_OPTION;
+  private static final Path ROOT = Path.of(System.getProperty("tarnwell.root"));
 
   @TempDir private Path directory;
 
   @Test
   void passesSmokeWorkload() {
-    JsonNode report =
-        runWorkload(Path.of(System.getProperty("tarnwell.root"), "workloads", "smoke.json"));
+    JsonNode report = runWorkload(ROOT.resolve("workloads/smoke.json"));
     assertThat(report.at("/transfers/rejected").asInt()).isPositive();
     assertThat(report.at("/offline_wallets_recovered").asInt()).isEqualTo(20);
     assertThat(report.at("/server_cpu_us_per_transfer").asDouble()).isPositive();
@@ -173,15 +174,30 @@ class WorkloadIT {
             });
   }
 
-  private static JsonNode runCommand(String... arguments) {
-    StringWriter output = new StringWriter();
-    int exitCode =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(output))
-            .execute(
-                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
-    assertThat(exitCode).as("%s printed %s", List.of(arguments), output).isZero();
-    return JsonMapper.shared().readTree(output.toString());
+  /** Uses the launcher, because only the servers that it starts have the AOT cache. */
+  private JsonNode runCommand(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addFirst(ROOT.resolve("bin/tarnwell-lab").toString());
+    command.add("--json");
+    try {
+      Path output = Files.createTempFile(directory, "output", ".json");
+      Path errors = Files.createTempFile(directory, "errors", ".log");
+      ProcessBuilder builder =
+          new ProcessBuilder(command)
+              .redirectOutput(output.toFile())
+              .redirectError(errors.toFile());
+      builder.environment().put("TARNWELL_JAVA_OPTS", FAST_START_OPTION + " -XX:-AlwaysPreTouch");
+      Process process = builder.start();
+      try {
+        assertThat(process.waitFor())
+            .as("%s printed %s%s", command, Files.readString(errors), Files.readString(output))
+            .isZero();
+      } finally {
+        process.destroy();
+      }
+      return JsonMapper.shared().readTree(output);
+    } catch (IOException | InterruptedException exception) {
+      throw new AssertionError("cannot run " + command, exception);
+    }
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
@@ -19,6 +20,7 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.IndexMigration;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
@@ -27,6 +29,7 @@ import org.tarnwell.server.node.NodeRuntime;
 import org.tarnwell.server.runtime.ClassPreloader;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.JvmWarmUp;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.ProcessLifecycle;
 import org.tarnwell.server.storage.CorruptStoreException;
@@ -36,11 +39,8 @@ import org.tarnwell.server.storage.RocksStore;
 
 /** Runs a node process. */
 public final class NodeServer {
-  /**
-   * If true, the node initializes its classes at the start. A JVM with an AOT cache can then
-   * compile the payment path before the first payment arrives (journal/node-jvm.md).
-   */
-  public static final String PRELOAD_PROPERTY = "tarnwell.preloadClasses";
+  /** If true, the node runs {@link JvmWarmUp}. */
+  public static final String WARM_UP_PROPERTY = "tarnwell.warmUp";
 
   private static final String STORE_DIRECTORY = "store";
   private static final String RESTORED_FILE = "restored";
@@ -80,15 +80,20 @@ public final class NodeServer {
    * halts the process.
    */
   public static void runServer(Path configFile, NodeFactory factory) throws IOException {
-    if (Boolean.getBoolean(PRELOAD_PROPERTY)) {
-      for (Class<?> type :
-          List.of(Signer.class, Ledger.class, NodeFactory.class, NodeServer.class)) {
-        ClassPreloader.loadClassesBeside(type, true);
-      }
+    if (Boolean.getBoolean(WARM_UP_PROPERTY)) {
+      loadClasses();
+      JvmWarmUp.startWarmUp(List.of(PeerMessage.class, Batch.class, Batch.Item.class));
     }
     ProcessLifecycle.runProcess(
         runLoop ->
             new NodeServer(configFile, factory).serveNode(runLoop, ProcessLifecycle::haltProcess));
+  }
+
+  /** Initializes a node's classes. The JVM compiles a trained method early only after that. */
+  public static void loadClasses() throws IOException {
+    for (Class<?> type : List.of(Signer.class, Ledger.class, NodeFactory.class, NodeServer.class)) {
+      ClassPreloader.loadClassesBeside(type, true);
+    }
   }
 
   /** Starts again with an empty store whenever the store proves corrupt. */

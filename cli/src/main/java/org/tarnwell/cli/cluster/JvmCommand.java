@@ -30,15 +30,11 @@ final class JvmCommand {
           "-XX:TieredStopAtLevel=1",
           "-XX:ActiveProcessorCount=1",
           "-XX:CICompilerCount=1",
-          "-XX:CompileThresholdScaling=0.1",
           "-XX:+UseTransparentHugePages");
 
-  /** A node's pause delays all transfers of its ledgers, so several threads collect. */
-  private static final List<String> PARALLEL_COLLECTOR_FLAGS =
+  private static final List<String> LARGE_NODE_FLAGS =
       List.of(
-          "-XX:-UseSerialGC",
-          "-XX:+UseParallelGC",
-          "-XX:-UseAdaptiveSizePolicy",
+          "-XX:CICompilerCount=3",
           "-XX:ParallelGCThreads=4",
           "-XX:InitialTenuringThreshold=2",
           "-XX:MaxTenuringThreshold=2",
@@ -113,15 +109,15 @@ final class JvmCommand {
             + (((hostedWalletCount + largestLedgerWalletCount) * MAXIMUM_HEAP_BYTES_PER_WALLET)
                 >> 20);
     long youngMib = Math.min(MAX_YOUNG_MIB, (hostedWalletCount * YOUNG_BYTES_PER_WALLET) >> 20);
-    List<String> flags = new ArrayList<>();
-    if (nodeCount > coreCount) {
+    List<String> flags = new ArrayList<>(NodeJvmOptions.WARM_UP_OPTIONS);
+    if (isDense(nodeCount, coreCount)) {
       youngMib = 0;
       flags.addAll(DENSE_FLAGS);
     } else if (hasSpareCores(nodeCount, coreCount) && hostedWalletCount >= MIN_LARGE_NODE_WALLETS) {
       // The initial heaps of all nodes then take about a quarter of the memory at most.
       youngMib = Math.min(MAX_LARGE_NODE_YOUNG_MIB, memoryMib / (8L * nodeCount));
-      flags.addAll(PARALLEL_COLLECTOR_FLAGS);
-      flags.add("-XX:CICompilerCount=3");
+      flags.addAll(NodeJvmOptions.PARALLEL_COLLECTOR_OPTIONS);
+      flags.addAll(LARGE_NODE_FLAGS);
     } else {
       flags.addAll(NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
     }
@@ -142,7 +138,11 @@ final class JvmCommand {
 
   /** Returns whether more nodes share one host than this machine has cores. */
   static boolean isDense(ClusterAddresses addresses) {
-    return addresses.getMaxNodesPerHost() > Runtime.getRuntime().availableProcessors();
+    return isDense(addresses.getMaxNodesPerHost(), Runtime.getRuntime().availableProcessors());
+  }
+
+  private static boolean isDense(int nodeCount, int coreCount) {
+    return nodeCount > coreCount;
   }
 
   /**

@@ -21,6 +21,17 @@ public final class NodeJvmOptions {
           "-XX:-UseSuperWord",
           "-XX:-DoEscapeAnalysis");
 
+  /** A replica's pause delays all transfers of its ledgers, so several threads collect. */
+  static final List<String> PARALLEL_COLLECTOR_OPTIONS =
+      List.of("-XX:-UseSerialGC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy");
+
+  /** Compiles what the AOT cache's training run compiled before the node reports readiness. */
+  static final List<String> WARM_UP_OPTIONS =
+      List.of(
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:+AOTCompileEagerly",
+          "-D" + NodeServer.WARM_UP_PROPERTY + "=true");
+
   private NodeJvmOptions() {}
 
   /** Prints the options for bin/tarnwell. */
@@ -53,25 +64,20 @@ public final class NodeJvmOptions {
                 // Survivors are copied once.
                 "-XX:InitialTenuringThreshold=1",
                 "-XX:MaxTenuringThreshold=1",
-                // Virtual machines take long to fault in a page, which must not happen in a pause.
-                "-XX:+AlwaysPreTouch",
-                "-XX:+UseTransparentHugePages",
-                // Growth of the code cache or the metaspace would trigger full collections.
-                "-XX:-UseCodeCacheFlushing",
-                "-XX:MetaspaceSize=128m",
-                // Compiles what the AOT cache's training run compiled before the first payment.
-                "-XX:+UnlockExperimentalVMOptions",
-                "-XX:+AOTCompileEagerly",
-                "-D" + NodeServer.PRELOAD_PROPERTY + "=true"));
+                "-XX:+UseTransparentHugePages"));
+    options.addAll(WARM_UP_OPTIONS);
+    if (coreCount > 1) {
+      // Virtual machines take long to fault in a page, which must not happen in a pause. A one-core
+      // node promotes few pages, and touching all of them would take up to half of its start.
+      options.add("-XX:+AlwaysPreTouch");
+    }
     if (coreCount == 1) {
       // The optimizing compiler would save a twentieth of the core, and slow the first minute.
       options.add("-XX:TieredStopAtLevel=1");
     } else if (isSmall) {
       options.addAll(LIGHT_COMPILER_OPTIONS);
     } else {
-      // A pause of one replica delays all transfers of its ledgers, so all cores collect.
-      options.addAll(
-          List.of("-XX:-UseSerialGC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy"));
+      options.addAll(PARALLEL_COLLECTOR_OPTIONS);
     }
     return options;
   }

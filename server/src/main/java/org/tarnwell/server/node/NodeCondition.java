@@ -13,6 +13,7 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Reachability;
 import org.tarnwell.server.peer.PeerTransport;
+import org.tarnwell.server.runtime.JvmWarmUp;
 
 /** Turns a node's status and its host's observations into readiness and problems. */
 final class NodeCondition {
@@ -119,7 +120,7 @@ final class NodeCondition {
         }
       }
     }
-    return null;
+    return JvmWarmUp.isRunning() ? "this node serves, but is still compiling its code" : null;
   }
 
   AdminStatus createAdminStatus() {

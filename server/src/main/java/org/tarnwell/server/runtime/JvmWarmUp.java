@@ -1,0 +1,100 @@
+package org.tarnwell.server.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.Shape;
+
+/**
+ * Generates codecs, and waits until the JVM has compiled the methods of the AOT cache's training
+ * run, while the node already serves. See journal/node-jvm.md.
+ */
+public final class JvmWarmUp {
+  /**
+   * As Linux truncates them. The first queues a trained method once its classes are initialized.
+   */
+  private static final Pattern RUNNABLE_COMPILER_STAT =
+      Pattern.compile("\\((Training replay|C1 CompilerThre|C2 CompilerThre)\\) R ");
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A busy compiler thread also sleeps briefly, on a lock or at a safepoint. */
+  private static final int IDLE_POLL_COUNT = 3;
+
+  /** Under load, the compilers of a slow machine may not become idle for minutes. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
+
+  private JvmWarmUp() {}
+
+  /** Generates the codecs of encodedTypes and of all their components. */
+  public static void startWarmUp(List<Class<?>> encodedTypes) {
+    completion =
+        CompletableFuture.runAsync(
+                () -> {
+                  // The start of the node has priority over the codecs.
+                  waitUntilCompilersIdle();
+                  Set<Shape> visited = new HashSet<>();
+                  encodedTypes.forEach(type -> prepareCodecs(Shape.getShape(type), visited));
+                  waitUntilCompilersIdle();
+                  Log.logInfo("warmed_up", "");
+                },
+                Thread.ofPlatform().name("warm-up").daemon()::start)
+            .completeOnTimeout(null, TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  public static boolean isRunning() {
+    return !completion.isDone();
+  }
+
+  private static void prepareCodecs(Shape shape, Set<Shape> visited) {
+    if (!visited.add(shape)) {
+      return;
+    }
+    switch (shape) {
+      case Shape.RecordShape record -> {
+        Encoding.prepareCodec(record.getType());
+        record.getFields().forEach(field -> prepareCodecs(field.shape(), visited));
+      }
+      case Shape.UnionShape union -> {
+        Encoding.prepareCodec(union.type());
+        union.variants().forEach(variant -> prepareCodecs(variant, visited));
+      }
+      case Shape.ListShape list -> prepareCodecs(list.item(), visited);
+      default -> {}
+    }
+  }
+
+  private static void waitUntilCompilersIdle() {
+    for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+        idleCount = threads.anyMatch(JvmWarmUp::isRunnableCompiler) ? 0 : idleCount + 1;
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  private static boolean isRunnableCompiler(Path threadDirectory) {
+    try {
+      return RUNNABLE_COMPILER_STAT
+          .matcher(Files.readString(threadDirectory.resolve("stat")))
+          .find();
+    } catch (IOException threadExited) {
+      return false;
+    }
+  }
+}
