@@ -66,7 +66,7 @@ final class LedgerDirectory {
     this.leaderTracker =
         new LeaderTracker(
             (task, delayNs) -> scheduler.scheduleTask(delayNs, task), System::nanoTime);
-    this.windows = new LedgerWindows(scheduler);
+    this.windows = new LedgerWindows(task -> scheduler.scheduleTask(0, task));
     this.lastQueryEndNs = System.nanoTime() - timing.getPollIntervalNs();
   }
 

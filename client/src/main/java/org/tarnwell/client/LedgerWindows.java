@@ -3,6 +3,8 @@ package org.tarnwell.client;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
@@ -11,21 +13,22 @@ import org.tarnwell.protocol.wallet.Action;
 /** The windows of one ledger, which keep one backlog from delaying other calls. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class LedgerWindows {
-  private final Scheduler scheduler;
+  private final Executor executor;
   private final CallWindow submissions;
   private final CallWindow reads;
 
   /** Transfers to a ledger that has been unavailable wait apart from the other submissions. */
   private final Map<Integer, CallWindow> byDestination = new ConcurrentHashMap<>();
 
-  LedgerWindows(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  /** executor must not run a task on the calling thread. */
+  LedgerWindows(Executor executor) {
+    this.executor = executor;
     submissions = createWindow(true);
     reads = createWindow(true);
   }
 
   private CallWindow createWindow(boolean measuresCapacity) {
-    return new CallWindow(task -> scheduler.scheduleTask(0, task), measuresCapacity);
+    return new CallWindow(executor, measuresCapacity);
   }
 
   /** Returns the window of call, or null if it creates no work for the quorum. */
@@ -53,7 +56,7 @@ final class LedgerWindows {
 
   /** Runs signer once a submission of action need not wait, and at the latest at deadlineNs. */
   <T> CompletableFuture<T> signWhenAdmitted(
-      Action action, long deadlineNs, Supplier<CompletableFuture<T>> signer) {
+      Scheduler scheduler, Action action, long deadlineNs, Supplier<CompletableFuture<T>> signer) {
     CallWindow window = getWindow(action);
     if (!window.isFull()) {
       return signer.get();
@@ -65,12 +68,31 @@ final class LedgerWindows {
         Scheduler.forwardResult(start.thenCompose(_ -> signer.get()), signed);
     CoarseTimers.Timer timer =
         scheduler.getCoarseTimers().scheduleAt(deadlineNs, () -> start.complete(true));
-    window.queueUnsigned(
+    queueUnsigned(
+        action,
         permit -> {
           timer.cancelTimer();
           start.complete(true);
-          submitted.whenComplete((_, _) -> window.releasePermit(permit, CallWindow.Feedback.NONE));
+          submitted.whenComplete(
+              (_, _) -> permit.window().releasePermit(permit, CallWindow.Feedback.NONE));
         });
     return signed;
+  }
+
+  /**
+   * The destination of action may get its own window during the wait. Its whole backlog would then
+   * be signed at once, and expire in that window.
+   */
+  void queueUnsigned(Action action, Consumer<CallWindow.Permit> receiver) {
+    getWindow(action)
+        .queueUnsigned(
+            permit -> {
+              if (permit.window() == getWindow(action)) {
+                receiver.accept(permit);
+              } else {
+                permit.window().releasePermit(permit, CallWindow.Feedback.NONE);
+                queueUnsigned(action, receiver);
+              }
+            });
   }
 }

@@ -264,6 +264,7 @@ final class RequestSender {
     return client
         .getWindows(ledger)
         .signWhenAdmitted(
+            client.getScheduler(),
             action,
             deadlineNs,
             () ->

@@ -1,0 +1,69 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.CallWindow.Feedback;
+import org.tarnwell.client.CallWindow.Permit;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+class LedgerWindowsTest {
+  private static final Address WALLET =
+      new Address(1, PublicKey.wrapArray(new byte[PublicKey.LENGTH]));
+  private static final Action TRANSFER = new Action.Transfer(WALLET, 1, 1, "");
+  private static final Call SUBMIT =
+      new Call.Submit(
+          new SignedRequest(
+              new Request(WALLET, new UUID(0, 1), 30, TRANSFER),
+              Signature.wrapArray(new byte[64]),
+              null,
+              null));
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final LedgerWindows windows = new LedgerWindows(tasks::add);
+
+  @Test
+  void unsignedTransfersStayUnsignedWhenTheirDestinationGetsItsOwnWindow() {
+    List<Permit> sharedPermits = fillWindow();
+    List<Permit> granted = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      windows.queueUnsigned(TRANSFER, granted::add);
+    }
+    windows.separateDestination(SUBMIT);
+    List<Permit> destinationPermits = fillWindow();
+
+    releasePermits(sharedPermits);
+    assertThat(granted).isEmpty();
+    releasePermits(destinationPermits.subList(0, 3));
+    assertThat(granted).hasSize(3);
+  }
+
+  /** Takes every permit of the transfer's window, after a refusal has lowered its limit. */
+  private List<Permit> fillWindow() {
+    CallWindow window = windows.findWindow(SUBMIT);
+    window.releasePermit(window.acquirePermit(0, _ -> {}), Feedback.OVERLOADED);
+    List<Permit> permits = new ArrayList<>();
+    while (!window.isFull()) {
+      permits.add(window.acquirePermit(0, _ -> {}));
+    }
+    return permits;
+  }
+
+  private void releasePermits(List<Permit> permits) {
+    permits.forEach(permit -> permit.window().releasePermit(permit, Feedback.NONE));
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+}
