@@ -186,7 +186,8 @@ public final class ReportMerger {
 
   private PhaseReport mergePhase(int index) {
     return PhaseMerger.mergePhase(
-        shards.stream().map(shard -> shard.phases().get(index)).toList(),
+        shards.stream().map(ShardReport::phases).toList(),
+        index,
         processes.stream().mapToDouble(usage -> usage.phaseCpuS().get(index)).sum());
   }
 

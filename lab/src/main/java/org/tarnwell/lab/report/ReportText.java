@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.record.Violation;
 
@@ -108,8 +109,8 @@ public final class ReportText {
     return String.join(
             "\n",
             formatPhases(
-                report.phases().stream()
-                    .map(phase -> PhaseMerger.mergePhase(List.of(phase), 0))
+                IntStream.range(0, report.phases().size())
+                    .mapToObj(index -> PhaseMerger.mergePhase(List.of(report.phases()), index, 0))
                     .toList()))
         + "\n";
   }

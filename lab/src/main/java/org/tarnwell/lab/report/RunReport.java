@@ -53,11 +53,16 @@ public record RunReport(
       @Nullable Double worstLedgerP99Ms,
       @Nullable Double unaffectedP99Ms,
       @Nullable Double unaffectedMaxMs,
+      @Nullable Double otherLedgersP99Ms,
+      List<LedgerGoodput> backloggedLedgers,
       @Nullable Double readP99Ms,
       int worstLedger,
       @Nullable Double generatorLagP99Ms,
       double generatorCores,
       double serverCores) {}
+
+  /** The transfers from or to a ledger that completed per second, in a phase with a backlog. */
+  public record LedgerGoodput(int ledger, double completedPerS, double bestCompletedPerS) {}
 
   /** One takeover. */
   public record TakeoverReport(

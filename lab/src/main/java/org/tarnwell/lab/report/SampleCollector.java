@@ -3,6 +3,7 @@ package org.tarnwell.lab.report;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import org.tarnwell.lab.record.ReadLog;
 import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.report.ShardReport.LedgerProgress;
 import org.tarnwell.lab.report.ShardReport.LedgerWait;
 import org.tarnwell.lab.report.ShardReport.PhaseSamples;
 import org.tarnwell.lab.report.ShardReport.SecondSamples;
@@ -26,6 +28,9 @@ import org.tarnwell.lab.workload.Workload;
  */
 public final class SampleCollector {
   private static final int PHASE_DIGITS = 3;
+
+  /** A ledger has a backlog while a transfer from or to it has been open for this long. */
+  private static final double BACKLOG_WAIT_S = 5;
 
   private final ClientRecord record;
   private final TransferLog log;
@@ -54,6 +59,11 @@ public final class SampleCollector {
     WalletLayout layout = record.wallets().getLayout();
     Latencies all = new Latencies(PHASE_DIGITS);
     Latencies unaffected = new Latencies(PHASE_DIGITS);
+    Latencies otherLedgers = new Latencies(PHASE_DIGITS);
+    BitSet flowLedgers = new BitSet();
+    Stream.of(phase.mix().outflow(), phase.mix().inflow())
+        .filter(Objects::nonNull)
+        .forEach(flow -> flowLedgers.set(flow.ledger()));
     List<Latencies> byLedger = createHistograms(layout.getLedgerCount());
     long completedCount = 0;
     for (int row = 0; row < log.getRowCount(); row++) {
@@ -76,6 +86,9 @@ public final class SampleCollector {
         if (!affectedLedgers.get(source) && !affectedLedgers.get(destination)) {
           unaffected.addSample(latencyUs);
         }
+        if (!flowLedgers.get(source) && !flowLedgers.get(destination)) {
+          otherLedgers.addSample(latencyUs);
+        }
       }
     }
     Latencies reads = new Latencies(2);
@@ -91,10 +104,51 @@ public final class SampleCollector {
         completedCount,
         all.encodeLatencies(),
         unaffected.encodeLatencies(),
+        otherLedgers.encodeLatencies(),
+        collectProgress(phase),
         reads.encodeLatencies(),
         phase.warmup() ? List.of() : byLedger.stream().map(Latencies::encodeLatencies).toList(),
         sendLag.encodeLatencies(),
         generatorCpuS);
+  }
+
+  private List<LedgerProgress> collectProgress(Workload.Phase phase) {
+    WalletLayout layout = record.wallets().getLayout();
+    long[] completedCounts = new long[layout.getLedgerCount()];
+    BitSet backlogsAtStart = new BitSet();
+    BitSet backlogsAtEnd = new BitSet();
+    for (int row = 0; row < log.getRowCount(); row++) {
+      Transfer transfer = log.getTransfer(row);
+      double lateS = transfer.scheduledUs() / 1e6 + BACKLOG_WAIT_S;
+      double finishedS =
+          log.getStatus(row) == Status.UNRESOLVED
+              ? Double.POSITIVE_INFINITY
+              : log.getFinishedUs(row) / 1e6;
+      if (finishedS < phase.startS()) {
+        continue;
+      }
+      int source = layout.getLedger(transfer.sender());
+      int destination = layout.getLedger(transfer.receiver());
+      for (int ledger :
+          source == destination ? new int[] {source} : new int[] {source, destination}) {
+        if (lateS <= phase.startS()) {
+          backlogsAtStart.set(ledger);
+        }
+        if (finishedS < phase.getEndS()) {
+          completedCounts[ledger] += log.getStatus(row) == Status.COMPLETED ? 1 : 0;
+        } else if (lateS <= phase.getEndS()) {
+          backlogsAtEnd.set(ledger);
+        }
+      }
+    }
+    return IntStream.range(0, completedCounts.length)
+        .mapToObj(
+            ledger ->
+                new LedgerProgress(
+                    completedCounts[ledger],
+                    backlogsAtStart.get(ledger),
+                    backlogsAtEnd.get(ledger)))
+        .toList();
   }
 
   public List<SecondSamples> collectTimeline(double durationS) {

@@ -36,13 +36,15 @@ public record ShardReport(
     List<EpochService> epochs,
     CheckCounts check,
     Map<String, Long> clientErrors) {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /**
    * The payable transfers and the reads that were scheduled in one phase.
    *
    * @param completedCount the transfers that completed during the phase, whenever they were
    *     scheduled
+   * @param otherLedgers the transfers that touch neither the phase's outflow nor its inflow ledger
+   * @param progress for each ledger
    * @param byLedger for each ledger, the transfers from or to it; empty in a warmup phase
    * @param sendLag from the scheduled time until the generator began to sign
    */
@@ -52,10 +54,19 @@ public record ShardReport(
       long completedCount,
       Encoded all,
       Encoded unaffected,
+      Encoded otherLedgers,
+      List<LedgerProgress> progress,
       Encoded reads,
       List<Encoded> byLedger,
       Encoded sendLag,
       double generatorCpuS) {}
+
+  /**
+   * The transfers from or to one ledger that completed during a phase, and whether any had been
+   * open for long at its start, and at its end.
+   */
+  public record LedgerProgress(
+      long completedCount, boolean hadBacklogAtStart, boolean hadBacklogAtEnd) {}
 
   /** The payable transfers scheduled in one second, and the count of those that completed in it. */
   public record SecondSamples(long completedCount, Encoded latencies) {}
