@@ -98,23 +98,7 @@ final class AttackContext {
 
   /** Hides a peer's copy of a dishonest signature, which the node would take for a rollback. */
   static PeerMessage.Status removeOwnAttestation(PeerMessage.Status status) {
-    return new PeerMessage.Status(
-        status.ledger(),
-        status.epoch(),
-        status.incarnation(),
-        status.echo(),
-        status.chainHeight(),
-        status.head(),
-        status.certifiedHeight(),
-        status.ready(),
-        status.hasLostState(),
-        status.canLead(),
-        status.hasHistory(),
-        status.capacity(),
-        status.view(),
-        status.timing(),
-        null,
-        status.yourReport());
+    return Records.withField(status, "yourAttestation", null);
   }
 
   UUID createId() {

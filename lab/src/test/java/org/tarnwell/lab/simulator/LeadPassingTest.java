@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.runtime.Interceptor;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Transaction;
@@ -94,24 +95,7 @@ class LeadPassingTest implements Interceptor {
     }
     return switch (message) {
       case PeerMessage.Blocks _ -> null;
-      case PeerMessage.Status status ->
-          new PeerMessage.Status(
-              status.ledger(),
-              status.epoch(),
-              status.incarnation(),
-              status.echo(),
-              0,
-              status.head(),
-              status.certifiedHeight(),
-              status.ready(),
-              status.hasLostState(),
-              status.canLead(),
-              status.hasHistory(),
-              status.capacity(),
-              status.view(),
-              status.timing(),
-              status.yourAttestation(),
-              status.yourReport());
+      case PeerMessage.Status status -> Records.withField(status, "chainHeight", 0L);
       default -> message;
     };
   }

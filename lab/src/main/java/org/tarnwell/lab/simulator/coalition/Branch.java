@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.FraudVerdict;

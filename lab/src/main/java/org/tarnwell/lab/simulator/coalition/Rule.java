@@ -3,6 +3,7 @@ package org.tarnwell.lab.simulator.coalition;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.encoding.Shape;

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.simulator.coalition;
+package org.tarnwell.lab.byzantine;
 
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,16 +14,16 @@ public final class Records {
 
   private Records() {}
 
-  static Shape.RecordShape getShape(Object record) {
+  public static Shape.RecordShape getShape(Object record) {
     return (Shape.RecordShape) Shape.getShape(record.getClass());
   }
 
   /** Returns the variants of a sealed interface, in a fixed order. */
-  static List<Shape.RecordShape> listVariants(Class<?> type) {
+  public static List<Shape.RecordShape> listVariants(Class<?> type) {
     return ((Shape.UnionShape) Shape.getShape(type)).variants();
   }
 
-  static @Nullable Object readField(Shape.Field field, Object record) {
+  public static @Nullable Object readField(Shape.Field field, Object record) {
     try {
       return field.accessor().invoke(record);
     } catch (ReflectiveOperationException exception) {
@@ -31,12 +31,12 @@ public final class Records {
     }
   }
 
-  static @Nullable Object[] readFields(Object record) {
+  public static @Nullable Object[] readFields(Object record) {
     return getShape(record).getFields().stream().map(field -> readField(field, record)).toArray();
   }
 
   /** Returns the index of the component called name, or -1. */
-  static int findIndex(Object record, String name) {
+  public static int findIndex(Object record, String name) {
     List<Shape.Field> fields = getShape(record).getFields();
     return IntStream.range(0, fields.size())
         .filter(index -> fields.get(index).accessor().getName().equals(name))
@@ -54,7 +54,7 @@ public final class Records {
   }
 
   @SuppressWarnings("unchecked") // The shape is that of the record's own class.
-  static <T> T withField(T record, int index, @Nullable Object value) {
+  public static <T> T withField(T record, int index, @Nullable Object value) {
     @Nullable Object[] values = readFields(record);
     values[index] = value;
     return (T) getShape(record).createInstance(values);
@@ -62,7 +62,8 @@ public final class Records {
 
   /** Replaces the outermost records within value that match, at any depth. */
   @SuppressWarnings("unchecked") // Each replacement has the type of the record that it replaces.
-  static <T> T replaceRecords(T value, Predicate<Object> matches, UnaryOperator<Object> replace) {
+  public static <T> T replaceRecords(
+      T value, Predicate<Object> matches, UnaryOperator<Object> replace) {
     if (value instanceof List<?> items && items.size() <= MAX_TRAVERSED_ITEMS) {
       return (T) items.stream().map(item -> replaceRecords(item, matches, replace)).toList();
     }
