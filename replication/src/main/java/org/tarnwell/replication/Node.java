@@ -25,6 +25,7 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.chain.TransactionSubmitter;
+import org.tarnwell.replication.context.CatchUpPacer;
 import org.tarnwell.replication.context.LeaderDirectory;
 import org.tarnwell.replication.context.MacKeys;
 import org.tarnwell.replication.context.NetworkClock;
@@ -229,6 +230,7 @@ public final class Node implements NodeEvents {
                   submitter,
                   new MacKeys(settings.signer()),
                   leaders,
+                  new CatchUpPacer(),
                   clock,
                   operator.id(),
                   startedAtMicros,

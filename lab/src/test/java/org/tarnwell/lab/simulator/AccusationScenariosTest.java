@@ -176,6 +176,25 @@ class AccusationScenariosTest {
     scenario.finishScenario();
   }
 
+  /** One newcomer of each epoch gets no state, which looks the same as a false claim to sync. */
+  @Test
+  void newcomerThatNeverSyncsDoesNotProlongAnEpochInWhichAnotherHasSynced() {
+    Scenario scenario = new Scenario(Topology.createTopology(10, 3).withEncoding(false), 1);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            (message instanceof PeerMessage.SnapshotChunk || message instanceof PeerMessage.Updates)
+                && recipient == scenario.listMembers().getLast());
+    scenario.faults.crashNode(3, UNTIL_HEALED);
+    scenario.simulation.runUntil(
+        "a redraw with two newcomers", 30, () -> scenario.listMembers().get(1) > 3);
+
+    for (int round = 0; round < 2; round++) {
+      int epoch = scenario.getEpoch().epoch();
+      scenario.simulation.runUntil("a new epoch", 4.5, () -> scenario.getEpoch().epoch() > epoch);
+    }
+    scenario.finishScenario();
+  }
+
   @Test
   void quorumKeepsItsSizeAndServesWhileNoCandidateExists() {
     Scenario scenario = new Scenario(Topology.createTopology(6, 5), 1);

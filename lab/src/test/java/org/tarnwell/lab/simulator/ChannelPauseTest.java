@@ -22,16 +22,21 @@ class ChannelPauseTest {
   @Test
   void onlyTheDestinationsLeaderPausesASourceAndOnlyBriefly() {
     Scenario scenario = new Scenario(5, 1);
-    List<Answer> answers = new ArrayList<>();
     scenario.injectMessage(2, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
-    submitAndWait(scenario, answers, 0.1);
+    assertThat(countRefusals(scenario, 20)).isZero();
     scenario.injectMessage(0, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
-    submitAndWait(scenario, answers, 0.1);
-    submitAndWait(scenario, answers, 0.5);
+    assertThat(countRefusals(scenario, 20)).isEqualTo(16);
+    scenario.simulation.runBlocks(0.4);
+    assertThat(countRefusals(scenario, 20)).isZero();
+  }
 
-    assertThat(answers)
-        .extracting(answer -> answer instanceof Answer.Problem problem ? problem.code() : null)
-        .containsExactly(null, ProblemCode.DESTINATION_UNAVAILABLE, null);
+  @Test
+  void falsePausesRefuseNothingOnAChannelOfFourTransfersASecond() {
+    Scenario scenario = new Scenario(5, 1);
+    for (int round = 0; round < 20; round++) {
+      scenario.injectMessage(0, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+      assertThat(countRefusals(scenario, 4)).isZero();
+    }
   }
 
   /** The leader of ledger 0 renews a false pause at every participant of the source. */
@@ -43,7 +48,11 @@ class ChannelPauseTest {
       for (int node : scenario.world.getChain().listParticipants(1)) {
         scenario.injectMessage(0, node, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
       }
-      scenario.simulation.runBlocks(0.2);
+      // Other wallets use up the debits that a pause admits.
+      for (int index = 0; index < 40; index++) {
+        submitTransfer(scenario, 1, new ArrayList<>());
+        scenario.simulation.runBlocks(0.005);
+      }
       if (payment == null) {
         payment = scenario.sendPayment(1, 0, 1);
       }
@@ -86,10 +95,20 @@ class ChannelPauseTest {
     assertThat(scenario.listOutcomes()).isEmpty();
   }
 
-  private static void submitAndWait(Scenario scenario, List<Answer> answers, double delayBlocks) {
-    scenario.simulation.runBlocks(delayBlocks);
-    submitTransfer(scenario, 1, answers);
+  /** Submits transferCount transfers at once from ledger 1, which takes 1.1 s. */
+  private static long countRefusals(Scenario scenario, int transferCount) {
+    List<Answer> answers = new ArrayList<>();
+    scenario.simulation.runBlocks(0.01);
+    for (int index = 0; index < transferCount; index++) {
+      submitTransfer(scenario, 1, answers);
+    }
     scenario.simulation.runBlocks(0.1);
+    assertThat(answers).hasSize(transferCount);
+    return answers.stream()
+        .filter(Answer.Problem.class::isInstance)
+        .map(Answer.Problem.class::cast)
+        .filter(problem -> problem.code() == ProblemCode.DESTINATION_UNAVAILABLE)
+        .count();
   }
 
   /** Submits a transfer to ledger 0 once, from a wallet that neither retries nor escalates. */

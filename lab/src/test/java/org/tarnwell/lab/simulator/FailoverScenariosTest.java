@@ -322,4 +322,39 @@ class FailoverScenariosTest {
     assertThat(lossCount).isBetween(2, 8);
     assertThat(scenario.getEpoch().operator()).isZero();
   }
+
+  /** Member 5 is the operator's successor by its cores, and the operator is next after it. */
+  @Test
+  void twoLeadersThatCloseTheirConnectionsDoNotAlternate() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.world.getNode(5).setCoreCount(64);
+    scenario.simulation.runBlocks(1);
+    for (int round = 0; round < 10; round++) {
+      int leader = scenario.getReplica(1).leader();
+      if (leader == 0 || leader == 5) {
+        for (int member = 1; member <= 4; member++) {
+          scenario.world.getNode(member).postInput(node -> node.onPeerReset(leader));
+        }
+      }
+      scenario.simulation.runBlocks(0.01);
+    }
+
+    assertThat(scenario.getReplica(1).view()).isEqualTo(7);
+  }
+
+  /** Its thread stops for almost a failover timeout, as on a starved machine. */
+  @Test
+  void operatorThatKeepsPausingLeavesTheLeadToItsSuccessor() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.simulation.runBlocks(1);
+    scenario.faults.pauseNode(0, 0.15);
+    for (int round = 0; round < 8; round++) {
+      scenario.simulation.runBlocks(0.5);
+      scenario.faults.pauseNode(0, 0.07);
+    }
+    assertThat(scenario.getReplica(1).view()).isEqualTo(1);
+
+    scenario.simulation.runBlocks(2.5);
+    assertThat(scenario.getReplica(1).leader()).isZero();
+  }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tarnwell.lab.simulator.coalition.Records;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.coalition.Rule;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tarnwell.lab.simulator.coalition.Records;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.coalition.Rule;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;

@@ -180,6 +180,11 @@ public final class Escalations {
     return longestMicros;
   }
 
+  /** See {@link InboundChannels#getLateWaitMicros}. */
+  public long getLateDeliveryWaitMicros() {
+    return inbound.getLateWaitMicros();
+  }
+
   private Admission checkRequest(SignedRequest signed) {
     Ledger ledger = log.findLedger();
     // The state forgets an id after its replay window, but the leader's index does not.

@@ -128,6 +128,8 @@ public final class RequestQueue {
         pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
       } else if (!addEntry(builder, request)) {
         break;
+      } else if (request.request().action() instanceof Action.Transfer transfer) {
+        context.leaders().recordDebit(transfer.recipient().ledger(), context.getTimeMicros());
       }
       requests.removeFirst();
     }

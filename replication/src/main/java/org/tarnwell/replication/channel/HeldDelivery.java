@@ -15,6 +15,9 @@ final class HeldDelivery {
   /** Ends a wait for headroom that no block ends, because the chain is down. */
   private static final int HEADROOM_WAIT_TICKS = 5 * NodeContext.TICKS_PER_BLOCK / 2;
 
+  /** A credit whose debit is this many chain heights old has been under way for over a block. */
+  private static final int LATE_BLOCKS = 2;
+
   static final long NOT_DEFERRED = -1;
 
   Entry.Delivery delivery;
@@ -27,6 +30,9 @@ final class HeldDelivery {
 
   long watchedMicros;
   int tickCount;
+
+  /** Whether a timed message was late when watchedMicros started. */
+  boolean isLate;
 
   /** The chain height at which the leader deferred the rest. It retries in each block and tick. */
   long deferredAtChainHeight = NOT_DEFERRED;
@@ -59,6 +65,23 @@ final class HeldDelivery {
     servedSources.clear();
     watchedMicros = 0;
     tickCount = 0;
+  }
+
+  /**
+   * Returns whether a timed message is a refund, which is the second half of its transfer, or a
+   * credit that was late at chainHeight.
+   */
+  boolean hasLateMessage(Ledger ledger, long chainHeight) {
+    return listUnprocessed(ledger).stream()
+        .takeWhile(message -> message.sequence() <= timedSequence)
+        .anyMatch(
+            message ->
+                switch (message.payload()) {
+                  case ChannelMessage.Credit credit ->
+                      credit.chainHeight() + LATE_BLOCKS <= chainHeight;
+                  case ChannelMessage.Refund _ -> true;
+                  case ChannelMessage.Acknowledgement _ -> false;
+                });
   }
 
   /** Returns the messages after ledger's cursor, up to the first credit that waits for headroom. */

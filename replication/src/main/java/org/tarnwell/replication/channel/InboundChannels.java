@@ -56,6 +56,7 @@ public final class InboundChannels {
   private final SourceCertificates sourceCertificates;
 
   private int messageCount;
+  private long lateWaitMicros;
 
   public InboundChannels(NodeContext context, LedgerHead log, Leadership leadership) {
     this.context = context;
@@ -387,12 +388,17 @@ public final class InboundChannels {
   public long advanceTimers(long watchedMicros) {
     Ledger ledger = log.findLedger();
     long longest = 0;
+    lateWaitMicros = 0;
     for (HeldDelivery waiting : held.values()) {
       if (ledger != null
           && isLive(waiting.delivery)
           && UpdateTimes.isExpected(waiting.delivery, context.clock().getEpochMillis())
           && waiting.isTimedPartReady(ledger, context.chain().getHeight())) {
+        if (waiting.watchedMicros == 0) {
+          waiting.isLate = waiting.hasLateMessage(ledger, context.chain().getHeight());
+        }
         waiting.watchedMicros += watchedMicros;
+        lateWaitMicros = Math.max(lateWaitMicros, waiting.isLate ? waiting.watchedMicros : 0);
         longest = Math.max(longest, waiting.watchedMicros);
       }
     }
@@ -404,6 +410,19 @@ public final class InboundChannels {
     Ledger ledger = log.findLedger();
     return ledger != null
         && held.values().stream().anyMatch(waiting -> waiting.hasExpiredHeadroomWait(ledger));
+  }
+
+  /**
+   * Returns the longest wait of a late delivery at the last {@link #advanceTimers}, plus a head
+   * start, or 0. A lost push, a source's new epoch and a leader that serves only the oldest message
+   * each start a timer anew. The head start may cost the lead, but no stake.
+   */
+  public long getLateWaitMicros() {
+    return lateWaitMicros == 0
+        ? 0
+        : lateWaitMicros
+            + context.getTimeouts().getProgressMicros()
+            - context.getTimeouts().getLateProgressMicros();
   }
 
   /** Offers the sources' certificates to their open report windows, again in every block. */

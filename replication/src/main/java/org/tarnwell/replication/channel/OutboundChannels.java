@@ -2,6 +2,7 @@ package org.tarnwell.replication.channel;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,13 +37,17 @@ public final class OutboundChannels {
   private static final int REPEATED_MESSAGES = 64;
 
   /** The location of a {@link Result.ChannelHead}. */
-  private record Head(int destination, long sequence, long height, int index, int epoch) {}
+  private record Head(
+      int destination, long sequence, long height, int index, int epoch, boolean hasRefund) {}
 
   private static final class Channel {
     @Nullable Head committed;
     long pushedSequence;
     long noticedSequence;
     long noticedAtHeight;
+
+    /** A refund has little of P2's deadline left, so its notice leaves with the next tick. */
+    long refundSequence;
   }
 
   public final OutboundTags tags;
@@ -69,11 +74,20 @@ public final class OutboundChannels {
   public void onExecuted(Execution execution) {
     List<Result> results = execution.results();
     Header header = execution.header();
+    BitSet refusedSources = new BitSet(0);
     for (int index = 0; index < results.size(); index++) {
-      if (results.get(index) instanceof Result.ChannelHead head) {
+      if (results.get(index) instanceof Result.Refusal refusal) {
+        refusedSources.set(refusal.source());
+      } else if (results.get(index) instanceof Result.ChannelHead head) {
         tags.onChannelHead(header.height(), head);
         uncommitted.add(
-            new Head(head.destination(), head.sequence(), header.height(), index, header.epoch()));
+            new Head(
+                head.destination(),
+                head.sequence(),
+                header.height(),
+                index,
+                header.epoch(),
+                refusedSources.get(head.destination())));
       }
     }
   }
@@ -89,6 +103,9 @@ public final class OutboundChannels {
         channel.noticedSequence = 0;
       }
       channel.committed = head;
+      if (head.hasRefund()) {
+        channel.refundSequence = head.sequence();
+      }
       changed.add(channel);
     }
     if (leadership.isLeading()) {
@@ -159,7 +176,9 @@ public final class OutboundChannels {
                   || chainHeight >= channel.noticedAtHeight + NOTICE_REPEAT_BLOCKS)) {
             // The peer selects the tick, so that all replicas' notices to it share one packet.
             List<Integer> partners = listPartners(epoch.listMembers(), destination);
-            if (partners.isEmpty() || !isDueInThisTick(partners.getFirst())) {
+            if (partners.isEmpty()
+                || !(channel.refundSequence > channel.noticedSequence
+                    || isDueInThisTick(partners.getFirst()))) {
               return;
             }
             channel.noticedSequence = head.sequence();

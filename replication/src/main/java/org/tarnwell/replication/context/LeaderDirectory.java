@@ -19,12 +19,23 @@ public final class LeaderDirectory {
   /** An announcement, and the participants to which this node has yet to relay it. */
   private record Announced(PeerMessage.Announce message, int leader, Deque<Integer> unrelayed) {}
 
+  /** A destination's pause, and the time at which its allowance of debits is used up. */
+  private static final class Pause {
+    long endMicros;
+    long usedUntilMicros = Long.MIN_VALUE;
+  }
+
   private static final long MAX_PAUSE_MICROS = 5_000_000;
+
+  /** A pause needs no proof, so it still admits a debit this often, with bursts of a second. */
+  private static final long PAUSED_DEBIT_MICROS = 250_000;
+
+  private static final long PAUSED_BURST_MICROS = 1_000_000;
 
   private final ChainView chain;
   private final StallWatcher stalls;
   private final Map<Integer, Announced> byLedger = new TreeMap<>();
-  private final Map<Integer, Long> pausedUntilMicros = new TreeMap<>();
+  private final Map<Integer, Pause> pauses = new TreeMap<>();
   private int tickCount;
 
   public LeaderDirectory(ChainView chain, Timeouts timeouts) {
@@ -44,17 +55,28 @@ public final class LeaderDirectory {
         : epoch.operator();
   }
 
-  /** Returns whether the ledger's leader claims, without proof, to have too many credits. */
+  /** Returns whether a pause of ledger is in force, and has admitted its allowance of debits. */
   public boolean isPaused(int ledger, long timeMicros) {
-    return !pausedUntilMicros.isEmpty()
-        && pausedUntilMicros.getOrDefault(ledger, Long.MIN_VALUE) > timeMicros;
+    Pause pause = pauses.isEmpty() ? null : pauses.get(ledger);
+    return pause != null
+        && pause.endMicros > timeMicros
+        && pause.usedUntilMicros + PAUSED_DEBIT_MICROS > timeMicros;
   }
 
-  /** A false pause delays only debits to the sender's own ledger, until their wallets escalate. */
+  /** Counts a debit to ledger against the allowance of its pause, if it has one. */
+  public void recordDebit(int ledger, long timeMicros) {
+    Pause pause = pauses.isEmpty() ? null : pauses.get(ledger);
+    if (pause != null && pause.endMicros > timeMicros) {
+      pause.usedUntilMicros =
+          Math.max(pause.usedUntilMicros, timeMicros - PAUSED_BURST_MICROS) + PAUSED_DEBIT_MICROS;
+    }
+  }
+
+  /** A false pause slows only debits to the sender's own ledger, until their wallets escalate. */
   public void onPause(int peer, PeerMessage.ChannelPause pause, long timeMicros) {
     if (peer == getLeader(pause.ledger())) {
-      pausedUntilMicros.put(
-          pause.ledger(), timeMicros + Math.clamp(pause.micros(), 0, MAX_PAUSE_MICROS));
+      pauses.computeIfAbsent(pause.ledger(), _ -> new Pause()).endMicros =
+          timeMicros + Math.clamp(pause.micros(), 0, MAX_PAUSE_MICROS);
     }
   }
 
@@ -121,7 +143,9 @@ public final class LeaderDirectory {
   public void onTick(NodeContext context) {
     tickCount++;
     stalls.onTick(context);
-    pausedUntilMicros.values().removeIf(endMicros -> endMicros <= context.getTimeMicros());
+    pauses
+        .values()
+        .removeIf(pause -> pause.endMicros + PAUSED_BURST_MICROS <= context.getTimeMicros());
     for (Announced announced : byLedger.values()) {
       // A view that only outsiders know would attract deliveries to a leader that nobody times.
       if (!announced.unrelayed().isEmpty()) {

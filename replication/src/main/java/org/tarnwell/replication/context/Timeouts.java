@@ -46,6 +46,11 @@ public record Timeouts(long blockMicros, long failoverMicros) {
     return Math.max(blockMicros, getQueueingMicros() / 2);
   }
 
+  /** Returns the shorter wait for a delivery that has already used most of P2's deadline. */
+  public long getLateProgressMicros() {
+    return Math.max(getRetryMicros(), getQueueingMicros() / 2);
+  }
+
   /** Returns blockCount blocks, and at least {@link #getQueueingMicros}. */
   public long getBlocksMicros(int blockCount) {
     return Math.max(blockCount * blockMicros, getQueueingMicros());

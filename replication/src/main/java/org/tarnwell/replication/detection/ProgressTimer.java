@@ -79,8 +79,9 @@ public final class ProgressTimer {
     boolean isRunning = next.isRunning() && !next.isFrozen();
     boolean isNewEpoch = next.epoch() != observed.epoch();
     boolean isNewView = isNewEpoch || next.view() != observed.view();
-    // An epoch's first commit has a timeout of its own, which leaves newcomers time to sync.
-    long elapsedMicros = isRunning && hasCommitted(next.epoch()) ? now - observedAtMicros : 0;
+    // An epoch's first update has a timeout of its own, which leaves newcomers time to sync.
+    boolean isFirstUpdateOpen = !hasCommitted(next.epoch()) && !next.isAtCertificate();
+    long elapsedMicros = isRunning && !isFirstUpdateOpen ? now - observedAtMicros : 0;
     if (isNewEpoch) {
       uncommitted.clear();
     }

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.failover;
 
 import java.util.Arrays;
+import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.message.Capacity;
 
 /**
@@ -19,6 +20,11 @@ public final class CapacityMeter {
   /** The costs of the last updates with results. Their minimum ignores pauses of the process. */
   private final long[] recentNanosPerResult = new long[8];
 
+  private final Timeouts timeouts;
+
+  /** When this process last started, or paused for long enough to lose a lead. */
+  private long pausedAtMicros;
+
   private int sampleIndex;
   private long sampledAtMicros;
   private long executionMicros;
@@ -27,7 +33,9 @@ public final class CapacityMeter {
   private double resultsPerSecond;
   private double queueDelayMicros;
 
-  public CapacityMeter(long nowMicros) {
+  public CapacityMeter(Timeouts timeouts, long startedAtMicros, long nowMicros) {
+    this.timeouts = timeouts;
+    pausedAtMicros = startedAtMicros;
     sampledAtMicros = nowMicros;
   }
 
@@ -48,6 +56,9 @@ public final class CapacityMeter {
   /** delayMicros is for how long the node's oldest input has waited. */
   public void onPoll(long nowMicros, long delayMicros) {
     double elapsedMicros = Math.max(1, nowMicros - sampledAtMicros);
+    if (elapsedMicros > timeouts.failoverMicros() - timeouts.getPollMicros()) {
+      recordPause(nowMicros);
+    }
     double weight = elapsedMicros / (elapsedMicros + TIME_CONSTANT_MICROS);
     executionShare += weight * (executionMicros / elapsedMicros - executionShare);
     resultsPerSecond += weight * (resultCount * 1e6 / elapsedMicros - resultsPerSecond);
@@ -59,13 +70,17 @@ public final class CapacityMeter {
     resultCount = 0;
   }
 
+  void recordPause(long nowMicros) {
+    pausedAtMicros = nowMicros;
+  }
+
   double getResultsPerSecond() {
     return resultsPerSecond;
   }
 
-  public Capacity createCapacity(boolean isWarm, int coreCount, int loadPercent) {
+  public Capacity createCapacity(long nowMicros, int coreCount, int loadPercent) {
     return new Capacity(
-        isWarm,
+        nowMicros - pausedAtMicros >= timeouts.getStartupMicros(),
         coreCount,
         Math.max(0, loadPercent - (int) (100 * executionShare)),
         resultsPerSecond < MIN_RESULTS_PER_SECOND

@@ -21,6 +21,7 @@ public final class Failover {
   private final LeadPolicy policy;
   private final ViewChanger viewChanger;
   private final BooleanSupplier isReady;
+  private final BooleanSupplier isBehind;
   private final int ledgerId;
   private final int epoch;
 
@@ -35,7 +36,9 @@ public final class Failover {
       FailureDetector detector,
       LeadPolicy policy,
       ViewChanger viewChanger,
-      BooleanSupplier isReady) {
+      BooleanSupplier isReady,
+      BooleanSupplier isBehind) {
+    this.isBehind = isBehind;
     this.isReady = isReady;
     this.context = context;
     this.rules = rules;
@@ -51,6 +54,7 @@ public final class Failover {
   public boolean canLead() {
     return isReady.getAsBoolean()
         && !isStopping
+        && !isBehind.getAsBoolean()
         && peers.isConnected()
         && rules.isPastDroppedUpdates()
         && !policy.isIneligible(context.self());
@@ -68,13 +72,16 @@ public final class Failover {
     checkLeader();
   }
 
+  /** Returns whether the leader is convicted or deposed, and another participant is not. */
+  public boolean isLeaderIneligible() {
+    return policy.isIneligible(rules.getLeader())
+        && !rules.listParticipants().stream().allMatch(policy::isIneligible);
+  }
+
   /** Asks for the next view if this member has a reason to. That needs no intact state. */
   public void checkLeader() {
     FailureDetector.Reason reason = detector.findSuspicion();
-    boolean isIneligible =
-        policy.isIneligible(rules.getLeader())
-            && !rules.listParticipants().stream().allMatch(policy::isIneligible);
-    if ((reason != null || isIneligible)
+    if ((reason != null || isLeaderIneligible())
         && (isReady.getAsBoolean() || peers.isConnected())
         && !rules.hasHandedOver()) {
       viewChanger.suspectLeader(
@@ -103,7 +110,7 @@ public final class Failover {
     }
   }
 
-  public void onHeartbeat() {
+  public void requestLeadIfDue() {
     if (canLead() && policy.shouldRequestLead()) {
       int view = policy.getNextViewOf(context.self());
       long deadlineMicros =
@@ -115,6 +122,8 @@ public final class Failover {
               () -> {
                 if (context.getTimeMicros() <= deadlineMicros) {
                   requestView(view);
+                } else {
+                  policy.onSlowSync();
                 }
               });
     }

@@ -1,7 +1,9 @@
 package org.tarnwell.replication.failover;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Vacancy;
@@ -37,6 +39,9 @@ public final class LeadPolicy {
 
   /** Expires when this node, if it is the operator, must lead lest it be deposed for silence. */
   private final Deadline leadDue;
+
+  /** When each participant last lost the lead. */
+  private final Map<Integer, Long> ledUntilMicros = new HashMap<>();
 
   private int leader;
   private long enteredAtMicros;
@@ -78,8 +83,9 @@ public final class LeadPolicy {
 
   void onViewEntered() {
     boolean wasOperatorLeading = leader == getOperator();
-    leader = rules.getLeader();
     enteredAtMicros = clock.getTimeMicros();
+    ledUntilMicros.put(leader, enteredAtMicros);
+    leader = rules.getLeader();
     long timeoutMicros = context.settings().failoverTimeoutMicros();
     yieldAllowedAtMicros =
         timeoutMicros
@@ -124,12 +130,13 @@ public final class LeadPolicy {
                     .operator());
   }
 
+  void onSlowSync() {
+    meter.recordPause(context.getTimeMicros());
+  }
+
   public Capacity measureCapacity() {
     return meter.createCapacity(
-        context.getTimeMicros() - context.startedAtMicros()
-            >= context.getTimeouts().getStartupMicros(),
-        context.host().getCoreCount(),
-        context.host().getLoadPercent());
+        context.getTimeMicros(), context.host().getCoreCount(), context.host().getLoadPercent());
   }
 
   private boolean isCandidate(int participant) {
@@ -148,7 +155,9 @@ public final class LeadPolicy {
     return participant == context.self() ? measureCapacity() : getStatus(participant).capacity();
   }
 
-  /** Returns whether participant would lead slowly: it runs uncompiled code, or is far away. */
+  /**
+   * Returns whether participant would lead slowly: it has just started or paused, or is far away.
+   */
   private boolean isImpaired(int participant) {
     long roundTripMicros =
         participant == context.self()
@@ -182,11 +191,18 @@ public final class LeadPolicy {
                     ? canSelfLead && participant != leader
                     : isCandidate(participant))
         .min(
-            Comparator.comparing(this::isImpaired)
+            Comparator.comparing(this::hasLedRecently)
+                .thenComparing(this::isImpaired)
                 .thenComparingLong(id -> ranksCores ? -(long) getCapacity(id).coreCount() : 0)
                 .thenComparingInt(this::getNextViewOf))
         .map(this::getNextViewOf)
         .orElse(rules.getView().view() + 1);
+  }
+
+  /** Two participants that close their connections could otherwise succeed each other for ever. */
+  private boolean hasLedRecently(int participant) {
+    return ledUntilMicros.getOrDefault(participant, Long.MIN_VALUE)
+        > clock.getTimeMicros() - context.getTimeouts().getStartupMicros();
   }
 
   /** Returns the best peer to yield to, or null. */

@@ -47,6 +47,7 @@ public final class ViewChanger {
   private long enteredAtMicros;
   private int fetchedMember = -1;
   private long fetchedAtMicros;
+  private long polledHeight;
 
   public ViewChanger(
       NodeContext context,
@@ -166,7 +167,9 @@ public final class ViewChanger {
         && (!excludedMembers.contains(peer) || isHeld(suffix))) {
       suffixes.put(peer, suffix);
       offerCertificate(suffix);
-      if (log.getProvenHeight() > log.getHeight() && suffix.firstHeight() > log.getHeight() + 1) {
+      if (log.getProvenHeight() > log.getHeight()
+          && suffix.firstHeight() > log.getHeight() + 1
+          && !synchronizer.getIngest().isBusy()) {
         synchronizer.fetchUpdates(peer);
       }
     }
@@ -264,6 +267,13 @@ public final class ViewChanger {
   public void onPoll() {
     if (rules.isChangingView() && !rules.isFrozen()) {
       sendView(rules.getLeader());
+      // A leader that is executing the updates that its view inherits is not silent.
+      if (rules.getLeader() == context.self() && log.getHeight() > polledHeight) {
+        context.broadcastMessage(
+            rules.listParticipants(),
+            new PeerMessage.Beacon(log.getLedgerId(), epoch, rules.getView().view()));
+      }
     }
+    polledHeight = log.getHeight();
   }
 }

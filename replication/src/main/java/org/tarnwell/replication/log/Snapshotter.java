@@ -103,7 +103,9 @@ public final class Snapshotter {
   /** Begins a snapshot for a newcomer if the stored one is old. Returns whether one is imminent. */
   public boolean refreshSnapshot() {
     // Under load a snapshot is old at once, and a requester would wait for one after another.
-    boolean isOld = replayWork > REFRESH_WORK && context.getTimeMicros() >= freshUntilMicros;
+    long maxWork = Math.min(REFRESH_WORK, snapshotBytes / MAX_BYTES_PER_WORK);
+    boolean isOld =
+        replayWork > Math.max(UPDATE_WORK, maxWork) && context.getTimeMicros() >= freshUntilMicros;
     if (pending == null && (isOld || log.getSnapshots().findManifest() == null)) {
       createSnapshot();
     }

@@ -33,6 +33,10 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     // view.
     boolean isAnyAgeAllowed =
         rules.isFrozen() || rules.isInherited(proposal.attestation().update());
+    // Such a leader has nothing left to lose, and could split the members before its view ends.
+    if (!isAnyAgeAllowed && session.failover.isLeaderIneligible()) {
+      return Permission.HOLD;
+    }
     boolean isTimely =
         isAnyAgeAllowed
             ? !TimeBounds.isAhead(update, parentMillis, nowMillis)

@@ -97,7 +97,15 @@ final class EpochSession {
     leadPolicy = new LeadPolicy(context, log, rules, peers, parts.meter);
     viewChanger = new ViewChanger(context, log, rules, peers, parts.synchronizer, parts.writer);
     failover =
-        new Failover(context, rules, peers, detector, leadPolicy, viewChanger, this::isReady);
+        new Failover(
+            context,
+            rules,
+            peers,
+            detector,
+            leadPolicy,
+            viewChanger,
+            this::isReady,
+            parts.download::isFarBehind);
     member = new MemberSession(parts, rules);
     heartbeats = new Heartbeats(parts, this);
     role = rules.isChangingView() ? new Role.AwaitingView(view) : createStartedRole();
@@ -267,7 +275,7 @@ final class EpochSession {
 
   void onBeacon(int peer, PeerMessage.Beacon beacon) {
     if (peer == rules.getLeader() && beacon.view() == rules.getView().view()) {
-      onLeaderMessage(peer);
+      detector.onLeaderHeard();
       if (rules.isMember()) {
         context.sendMessage(peer, beacon);
       }
@@ -343,7 +351,7 @@ final class EpochSession {
       heartbeats.broadcastStatus();
       fraud.repeatEvidence();
       member.shareAttestation();
-      failover.onHeartbeat();
+      failover.requestLeadIfDue();
     }
     member.onTick();
     if (detector.isStalled()) {
@@ -352,7 +360,9 @@ final class EpochSession {
     role.onTick();
     // A minority could keep this node from signing, or from the lead, for the whole epoch.
     takeover.onTick(
-        isHeartbeat, peers.isConnected() && (!rules.canAttest() || leadPolicy.isLeadDue()));
+        isHeartbeat,
+        peers.isConnected()
+            && (!rules.canAttest() || (leadPolicy.isLeadDue() && !parts.download.isFarBehind())));
     heartbeats.applyHandshake();
   }
 

@@ -132,6 +132,8 @@ final class LogUpdater implements LogWriter {
     }
     parts.synchronizer.fetchNow(peer, Long.MAX_VALUE);
     applyChain();
+    // An operator that is slower than its ledger is behind again by the next heartbeat.
+    sessions.listSessions().forEach(session -> session.failover.requestLeadIfDue());
   }
 
   @Override

@@ -161,7 +161,7 @@ public final class Replica {
       context.leaders().announceStall(context, log.getLedgerId());
     }
     parts.synchronizer.onTick();
-    parts.download.onTick();
+    parts.download.onTick(live.leadPolicy.isLeadDue());
     parts.backfill.onTick();
     parts.inbound.onTick();
     parts.outbound.onTick();

@@ -66,7 +66,8 @@ final class ReplicaParts {
     queue = new RequestQueue(node, log, sessions, pendingCalls);
     calls = new CallHandler(node, log, sessions, inbound, pendingCalls, escalations, queue);
     writer = new LogUpdater(this);
-    download = new SnapshotDownload(context, log, writer);
+    meter = new CapacityMeter(timeouts, node.startedAtMicros(), node.getTimeMicros());
+    download = new SnapshotDownload(context, log, writer, meter::getMinNanosPerResult);
     backfill = new Backfill(context, log, writer);
     synchronizer =
         new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
@@ -74,6 +75,5 @@ final class ReplicaParts {
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
     timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy, timeBounds);
-    meter = new CapacityMeter(node.getTimeMicros());
   }
 }

@@ -1,13 +1,11 @@
 package org.tarnwell.replication.replica;
 
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.Accusation;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
@@ -16,19 +14,12 @@ import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.detection.CensorshipCheck;
 import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.detection.SilenceTimer;
-import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 
 /** Feeds the timers that outlast a replica's epochs with the state of the live one. */
 final class ReplicaTimers {
-  /** A new epoch's newcomers get this many blocks to sync before a stall is declared. */
-  private static final int FIRST_COMMIT_BLOCKS = 3;
-
-  private static final int MAX_STALL_DOUBLINGS = 3;
-
   /** The next leader ends the censorship, so the accusation must outlast the observation. */
   private static final int CENSORSHIP_MEMORY_BLOCKS = 2;
 
@@ -41,6 +32,7 @@ final class ReplicaTimers {
   private final Escalations escalations;
   private final HandoverPolicy handoverPolicy;
   private final TimeBounds timeBounds;
+  private final FirstCommitTimeout firstCommit;
   private final Rows rows;
   private SilenceTimer.State storedSilence;
   private long tickAtMicros;
@@ -72,6 +64,7 @@ final class ReplicaTimers {
     progress = new ProgressTimer(context.getTimeouts(), clock);
     silence = new SilenceTimer(context.getBlockMicros(), storedSilence);
     censorship = new CensorshipCheck(clock, context.chain()::getHeight);
+    firstCommit = new FirstCommitTimeout(context.self(), context.getTimeouts(), log, clock);
     tickAtMicros = clock.getTimeMicros();
   }
 
@@ -121,11 +114,17 @@ final class ReplicaTimers {
             rules.getCertifiedHeight(),
             rules.isMember() && log.getHeight() == rules.getCertifiedHeight(),
             context.chain().getHeight(),
-            context.getTimeouts().getBlocksMicros(computeStallBlocks(live))),
+            progress.hasCommitted(epoch)
+                ? context.getTimeouts().getBlocksMicros(1)
+                : firstCommit.computeMicros(live)),
         elapsedMicros ->
-            Math.max(
-                Math.max(advanceEscalations(elapsedMicros), advanceStaleTimer(elapsedMicros)),
-                handoverPolicy.advanceTimer(epoch, elapsedMicros)));
+            LongStream.of(
+                    advanceEscalations(elapsedMicros),
+                    escalations.getLateDeliveryWaitMicros(),
+                    advanceStaleTimer(elapsedMicros),
+                    handoverPolicy.advanceTimer(epoch, elapsedMicros))
+                .max()
+                .orElseThrow());
     if (operator != storedSilence.operator()) {
       censoredThroughHeight = -1;
     }
@@ -174,40 +173,6 @@ final class ReplicaTimers {
     }
     escalationWaitMicros = waitMicros;
     return waitMicros;
-  }
-
-  /**
-   * A second stall would redraw the quorum and restart every download, so while a newcomer syncs,
-   * the timeout doubles with each preceding epoch that committed nothing.
-   */
-  private int computeStallBlocks(EpochSession live) {
-    EpochRecord record = live.rules.getRecord();
-    if (progress.hasCommitted(record.epoch())) {
-      return 1;
-    }
-    Certificate certificate = log.findCertificate();
-    EpochRecord committed =
-        certificate == null ? null : log.getEpochs().findEpoch(certificate.header().epoch());
-    // Any member can claim to be syncing, but only a newcomer has a reason to.
-    if (committed == null
-        || record.listMembers().stream()
-            .noneMatch(id -> !LedgerEpochs.isParticipant(committed, id) && isSyncing(live, id))) {
-      return FIRST_COMMIT_BLOCKS;
-    }
-    long emptyEpochCount =
-        IntStream.range(committed.epoch() + 1, record.epoch())
-            .mapToObj(log.getEpochs()::findEpoch)
-            .filter(epoch -> epoch != null && epoch.state() != EpochRecord.State.CANCELLED)
-            .limit(MAX_STALL_DOUBLINGS)
-            .count();
-    return FIRST_COMMIT_BLOCKS << (int) emptyEpochCount;
-  }
-
-  private static boolean isSyncing(EpochSession live, int member) {
-    PeerMessage.Status status = live.peers.findRecentStatus(member);
-    return status != null
-        && !status.hasLostState()
-        && status.head().height() < live.rules.getCertifiedHeight();
   }
 
   /** Returns what this member holds against the operator now. */

@@ -28,6 +28,16 @@ final class CatchUpPolicy {
     hasInstalledSnapshot = true;
   }
 
+  /**
+   * Returns whether executing missingCount updates at nanosPerResult would take over maxMicros
+   * longer than restoring the full chunks of a snapshot.
+   */
+  boolean exceedsTime(long missingCount, int chunkCount, long nanosPerResult, long maxMicros) {
+    double extraResultCount =
+        missingCount * meanResultCount - Math.max(0, chunkCount - 1L) * RESULTS_PER_CHUNK;
+    return extraResultCount * nanosPerResult / 1000 > maxMicros;
+  }
+
   /** chunkCount is the size of the replica's own snapshot, which stands in for a peer's. */
   boolean prefersSnapshot(long missingCount, int chunkCount) {
     return missingCount > MAX_UPDATES

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.sync;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
@@ -37,6 +38,7 @@ public final class SnapshotDownload {
   private final NodeContext context;
   private final LedgerHead log;
   private final LogWriter writer;
+  private final LongSupplier getNanosPerResult;
   private final CatchUpPolicy policy = new CatchUpPolicy();
   private final RotationDelay rotationDelay;
   private @Nullable Transfer transfer;
@@ -51,17 +53,28 @@ public final class SnapshotDownload {
   private int attemptCount;
   private int chunkLimit = INITIAL_CHUNK_LIMIT;
 
-  public SnapshotDownload(NodeContext context, LedgerHead log, LogWriter writer) {
+  public SnapshotDownload(
+      NodeContext context, LedgerHead log, LogWriter writer, LongSupplier getNanosPerResult) {
+    this.getNanosPerResult = getNanosPerResult;
     this.context = context;
     this.log = log;
     this.writer = writer;
     rotationDelay = new RotationDelay(context, log.getLedgerId(), this::startIfStateless);
   }
 
-  private boolean isNeeded() {
+  private int getOwnChunkCount() {
     SnapshotManifest own = log.getSnapshots().findManifest();
-    return log.findLedger() == null
-        || policy.prefersSnapshot(getMissingCount(), own == null ? 0 : own.chunkCount());
+    return own == null ? 0 : own.chunkCount();
+  }
+
+  /** Returns whether the missing updates would take longer than a failover timeout to execute. */
+  public boolean isFarBehind() {
+    return getMissingCount() > 0
+        && policy.exceedsTime(
+            getMissingCount(),
+            getOwnChunkCount(),
+            getNanosPerResult.getAsLong(),
+            context.settings().failoverTimeoutMicros());
   }
 
   private long getMissingCount() {
@@ -96,8 +109,13 @@ public final class SnapshotDownload {
         && rotationDelay.deferStep();
   }
 
-  public void onTick() {
-    if (!isNeeded()) {
+  /** mustLead is whether this node needs the lead soon, even if it is too slow to catch up. */
+  public void onTick(boolean mustLead) {
+    boolean isNeeded =
+        log.findLedger() == null
+            || policy.prefersSnapshot(getMissingCount(), getOwnChunkCount())
+            || (mustLead && isFarBehind());
+    if (!isNeeded) {
       stopDownload();
       attemptCount = 0;
       chunkLimit = INITIAL_CHUNK_LIMIT;

@@ -53,7 +53,9 @@ public final class Synchronizer {
       SnapshotDownload download,
       InboundTags inboundTags,
       UpdateValidator validator) {
-    this.ingest = new UpdateIngest(context, log, inboundTags, writer, validator, this::onAdvanced);
+    this.ingest =
+        new UpdateIngest(
+            context, log, inboundTags, writer, validator, this::onAdvanced, download::isFarBehind);
     this.context = context;
     this.log = log;
     this.writer = writer;

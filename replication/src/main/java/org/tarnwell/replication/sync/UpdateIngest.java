@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -80,6 +81,7 @@ public final class UpdateIngest {
   private final LogWriter writer;
   private final UpdateValidator validator;
   private final Runnable onAdvanced;
+  private final BooleanSupplier isFarBehind;
   private final Map<Hash, Candidate> byParent = new LinkedHashMap<>();
 
   /** An invalid update costs a reload of the state, so each proposer gets one per epoch. */
@@ -98,7 +100,9 @@ public final class UpdateIngest {
       InboundTags inboundTags,
       LogWriter writer,
       UpdateValidator validator,
-      Runnable onAdvanced) {
+      Runnable onAdvanced,
+      BooleanSupplier isFarBehind) {
+    this.isFarBehind = isFarBehind;
     this.context = context;
     this.log = log;
     this.inboundTags = inboundTags;
@@ -292,7 +296,9 @@ public final class UpdateIngest {
       context
           .host()
           .scheduleTask(
-              0,
+              isFarBehind.getAsBoolean()
+                  ? context.catchUpPacer().reserveSlice(startMicros, usedMicros)
+                  : 0,
               () -> {
                 usedMicros = 0;
                 drainCandidates();
@@ -383,7 +389,7 @@ public final class UpdateIngest {
   }
 
   /** Returns whether the update after the head has arrived, and waits for checks or the thread. */
-  boolean isBusy() {
+  public boolean isBusy() {
     Candidate next = byParent.get(log.getId().hash());
     return next != null && (next.stage == Stage.VERIFYING || usedMicros >= SLICE_MICROS);
   }

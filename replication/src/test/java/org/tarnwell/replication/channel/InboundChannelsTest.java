@@ -44,6 +44,7 @@ final class InboundChannelsTest {
           null,
           null,
           null,
+          null,
           0,
           0,
           0,

@@ -87,6 +87,18 @@ class ProgressTimerTest {
     assertThat(fixture.progress.isStalled()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,false"})
+  void workWaitsInANewEpochUnlessItsFirstUpdateLacksVotes(int uncommittedCount, boolean expected) {
+    hasWork = true;
+    runSeconds(8);
+    epoch++;
+    isCommitting = false;
+    headHeight += uncommittedCount;
+    runSeconds(4);
+    assertThat(fixture.progress.isWorkNeglected()).isEqualTo(expected);
+  }
+
   @Test
   void oldUncommittedUpdateIsAStallAlthoughEarlierOnesCommit() {
     headHeight = 30;
