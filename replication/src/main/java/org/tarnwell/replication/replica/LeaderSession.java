@@ -51,6 +51,7 @@ final class LeaderSession implements Role {
   private final int epoch;
   private final int view;
   private final Pacer pacer;
+  private final Linger linger = new Linger();
   private final CommitWindow window = new CommitWindow();
 
   /** A proposal that waits for its sync, and the members' tags for it. */
@@ -132,6 +133,7 @@ final class LeaderSession implements Role {
 
   @Override
   public void onPoll(boolean isReady) {
+    linger.setLoadPercent(getMaxLoadPercent());
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -146,6 +148,17 @@ final class LeaderSession implements Role {
           rules.listParticipants(), new PeerMessage.Beacon(log.getLedgerId(), epoch, view));
     }
     hasProposedSincePoll = false;
+  }
+
+  private int getMaxLoadPercent() {
+    int loadPercent = context.host().getLoadPercent();
+    for (int member : members) {
+      PeerMessage.Status status = peers.findLiveStatus(member);
+      if (status != null) {
+        loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
+      }
+    }
+    return loadPercent;
   }
 
   @Override
@@ -175,15 +188,19 @@ final class LeaderSession implements Role {
       pauseMicros = duePauseMicros;
       parts.inbound.pauseSources(pauseMicros);
     }
-    long now = context.getTimeMicros();
-    long delayMicros =
-        pacer.getDelayMicros(
-            parts.queue.getRequestCount() + parts.inbound.getMessageCount(), isLocking);
-    // A growing queue shortens the delay; the timer is replaced only when that halves it.
-    boolean isEarlier =
-        scheduledAtMicros == Long.MAX_VALUE || scheduledAtMicros - now > 2 * delayMicros + 1000;
     // Tasks outlive a closed replica, whose state no longer matches the chain that hasWork reads.
-    if (isEarlier && canPropose() && hasWork()) {
+    if (scheduledAtMicros == Long.MAX_VALUE && !(canPropose() && hasWork())) {
+      return;
+    }
+    long now = context.getTimeMicros();
+    int entryCount = parts.queue.getRequestCount() + parts.inbound.getMessageCount();
+    boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
+    long delayMicros =
+        Math.max(
+            pacer.getDelayMicros(entryCount, isLocking),
+            linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
+    // A growing queue shortens the delay; the timer is replaced only when that halves it.
+    if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {
       long dueMicros = now + delayMicros;
       scheduledAtMicros = dueMicros;
       context
@@ -197,6 +214,10 @@ final class LeaderSession implements Role {
                 }
               });
     }
+  }
+
+  private long getLingerUnitMicros() {
+    return isEmptyUpdateDue || pacer.hasPeriod() ? 0 : pacer.getUnloadedLatencyMicros();
   }
 
   private boolean canPropose() {
@@ -273,6 +294,7 @@ final class LeaderSession implements Role {
         height,
         new Unsent(context.getTimeMicros(), parts.inboundTags.takeMemberTags(update, members)));
     pacer.onProposed(height);
+    linger.onProposed();
     parts.writer.appendUpdate(
         execution,
         SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),

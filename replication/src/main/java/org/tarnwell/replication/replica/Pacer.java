@@ -51,11 +51,10 @@ final class Pacer {
 
   /** Returns how much longer the next update, of queueLength entries so far, should wait. */
   long getDelayMicros(int queueLength, boolean isLocking) {
-    if (periodMicros > 0) {
+    if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
-    long unloadedMicros =
-        Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
+    long unloadedMicros = getUnloadedLatencyMicros();
     long intervalMicros =
         Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100)
             + (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100;
@@ -67,6 +66,14 @@ final class Pacer {
             * HALVING_QUEUE_LENGTH
             / (HALVING_QUEUE_LENGTH + Math.min(queueLength, MAX_COUNTED_QUEUE_LENGTH));
     return Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
+  }
+
+  long getUnloadedLatencyMicros() {
+    return Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
+  }
+
+  boolean hasPeriod() {
+    return periodMicros > 0;
   }
 
   void onProposed(long height) {
