@@ -310,6 +310,10 @@ public final class Ledger {
     return state.getWalletPath(index);
   }
 
+  public Hash getInboundHead(int source) {
+    return state.channels.getChannel(source).getInboundHead();
+  }
+
   public long getInboundSequence(int source) {
     return state.channels.getChannel(source).getInboundSequence();
   }

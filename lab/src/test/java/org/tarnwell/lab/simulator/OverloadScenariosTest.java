@@ -6,21 +6,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.ledger.EntryChecks;
+import org.tarnwell.ledger.LedgerLimits;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Vacancy;
-import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -121,33 +134,94 @@ class OverloadScenariosTest {
     assertThat(cachedAnswers).singleElement().isInstanceOf(Answer.WalletPage.class);
   }
 
+  /**
+   * Each delivery fills an update and the leader's window, and each commit takes over 2 s. So the
+   * last one waits for over a block, during which the operator provably omits it.
+   */
   @Test
-  @EnabledIfSystemProperty(
-      named = "simulator.large",
-      matches = "true",
-      disabledReason = "takes a minute and 4 GiB")
   void backlogOfEveryOtherLedgerDeposesNobody() {
-    Scenario scenario = new Scenario(createTopology(13), 1);
-    scenario.world.removeWorkLimits();
-    scenario.world.getRowPool().setCapacity(1 << 16);
+    Scenario scenario = new Scenario(Topology.createTopology(8, 3).withEncoding(false), 1);
+    scenario
+        .world
+        .getNodes()
+        .forEach(node -> node.setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(20_000)));
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    scenario.faults.slowDisk(0, 0, 6);
-    scenario.world.getNode(0).setDiskBytesPerBlock(25_000_000);
-    scenario.faults.pauseNode(0, 0.1);
-    for (int round = 0; round < 4; round++) {
-      for (int source = 1; source < scenario.world.getLedgerCount(); source++) {
-        submitTransfers(scenario, source, 0, 2400);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.faults.slowDisk(1, 1_600_000, 3);
+    for (int source = 1; source < scenario.world.getLedgerCount(); source++) {
+      PeerMessage deliver = new PeerMessage.Deliver(0, forgeLargeDelivery(scenario, source));
+      for (int node : scenario.getEpoch().listParticipants()) {
+        scenario.injectMessage(source, node, deliver);
       }
-      scenario.simulation.runBlocks(0.004);
     }
-    scenario.simulation.runBlocks(6);
-    scenario.finishScenario();
+    scenario.simulation.runBlocks(1.2);
+    assertThat(countFullUpdates(proposals)).isBetween(2L, 6L);
+    scenario.simulation.runBlocks(0.8);
+    assertThat(countFullUpdates(proposals)).isEqualTo(7);
+    assertThat(events).doesNotContain("accusation", "leader_change");
+  }
 
-    assertThat(proposals)
-        .anyMatch(propose -> EntryChecks.isMostlyFull(propose.update().body().entries()));
-    // Its first sync also holds what it wrote as a member of the sources, which is a stall.
-    assertThat(scenario.listOutcomes()).allMatch(outcome -> outcome.verdict() == Verdict.BLAMELESS);
-    assertThat(scenario.getEpoch().operator()).isZero();
+  private static long countFullUpdates(List<PeerMessage.Propose> proposals) {
+    return proposals.stream()
+        .filter(propose -> EntryChecks.isMostlyFull(propose.update().body().entries()))
+        .map(propose -> propose.update().header().height())
+        .distinct()
+        .count();
+  }
+
+  /**
+   * Returns 16 credits to a wallet that is not open, which take over half of an update. Real debits
+   * would take 25,000 transfers for each, so the source's quorum signs them without executing any.
+   */
+  private static Entry.Delivery forgeLargeDelivery(Scenario scenario, int source) {
+    EpochRecord epoch = scenario.world.getChain().getCurrentEpoch(source);
+    scenario.simulation.getModel().recordCapture(epoch);
+    PublicKey key = scenario.wallets.getAddress(0, Topology.WALLETS_PER_LEDGER).key();
+    String memo = "m".repeat(LedgerLimits.MAX_ENTRY_BYTES / 31);
+    List<ChannelMessage> messages = new ArrayList<>();
+    Hash head = Hash.ZERO;
+    for (int sequence = 1; sequence <= 16; sequence++) {
+      messages.add(
+          new ChannelMessage(
+              sequence,
+              0,
+              new ChannelMessage.Credit(
+                  key,
+                  key,
+                  new UUID(source, sequence),
+                  1,
+                  memo,
+                  scenario.world.getChain().getHeight())));
+      head = Hashing.combineHashes(head, Hashing.hashRecord(messages.getLast()));
+    }
+    Result.ChannelHead result = new Result.ChannelHead(0, messages.size(), head);
+    Header header =
+        new Header(
+            source,
+            epoch.epoch(),
+            1000,
+            Hash.ZERO,
+            1,
+            Hash.ZERO,
+            result.computeHash(),
+            Hash.ZERO,
+            Hash.ZERO,
+            new Totals(0, 0, 0, 0, 0, 0, 0),
+            0);
+    Attestation attestation = new Attestation(Attestation.Kind.PREVOTE, header.computeId());
+    List<NodeSignature> signatures =
+        epoch.listMembers().stream()
+            .map(
+                member ->
+                    new NodeSignature(
+                        member, scenario.world.getNode(member).getSigner().signRecord(attestation)))
+            .toList();
+    return new Entry.Delivery(
+        messages,
+        new ResultProof(
+            result,
+            new MerklePath(0, List.of()),
+            new HeaderProof(List.of(), new QuorumProof.Certificate(header, signatures))));
   }
 
   private static Topology createTopology(int operatorCount) {

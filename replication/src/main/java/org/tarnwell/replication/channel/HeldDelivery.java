@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -30,6 +31,9 @@ final class HeldDelivery {
 
   long watchedMicros;
   int tickCount;
+
+  /** The channel's head when the messages were last found to extend it. */
+  Hash checkedHead = Hash.ZERO;
 
   /** Whether a timed message was late when watchedMicros started. */
   boolean isLate;

@@ -16,6 +16,7 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.ledger.UpdateTimes;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
@@ -128,11 +129,9 @@ public final class InboundChannels {
     sourceCertificates.addCertificate(delivery);
     int newCount = (int) (getLastSequence(delivery) - sequence);
     messageCount += leadership.isLeading() ? newCount : 0;
-    if (earlier == null) {
-      held.put(source, new HeldDelivery(delivery));
-    } else {
-      earlier.delivery = delivery;
-    }
+    HeldDelivery waiting = held.computeIfAbsent(source, _ -> new HeldDelivery(delivery));
+    waiting.delivery = delivery;
+    waiting.checkedHead = ledger.getInboundHead(source);
     passToLeader(delivery);
   }
 
@@ -299,7 +298,7 @@ public final class InboundChannels {
       waiting.onTick();
       // A source without an honest majority can certify two forks of a channel. The operator is
       // not blamed for omitting the fork that the ledger did not follow.
-      if (!ledger.isDeliverable(waiting.delivery, context.chain())) {
+      if (!isStillDeliverable(ledger, waiting)) {
         held.remove(source);
         expectMessages(source, getLastSequence(waiting.delivery), -1);
       } else if (sequence >= waiting.timedSequence) {
@@ -312,6 +311,16 @@ public final class InboundChannels {
             epoch.listParticipants(), new PeerMessage.Deliver(log.getLedgerId(), waiting.delivery));
       }
     }
+  }
+
+  /** The whole check hashes every message, so it is repeated only when the channel has moved. */
+  private boolean isStillDeliverable(Ledger ledger, HeldDelivery waiting) {
+    Hash head = ledger.getInboundHead(waiting.delivery.getSource());
+    boolean hasMoved = !head.equals(waiting.checkedHead);
+    waiting.checkedHead = head;
+    return hasMoved
+        ? ledger.isDeliverable(waiting.delivery, context.chain())
+        : isLive(waiting.delivery);
   }
 
   private int getRepeatTicks() {
