@@ -43,6 +43,9 @@ Reads got a window of their own, and so did each unavailable destination, so tha
 That destination window first grew by an eighth per round trip, like the others. In `equivocation.json` on 8 cores, one refusal in the first second left
 one destination's transfers waiting 8 to 21 s while the median was 2 s. Windows now reopen faster for as long as no refusal follows.
 
+With 1 s blocks 28% of an overload's transfers still expired. A transfer that waited unsigned in the shared window was signed with that window's permit, and then queued in the
+window that its destination had got meanwhile. So one pause signed a whole backlog. Such a transfer now moves unsigned. That cause was found by reading, and is shown by a unit test only.
+
 ## Pacing: nothing helped
 
 One run on 40 uneven machines, with a new setting every 16 s. The default is 55% of the unloaded latency plus 70% of the queueing.

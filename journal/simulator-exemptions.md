@@ -30,7 +30,7 @@ Seed numbers hold for one commit only, so a cause gets a script.
 | An honest node denied an open wallet | **Product.** A deposed leader answered from an update that never committed. | `leaderDeniesNoWalletFromAnUncommittedUpdate` |
 | P2 missed after a view change | **Product.** One member judged an inherited update stale, and held it under the honest next leader. | none |
 | 1461547, a credit open after 3 blocks | The coalition held every seat of the source, which was no target and so counted as honest. Its rules still altered the source's notices and deliveries, which name the destination. No honest node received one. | `CoalitionTest` |
-| 1441110, a payment pending after an overload | **Product, not fixed.** One member was 60 updates behind on a quorum of 5, and executed two a second. Two quorums of 3 waited for its votes. | none |
+| 1441110, a payment pending after an overload | **Product**, fixed [later](liveness-seeds.md). One member was 60 updates behind on a quorum of 5, and executed two a second. Two quorums of 3 waited for its votes. | `SlowReplicaTest` |
 
 `ChainChecker` had assumed that nobody withdraws, but a cheater may withdraw from its own wallet. It now subtracts each
 payout, and requires its entry in the wallet's final history.
