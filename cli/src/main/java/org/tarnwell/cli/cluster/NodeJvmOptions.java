@@ -74,6 +74,8 @@ public final class NodeJvmOptions {
     if (coreCount == 1) {
       // The optimizing compiler would save a twentieth of the core, and slow the first minute.
       options.add("-XX:TieredStopAtLevel=1");
+      // Saves about a twentieth of the core thread. Larger limits add seconds to a start.
+      options.addAll(List.of("-XX:C1MaxInlineSize=50", "-XX:C1InlineStackLimit=20"));
     } else if (isSmall) {
       options.addAll(LIGHT_COMPILER_OPTIONS);
     } else {
