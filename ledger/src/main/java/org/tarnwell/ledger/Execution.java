@@ -1,7 +1,9 @@
 package org.tarnwell.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateBody;
@@ -11,6 +13,7 @@ import org.tarnwell.protocol.update.UpdateId;
  * An executed update, with the trees that prove its results and reads.
  *
  * @param redactedResults the {@link Result#redact} of each result
+ * @param encodedBody the encoding of body, if hashing has left one for the log to store
  */
 public record Execution(
     Header header,
@@ -19,4 +22,11 @@ public record Execution(
     List<Result> results,
     List<Result> redactedResults,
     MerkleTree resultsTree,
-    MerkleTree readsTree) {}
+    MerkleTree readsTree,
+    @Nullable Bytes encodedBody) {
+
+  public Execution withEncodedBody(Bytes encoding) {
+    return new Execution(
+        header, id, body, results, redactedResults, resultsTree, readsTree, encoding);
+  }
+}

@@ -14,6 +14,8 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
@@ -116,7 +118,9 @@ public final class UpdateBuilder {
     }
     UpdateBody body =
         new UpdateBody(List.copyOf(entries), List.copyOf(nonces), salt, upgradeFormat);
-    return finishBody(body, Hashing.hashRecord(body), handoverEpoch, null);
+    byte[] encoding = Encoding.encodeValue(UpdateBody.class, body);
+    return finishBody(body, Hashing.hashEncoding(UpdateBody.class, encoding), handoverEpoch, null)
+        .withEncodedBody(Bytes.wrapArray(encoding));
   }
 
   /** Returns why the arguments of {@link #finishUpdate} are invalid, or null. */
@@ -164,7 +168,8 @@ public final class UpdateBuilder {
         log.getResults(),
         log.getRedactedResults(),
         resultsTree,
-        readsTree);
+        readsTree,
+        null);
   }
 
   private Admission applyEntry(UpdateContext context, Entry entry) {

@@ -119,7 +119,10 @@ public final class LedgerHead implements LogView {
 
   public void appendUpdate(Execution execution, Signature signature) {
     Update update = new Update(execution.header(), signature, execution.body());
-    log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
+    log.appendUpdate(
+        new ExecutedUpdate(update, execution.results()),
+        execution.resultsTree(),
+        execution.encodedBody());
     cacheExecution(execution);
     scheduleMaintenance();
   }

@@ -7,6 +7,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
@@ -123,6 +124,12 @@ public final class LedgerLog {
   }
 
   public void appendUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
+    appendUpdate(executed, resultsTree, null);
+  }
+
+  /** encodedBody is the encoding of the update's body, if the caller has it. */
+  public void appendUpdate(
+      ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
     long height = executed.update().header().height();
     if (height != state.headHeight() + 1) {
       throw new IllegalStateException(
@@ -130,7 +137,7 @@ public final class LedgerLog {
               .formatted(ledger, height, state.headHeight()));
     }
     getIndex().addResults(height, executed.results());
-    putUpdate(executed, resultsTree);
+    putUpdate(executed, resultsTree, encodedBody);
     setHeights(height, state.certifiedHeight());
   }
 
@@ -185,7 +192,7 @@ public final class LedgerLog {
 
   /** Stores the verified update at backfillHeight. */
   public void backfillUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
-    putUpdate(executed, resultsTree);
+    putUpdate(executed, resultsTree, null);
     Header header = executed.update().header();
     getIndex().storeResults(header.height(), executed.results());
     long next = header.height() - 1 > state.backfillFloor() ? header.height() - 1 : 0;
@@ -271,14 +278,19 @@ public final class LedgerLog {
     return null;
   }
 
-  private void putUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
+  private void putUpdate(
+      ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
     Update update = executed.update();
     long height = update.header().height();
     rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, height),
         new SignedHeader(update.header(), update.signature()));
-    rows.putRow(UpdateBody.class, Table.BODY.createKey(ledger, height), update.body());
+    store.putValue(
+        Table.BODY.createKey(ledger, height),
+        encodedBody == null
+            ? Encoding.encodeValue(UpdateBody.class, update.body())
+            : encodedBody.getArray());
     results.putResults(height, executed.results(), resultsTree);
   }
 

@@ -15,6 +15,7 @@ import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -57,11 +58,14 @@ public final class UpdateIngest {
     final Update update;
     final SignedAttestation proposal;
     final Bytes tags;
+    final Bytes encodedBody;
     Stage stage;
     long meteredBytes;
     List<SignedRequest> deferredRequests = List.of();
 
-    Candidate(Update update, SignedAttestation proposal, Bytes tags, Stage stage) {
+    Candidate(
+        Update update, Bytes encodedBody, SignedAttestation proposal, Bytes tags, Stage stage) {
+      this.encodedBody = encodedBody;
       this.update = update;
       this.proposal = proposal;
       this.tags = tags;
@@ -142,13 +146,22 @@ public final class UpdateIngest {
     }
     SignedAttestation proposal =
         context.findProposal(header, update.signature(), listProposers(epoch, proposer));
-    if (proposal == null || !update.hasMatchingBody()) {
+    if (proposal == null) {
+      return false;
+    }
+    byte[] encodedBody = Encoding.encodeValue(UpdateBody.class, update.body());
+    if (!Hashing.hashEncoding(UpdateBody.class, encodedBody).equals(header.bodyHash())) {
       return false;
     }
     lastProposer = proposal.signer();
     validator.onProposal(proposal, sibling == null ? null : sibling.proposal);
     Candidate candidate =
-        new Candidate(update, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
+        new Candidate(
+            update,
+            Bytes.wrapArray(encodedBody),
+            proposal,
+            tags,
+            isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
 
     if (header.height() <= log.getHeight()
         || getPermission(candidate) == UpdateValidator.Permission.DROP
@@ -209,8 +222,7 @@ public final class UpdateIngest {
       byParent.clear();
     }
     if (byParent.size() >= UNMETERED_CANDIDATES) {
-      candidate.meteredBytes =
-          Encoding.encodeValue(UpdateBody.class, candidate.update.body()).length;
+      candidate.meteredBytes = candidate.encodedBody.getLength();
     }
     byParent.put(candidate.update.header().parent(), candidate);
     Candidate child = byParent.get(candidate.getId().hash());
@@ -361,7 +373,10 @@ public final class UpdateIngest {
     if (candidate.stage != Stage.COMMITTED) {
       log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredRequests);
     }
-    writer.appendUpdate(execution, candidate.proposal, context.getTimeMicros() - startMicros);
+    writer.appendUpdate(
+        execution.withEncodedBody(candidate.encodedBody),
+        candidate.proposal,
+        context.getTimeMicros() - startMicros);
     return true;
   }
 
