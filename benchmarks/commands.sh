@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times `wallet pay` and a `wallet pay-batch` of 20,000 rows on a new local cluster of 8 operators.
+# Times `wallet pay` and `wallet pay-batch` (3 of 20,000 rows, their repeats, then 3 of 10 rows) on a new local cluster of 8 operators.
 # Usage: benchmarks/commands.sh [TARNWELL]. With an older build's launcher it skips the batch.
 set -euo pipefail
 tarnwell=$(readlink -f "${1:-$(dirname "$0")/../bin/tarnwell}")
@@ -18,6 +18,20 @@ measure_ms() {
   echo $(((${EPOCHREALTIME/./} - start_us) / 1000))
 }
 
+# Arguments: the label, the number of the first batch, and the row count.
+time_batches() {
+  local batch batch_ms
+  for batch in $(seq "$2" $(($2 + BATCH_COUNT - 1))); do
+    awk -v batch="$batch" -v rows="$3" '{ address[NR - 1] = $0 } END {
+      print "address,amount,memo"
+      for (row = 0; row < rows; row++) print address[row % NR] "," 1 + row % 97 ",salary " batch "/" row
+    }' addresses >"$batch.csv"
+    [[ -f $batch.id ]] || cat /proc/sys/kernel/random/uuid >"$batch.id"
+    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv" --id "$(<"$batch.id")")
+    echo "$1_ms: $batch_ms"
+  done
+}
+
 "$tarnwell" cluster up --dir net >/dev/null
 for ledger in {0..7}; do
   run_wallet create "$ledger.key" --ledger "$ledger"
@@ -33,13 +47,8 @@ done | sort -n >pay_ms
 echo "pay_ms: $(xargs <pay_ms)"
 
 if "$tarnwell" wallet --help | grep pay-batch >/dev/null; then
-  for batch in $(seq "$BATCH_COUNT"); do
-    awk -v batch="$batch" -v rows="$ROW_COUNT" '{ address[NR - 1] = $0 } END {
-      print "address,amount,memo"
-      for (row = 0; row < rows; row++) print address[row % NR] "," 1 + row % 97 ",salary " batch "/" row
-    }' addresses >"$batch.csv"
-    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv" --id "$(</proc/sys/kernel/random/uuid)")
-    echo "batch_ms: $batch_ms"
-  done
+  time_batches batch 1 "$ROW_COUNT"
+  time_batches repeat 1 "$ROW_COUNT"
+  time_batches small_batch $((BATCH_COUNT + 1)) 10
 fi
 echo "median_pay_ms=$(sed -n "$((PAYMENT_COUNT / 2 + 1))p" pay_ms)"

@@ -56,10 +56,26 @@ The same scan finds a row under another id. Refusing every equal row would stop 
 may have made needs confirmation, and others are listed. The version of the entry's chain block would date it, but a batch must work while the chain is
 down, and a new field would stop clients of 0.2. So an entry's salt carries the mark.
 
+## Signatures in flight
+
+A row that was edited before its signature reached the ledger could be paid in both forms, because no lookup sees that signature.
+
+| option | verdict |
+| --- | --- |
+| Compare with the result file | Built first, and removed. It covered one client on one machine. |
+| A transfer names an id whose outcome revokes it | An edit would never wait, but the wire format and the ledger's rules change, and equal concurrent runs would stop each other. Not built. |
+| An exclusive lock | It would also tell which run paid a row, but the plain repeat after a crash would wait 30 blocks. Not built. |
+| A log of claims with the digest of the rows, shared by equal runs and released at the end | Chosen. Two commits per run that pays. Only an edit after an unfinished run waits. |
+
+A record is a transfer that the ledger must reject, since a rejection stores the whole request. That needs no new action, and costs no fee and no
+history entry. It uses the quota of unpaid results, of which a funded wallet has at least 16 per 63 blocks.
+
+Concurrent runs sign the same id with the same content, and a debit does not show which signature applied. A refund has a nonce in its memo, but a row's memo
+belongs to the user and a payment request's is hashed into its id. So the reports say "paid during this run" and "Paid", and name no sender.
+
 ## What remains
 
-- A row that is edited while its signature has not reached the ledger can be paid in both forms. No lookup can see that signature; a run would have
-  to commit its rows' digest first, and an edit wait 30 blocks. The command line refuses the edit if its result file has the row as unknown.
+- Release 0.2 commits no claim, so its rows are unprotected for 30 blocks after it was interrupted.
 - A row of 0.2 with two edited cells under a new id shares nothing with its payment that a new row would not.
 - `payment_id` is refused. Ignoring it would pay its rows again, and honoring it would keep a second identity.
 
@@ -67,6 +83,9 @@ down, and a new field would stop clients of 0.2. So an entry's salt carries the 
 
 `String.toLowerCase` and ECMAScript disagree on a final sigma before a digit, so one name gave two batches. A shared case found it, and Java now applies
 Unicode's condition itself.
+
+The confirmation was at first off for every batch that 0.2 had begun. But 0.2 told users to pay failed rows under a new id, so a repeat after the upgrade
+paid them twice. Now only debits before the batch's first one are exempt.
 
 A name with a zero-width space or a soft hyphen looked equal and named another batch. Such names are refused: removing the character would change
 the id of a batch that 0.2 began under that name.

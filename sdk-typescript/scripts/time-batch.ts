@@ -1,4 +1,4 @@
-// Times a batch and its repetition on a new local cluster.
+// Times three batches, a repeat and then a small batch on a new local cluster.
 // Usage: tsx sdk-typescript/scripts/time-batch.ts [ROW_COUNT] [RECIPIENT_COUNT]
 import assert from "node:assert/strict";
 import { createKey, createRequestId, Wallet } from "../src/index.js";
@@ -40,13 +40,20 @@ try {
     const label = index < ids.length ? `batch ${index + 1}` : "batch 1 again";
     console.log(`| ${label} | ${seconds.toFixed(1)} | ${((user + system) / 1e6).toFixed(1)} |`);
   }
+  const smallRows = rows.slice(0, 10).map((row) => ({ ...row, memo: "bonus" }));
+  const smallStartMs = performance.now();
+  await wallet.sendBatch({ id: createRequestId(), rows: smallRows });
+  console.log(
+    `| ${smallRows.length} rows | ${((performance.now() - smallStartMs) / 1000).toFixed(1)} | |`,
+  );
   const startedAtMs = performance.now();
   const singleRows = rows.slice(0, 1000);
   await Promise.all(singleRows.map((row) => wallet.sendPayment(row)));
   const seconds = (performance.now() - startedAtMs) / 1000;
   console.log(`| ${singleRows.length} concurrent sendPayment calls | ${seconds.toFixed(1)} | |`);
   const expectedCost =
-    BigInt(ids.length * rowCount + singleRows.length) * (100n + (await wallet.getFee()));
+    BigInt(ids.length * rowCount + smallRows.length + singleRows.length) *
+    (100n + (await wallet.getFee()));
   assert.equal(await wallet.getBalance(), funds - expectedCost);
 } finally {
   await cluster.deleteCluster();

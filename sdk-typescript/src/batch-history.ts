@@ -12,7 +12,7 @@ export interface RowFields {
 /** A debit under another id that equals a row, or differs from it in one field. */
 export interface SimilarPayment {
   debit: WalletEntry;
-  /** It may belong to a batch of an earlier release, so the row needs allowsSimilarRows. */
+  /** It may be this row's payment, by an earlier release or since the batch began. See allowsSimilarRows. */
   needsConfirmation: boolean;
 }
 
@@ -31,7 +31,7 @@ export function countEqualFields(left: RowFields, right: RowFields): number {
 }
 
 /** From format 3 on, a salt starts with 32 zero bits. */
-function predatesFormatThree({ salt }: WalletEntry): boolean {
+function predatesFormatThree({ salt }: Pick<WalletEntry, "salt">): boolean {
   return !salt?.startsWith("00000000");
 }
 
@@ -40,7 +40,8 @@ export class BatchHistory {
   readonly debitCounts = new Map<string, number>();
   readonly #debitsByKey = new Map<string, WalletEntry[]>();
   readonly #refundedIds = new Set<string>();
-  #olderFormatIds: string[] = [];
+  readonly #candidateDebits: Pick<WalletEntry, "id" | "sequence" | "salt">[] = [];
+  #firstOwnDebit?: Pick<WalletEntry, "sequence" | "salt">;
 
   constructor(
     private readonly batchUuid: string,
@@ -56,14 +57,14 @@ export class BatchHistory {
     const fields = getFields(entry);
     if (canBeRowId(this.batchUuid, entry.id)) {
       this.debitCounts.set(fields.recipient, (this.debitCounts.get(fields.recipient) ?? 0) + 1);
-      if (predatesFormatThree(entry)) this.#olderFormatIds.push(entry.id);
+      this.#candidateDebits.push({ id: entry.id, sequence: entry.sequence, salt: entry.salt });
     }
     for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);
   }
 
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   excludeOwnDebits(ownIds: Set<string>): void {
-    this.#olderFormatIds = this.#olderFormatIds.filter((id) => ownIds.has(id));
+    this.#firstOwnDebit = this.#candidateDebits.find(({ id }) => ownIds.has(id));
     for (const [key, debits] of this.#debitsByKey) {
       const others = debits.filter(({ id }) => !ownIds.has(id) && !this.#refundedIds.has(id));
       this.#debitsByKey.set(key, others.slice(-1));
@@ -71,23 +72,29 @@ export class BatchHistory {
   }
 
   /** Call excludeOwnDebits first. */
-  findSimilarPayment(row: RowFields): SimilarPayment | undefined {
+  findSimilarPayment(row: RowFields, hasFailed: boolean): SimilarPayment | undefined {
     const debits = listKeys(row).flatMap((key) => this.#debitsByKey.get(key) ?? []);
     const equalDebits = debits.filter((debit) => countEqualFields(getFields(debit), row) === 3);
     const debit =
-      [...equalDebits, ...debits].find((other) => this.#needsConfirmation(other)) ?? equalDebits[0];
-    return debit && { debit, needsConfirmation: this.#needsConfirmation(debit) };
+      [...equalDebits, ...debits].find((other) => this.#needsConfirmation(other, row, hasFailed)) ??
+      equalDebits[0];
+    return debit && { debit, needsConfirmation: this.#needsConfirmation(debit, row, hasFailed) };
   }
 
   /**
    * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A batch that
-   * has debits of an older format is itself the one that was begun then.
+   * starts with a debit of an older format is itself the one that was begun then. A debit after the
+   * batch's start may have replaced a failed row.
    */
-  #needsConfirmation(debit: WalletEntry): boolean {
-    return (
-      this.#olderFormatIds.length === 0 &&
-      (predatesFormatThree(debit) ||
-        (isNamedId(this.batchUuid) && debit.id[14] === "8" && !isNamedId(debit.id)))
-    );
+  #needsConfirmation(debit: WalletEntry, row: RowFields, hasFailed: boolean): boolean {
+    const mayBeOfEarlierRelease =
+      predatesFormatThree(debit) ||
+      (isNamedId(this.batchUuid) && debit.id[14] === "8" && !isNamedId(debit.id));
+    const first = this.#firstOwnDebit;
+    const mayReplaceRow = row.recipient === debit.counterparty && row.amount === debit.amount;
+    if (!first) return mayBeOfEarlierRelease || (hasFailed && mayReplaceRow);
+    return debit.sequence < first.sequence
+      ? mayBeOfEarlierRelease && !predatesFormatThree(first)
+      : mayBeOfEarlierRelease || mayReplaceRow;
   }
 }

@@ -1,7 +1,9 @@
 // Pays many rows, each once however often the batch is repeated (docs/client.md, "Batches").
 import { parseAddress } from "./address.js";
+import { BatchClaims, type ClaimContext } from "./batch-claims.js";
 import { BatchHistory, countEqualFields, type SimilarPayment } from "./batch-history.js";
 import {
+  BatchInUseError,
   ChangedRowError,
   ConflictError,
   FormatError,
@@ -14,7 +16,6 @@ import { computeBatchUuid } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { createTransfer, type Payment } from "./payment-fields.js";
-import type { RequestSender } from "./request-sender.js";
 import { MAX_SIGNED_BATCH } from "./request-signer.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type Attempt, type Content, type Slot, SlotTree } from "./slot-tree.js";
@@ -102,11 +103,10 @@ function findContent(
 }
 
 /** What a run of a batch uses of its wallet. */
-export interface BatchContext {
+export interface BatchContext extends ClaimContext {
   client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
-  wallet: Pick<WalletReader, "getBalance" | "readStatement">;
-  outcomes: Pick<OutcomeReader, "findResult">;
-  sender: Pick<RequestSender, "submitOnce">;
+  wallet: Pick<WalletReader, "address" | "getHistory" | "readStatement">;
+  outcomes: Pick<OutcomeReader, "findOutcome" | "findResult">;
   fee: bigint;
 }
 
@@ -119,6 +119,9 @@ export class BatchPayer {
   readonly #batchUuid: string;
   readonly #trees: SlotTree[];
   readonly #results = new Map<number, RequestResult>();
+  readonly #claims: BatchClaims;
+  /** Slots are read at this chain height or later, when the conflicting claims have expired. */
+  #minReadHeight = 0n;
   #isSending = false;
 
   constructor(
@@ -148,6 +151,7 @@ export class BatchPayer {
     });
     this.#batchUuid = batchUuid;
     this.#trees = [...trees.values()];
+    this.#claims = new BatchClaims(context, batchUuid, this.#transfers, options);
   }
 
   async reviewRows(): Promise<BatchReview> {
@@ -174,21 +178,29 @@ export class BatchPayer {
   async #readBatch(): Promise<BatchReview> {
     const { wallet } = this.context;
     await this.#checkLedgers();
+    const claimEndHeight = await this.#claims.readClaims();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    const balance = await wallet.getBalance(this.options);
-    const history = new BatchHistory(this.#batchUuid, this.#transfers);
-    for await (const entry of wallet.readStatement(this.options)) history.addEntry(entry);
-    this.#addRemovedRecipients(history);
+    const { balance, chainHeight } = await wallet.getHistory({ ...this.options, limit: 0 });
+    const remainingBlocks = claimEndHeight - chainHeight;
+    if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
-    // Members may not yet have committed the rows that an interrupted run has just paid.
-    if (this.#computeRequiredAmount() > balance) await this.#readTrees(absentSlots);
+    const history = new BatchHistory(this.#batchUuid, this.#transfers);
+    if (!this.#hasOpenRows) return this.#createReview(balance, history);
+    for await (const entry of wallet.readStatement(this.options)) history.addEntry(entry);
+    // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
+    await this.#readTrees([...absentSlots, ...this.#addRemovedRecipients(history)]);
     this.#refuseReplacedRows();
+    if (remainingBlocks > 0n && this.#hasOpenRows) throw new BatchInUseError(remainingBlocks);
     history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
     return this.#createReview(balance, history);
   }
 
+  get #hasOpenRows(): boolean {
+    return this.#results.size < this.#transfers.length;
+  }
+
   /** Batches may share the start of their ids, so only the recipients' slots decide. */
-  #addRemovedRecipients({ debitCounts }: BatchHistory): void {
+  #addRemovedRecipients({ debitCounts }: BatchHistory): Slot[] {
     const recipients = new Set(this.#trees.map(({ recipient }) => recipient));
     for (const [recipient, debitCount] of debitCounts) {
       if (recipients.has(recipient)) continue;
@@ -196,6 +208,7 @@ export class BatchPayer {
       tree.firstSlotCount = Math.min(debitCount + 1, MAX_FIRST_SLOTS);
       this.#trees.push(tree);
     }
+    return this.#trees.slice(recipients.size).flatMap((tree) => tree.listFirstSlots());
   }
 
   async sendRows(): Promise<RequestResult[]> {
@@ -206,9 +219,10 @@ export class BatchPayer {
         throw new InvalidRowError(rowIndex, new SimilarRowError(similarPayment.debit));
     }
     if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
+    if (this.#hasOpenRows) await this.#claims.commitClaim();
     this.#isSending = true;
     for (const [rowIndex, result] of this.#results) options.onResult?.(rowIndex, result);
-    while (this.#results.size < this.#transfers.length) {
+    while (this.#hasOpenRows) {
       const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
       await runInGroups(attempts, (group) => {
         const sendGroup = (signal: AbortSignal) =>
@@ -218,7 +232,11 @@ export class BatchPayer {
           : runWithOptions(options, sendGroup);
       });
     }
-    return this.#transfers.map((_, rowIndex) => this.#results.get(rowIndex) as RequestResult);
+    const results = this.#transfers.map(
+      (_, rowIndex) => this.#results.get(rowIndex) as RequestResult,
+    );
+    if (results.every(({ status }) => status !== "unknown")) await this.#claims.releaseClaim();
+    return results;
   }
 
   async #checkLedgers(): Promise<void> {
@@ -233,10 +251,7 @@ export class BatchPayer {
   /** Reads firstSlots and the descendants of the used ones, while a row is unpaid. Returns the unused. */
   async #readTrees(firstSlots: Slot[]): Promise<Slot[]> {
     const levels: Slot[][] = [];
-    for (
-      let slots = firstSlots;
-      slots.length > 0 && this.#results.size < this.#transfers.length;
-    ) {
+    for (let slots = firstSlots; slots.length > 0 && this.#hasOpenRows; ) {
       await runInGroups(slots, (group) =>
         runWithOptions(this.options, (signal) =>
           Promise.all(
@@ -254,7 +269,7 @@ export class BatchPayer {
   }
 
   async #findResult({ id, tree }: Slot, signal: AbortSignal) {
-    const saved = await this.context.outcomes.findResult(id, 0n, signal);
+    const saved = await this.context.outcomes.findResult(id, this.#minReadHeight, signal);
     return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 
@@ -287,7 +302,10 @@ export class BatchPayer {
     for (const tree of this.#trees) {
       tree.finishBlockedRows();
       for (const { rowIndex, failure } of tree.listOpenRows()) {
-        const similarPayment = history.findSimilarPayment(this.#transfers[rowIndex] as Transfer);
+        const similarPayment = history.findSimilarPayment(
+          this.#transfers[rowIndex] as Transfer,
+          failure !== undefined,
+        );
         rows[rowIndex] = {
           ...(failure ? { status: "failed", result: failure } : { status: "unpaid" }),
           ...(similarPayment && { similarPayment }),
@@ -303,12 +321,15 @@ export class BatchPayer {
   async #sendAttempt({ slot, rowIndex }: Attempt, signal: AbortSignal): Promise<void> {
     const { id } = slot;
     const action = this.#transfers[rowIndex] as Transfer;
+    const limitExpiry = (expiry: bigint) => this.#claims.limitExpiry(expiry);
     const found = await this.context.sender
-      .submitOnce({ id, action, isNewId: false, renewsOnExpiry: true }, signal)
+      .submitOnce({ id, action, isNewId: false, renewsOnExpiry: true, limitExpiry }, signal)
       .then(
         (result) => ({ content: action, result }),
         (error) =>
-          error instanceof ConflictError ? this.#findResult(slot, signal) : Promise.reject(error),
+          error instanceof ConflictError && !(error instanceof BatchInUseError)
+            ? this.#findResult(slot, signal)
+            : Promise.reject(error),
       )
       .catch((cause) => ({ content: action, result: { id, status: "unknown" as const, cause } }));
     if (found) slot.tree.recordResult(slot, found.content, found.result);

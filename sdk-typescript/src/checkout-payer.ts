@@ -10,7 +10,7 @@ import {
   MAX_ATTEMPT_COUNT,
   type PaymentRequest,
 } from "./payment-request.js";
-import { createRefundMemo, formatRefundName, getRefundName, RefundSlots } from "./refunds.js";
+import { createRefundMemo, formatRefundName, hasRefundName, RefundSlots } from "./refunds.js";
 import type { RequestSender, Submission } from "./request-sender.js";
 import { checkContent, type Posting } from "./verification.js";
 
@@ -73,7 +73,7 @@ export async function sendRefund(
       return convertToUnknown(NIL, cause, signal);
     }
     const last = slots.refunds.at(-1);
-    if (last && getRefundName(last.memo) === name) {
+    if (last && hasRefundName(last.memo, name)) {
       if (last.amount === amount) return last.result;
       throw new ConflictError(`${name} was already made with amount=${last.amount}`);
     }

@@ -97,6 +97,20 @@ export class ConflictError extends Error {
   override name = "ConflictError";
 }
 
+/** A run of the batch with other rows has signatures that may still apply. */
+export class BatchInUseError extends ConflictError {
+  override name = "BatchInUseError";
+
+  /** `remainingBlocks` is absent if that run started after this one. */
+  constructor(readonly remainingBlocks?: bigint) {
+    super(
+      remainingBlocks === undefined
+        ? "another run has started to pay this batch with other rows, so this one sends no more"
+        : `an unfinished run of this batch had other rows, which may still be paid: repeat it with those rows, or wait ${remainingBlocks} blocks`,
+    );
+  }
+}
+
 /** An unpaid row of a batch that has sent a payment which no row has any more. */
 export class ChangedRowError extends ConflictError {
   override name = "ChangedRowError";
@@ -112,13 +126,13 @@ export class ChangedRowError extends ConflictError {
   }
 }
 
-/** An unpaid row that a batch of an earlier release may have paid. */
+/** An unpaid row that may have been paid under another id. */
 export class SimilarRowError extends ConflictError {
   override name = "SimilarRowError";
 
   constructor(readonly debit: Result_WalletEntry) {
     super(
-      `a batch of an earlier release may have paid this row, as id=${debit.id} with amount=${debit.amount} to ${debit.counterparty}: remove the paid rows, or pass allowsSimilarRows`,
+      `this row may have been paid outside this batch, as id=${debit.id} with amount=${debit.amount} to ${debit.counterparty}: remove the paid rows, or pass allowsSimilarRows`,
     );
   }
 }

@@ -14,6 +14,7 @@ export type {
   PaymentBatch,
 } from "./batch-payment.js";
 export {
+  BatchInUseError,
   ChangedRowError,
   ConflictError,
   ExcessiveRefundError,

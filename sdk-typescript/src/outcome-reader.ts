@@ -29,7 +29,10 @@ import {
 
 export type RequestResult = {
   id: string;
-  /** The call sent nothing, because the id already had this outcome. */
+  /**
+   * The call sent nothing, because the id already had this outcome. Except for a refund, concurrent
+   * calls send one payment together and may all lack it.
+   */
   isRepeat?: true;
 } & (
   | {

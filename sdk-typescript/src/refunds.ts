@@ -40,8 +40,9 @@ export function createRefundMemo(name: string): string {
   return `${name}${NONCE_SEPARATOR}${bytesToHex(randomBytes(NONCE_BYTES))}`;
 }
 
-export function getRefundName(memo: string): string {
-  return memo.split(NONCE_SEPARATOR)[0] as string;
+/** Case does not distinguish refund ids. */
+export function hasRefundName(memo: string, name: string | undefined): boolean {
+  return (memo.split(NONCE_SEPARATOR)[0] as string).toLowerCase() === name?.toLowerCase();
 }
 
 /** Reads a credit's slots in order. A slot's outcome never changes, so each is read once. */
@@ -80,7 +81,7 @@ export class RefundSlots implements RefundList {
       if (result.status === "refunded") continue;
       this.refunds.push({ amount: debit.amount, memo: debit.memo, result });
       this.refundedAmount += debit.amount;
-      if (result.status === "unknown" || getRefundName(debit.memo) === lastName) return;
+      if (result.status === "unknown" || hasRefundName(debit.memo, lastName)) return;
     }
   }
 

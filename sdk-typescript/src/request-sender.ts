@@ -27,6 +27,8 @@ export interface Submission {
   endsOnRationed?: boolean;
   /** Signs an expired request again instead of cancelling its id. */
   renewsOnExpiry?: boolean;
+  /** Lowers the expiry of each signature. If it throws, nothing is signed. */
+  limitExpiry?(expiry: bigint): Promise<bigint>;
 }
 
 export class RequestSender {
@@ -53,7 +55,7 @@ export class RequestSender {
    * saved after this check is still remembered when the new one expires, so only one can apply.
    */
   async signIfUnused(
-    { id, action, isNewId, mayStayUnsent, onSigned }: Submission,
+    { id, action, isNewId, mayStayUnsent, onSigned, limitExpiry }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { clock } = this.client.chain;
@@ -62,8 +64,9 @@ export class RequestSender {
       const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
       await this.client.getHead(this.#ledger, options);
     }
-    const expiry =
+    const usualExpiry =
       (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS;
+    const expiry = limitExpiry ? await limitExpiry(usualExpiry) : usualExpiry;
     const request = normalizeRecord("Request", { wallet: this.#address, id, expiry, action });
     const outcome = isNewId
       ? undefined
@@ -108,7 +111,7 @@ export class RequestSender {
   async sendSigned(
     signed: SignedRequest,
     signal: AbortSignal,
-    { endsOnRationed = false, renewsOnExpiry = false }: Partial<Submission> = {},
+    { endsOnRationed = false, renewsOnExpiry = false, limitExpiry }: Partial<Submission> = {},
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
@@ -118,7 +121,10 @@ export class RequestSender {
       // A saved cancellation makes expired final, also for a repeat from another machine.
       const nextAction: Action = renewsOnExpiry ? action : { kind: "cancel" };
       while (!outcome) {
-        const next = await this.signIfUnused({ id, action: nextAction, isNewId: false }, signal);
+        const next = await this.signIfUnused(
+          { id, action: nextAction, isNewId: false, limitExpiry },
+          signal,
+        );
         outcome = "proof" in next ? next : await this.#submitUntilExpired(next, signal, false);
       }
       checkContent(signed.request, outcome);

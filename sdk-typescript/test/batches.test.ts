@@ -8,13 +8,17 @@ import { BatchPayer } from "../src/batch-payment.js";
 import { computeBatchUuid, computeRowId } from "../src/ids.js";
 import {
   type Answer_Outcome,
+  BatchInUseError,
   ChangedRowError,
   ConflictError,
   FormatError,
+  type HistoryPage,
   type InvalidRowError,
+  type Request,
   type RequestResult,
   type WalletEntry,
 } from "../src/index.js";
+import { createKey, getKeyAddress } from "../src/keys.js";
 import type { Content } from "../src/slot-tree.js";
 
 const vectors = JSON.parse(
@@ -26,24 +30,42 @@ type Status = "completed" | "refunded";
 
 class MemoryLedger {
   readonly slots = new Map<string, Content & { status: Status }>();
+  readonly claims = new Map<string, Pick<Request, "action" | "expiry">>();
+  chainHeight = 100n;
+  historyReadCount = 0;
 
   /** `decideStatus` resolves when a submission applies. */
-  constructor(private readonly decideStatus: () => Promise<Status> = async () => "completed") {}
+  constructor(public decideStatus: (expiry: bigint) => Promise<Status> = async () => "completed") {}
 
-  createPayer(contents: Content[]): BatchPayer {
+  createPayer(contents: Content[], to = recipient): BatchPayer {
+    const ledger = this;
     const getResult = (id: string) => ({ id, status: this.slots.get(id)?.status }) as RequestResult;
     return new BatchPayer(
       {
         fee: 1n,
         client: { hasLedger: async () => true, isWalletOpen: async () => true },
-        wallet: { getBalance: async () => 1000n, async *readStatement() {} },
+        wallet: {
+          address: recipient,
+          getHistory: async () =>
+            ({ balance: 1000n, chainHeight: this.chainHeight }) as HistoryPage,
+          async *readStatement() {
+            ledger.historyReadCount++;
+            yield* [];
+          },
+        },
         outcomes: {
+          findOutcome: async (id) => {
+            const request = this.claims.get(id);
+            return (
+              request && ({ proof: { result: { kind: "rejection", request } } } as Answer_Outcome)
+            );
+          },
           findResult: async (id) => {
             const slot = this.slots.get(id);
             const result = {
               kind: "redacted_entry",
               type: "debit",
-              counterparty: recipient,
+              counterparty: to,
               ...slot,
             };
             const outcome = { proof: { result } } as unknown as Answer_Outcome;
@@ -51,9 +73,14 @@ class MemoryLedger {
           },
         },
         sender: {
-          submitOnce: async ({ id, action }) => {
+          submitOnce: async ({ id, action, limitExpiry }) => {
             const { amount, memo } = action as Content;
-            const status = await this.decideStatus();
+            const expiry = this.chainHeight + 30n;
+            if (!limitExpiry) {
+              if (!this.claims.has(id)) this.claims.set(id, { action, expiry });
+              return { id, status: "rejected", reason: "insufficient_funds" };
+            }
+            const status = await this.decideStatus(await limitExpiry(expiry));
             const earlier = this.slots.get(id);
             if (earlier && (earlier.amount !== amount || earlier.memo !== memo))
               throw new ConflictError();
@@ -62,7 +89,7 @@ class MemoryLedger {
           },
         },
       },
-      { id: batchId, rows: contents.map(({ amount, memo }) => ({ to: recipient, amount, memo })) },
+      { id: batchId, rows: contents.map(({ amount, memo }) => ({ to, amount, memo })) },
       {},
     );
   }
@@ -105,6 +132,69 @@ for (const run of vectors.runs) {
   });
 }
 
+const SALARY = { amount: 5n, memo: "salary" };
+const BONUS = { amount: 7n, memo: "bonus" };
+const otherRecipient = getKeyAddress(createKey(1));
+
+test("batches.json: claim", async () => {
+  const ledger = new MemoryLedger();
+  const { rows, id, digest } = vectors.claim;
+  await ledger
+    .createPayer(rows.map((row: Content) => ({ ...row, amount: BigInt(row.amount) })))
+    .sendRows();
+  const { memo } = (ledger.claims.get(id) as Request).action as Content;
+  assert.match(memo, new RegExp(`^claim [0-9a-f]{12} 2 ${digest}$`));
+});
+
+/** Returns a ledger that a signature of SALARY has not reached. */
+async function interruptRun(): Promise<MemoryLedger> {
+  const ledger = new MemoryLedger(() => Promise.reject(new Error("no answer")));
+  assert.equal((await ledger.createPayer([SALARY]).sendRows())[0]?.status, "unknown");
+  ledger.decideStatus = async () => "completed";
+  return ledger;
+}
+
+test("an edit is refused until the earlier signature has expired", async () => {
+  const ledger = await interruptRun();
+  ledger.chainHeight += 30n;
+  const refusal = new BatchInUseError(1n);
+  await assert.rejects(ledger.createPayer([SALARY], otherRecipient).reviewRows(), refusal);
+  await assert.rejects(ledger.createPayer([SALARY], otherRecipient).sendRows(), refusal);
+  assert.equal(ledger.slots.size, 0);
+  ledger.chainHeight++;
+  await ledger.createPayer([SALARY], otherRecipient).sendRows();
+  assert.equal(ledger.slots.size, 1);
+});
+
+test("an appended row needs no wait, and the repeat of a paid batch reads no history", async () => {
+  const ledger = await interruptRun();
+  await ledger.createPayer([SALARY, BONUS]).sendRows();
+  const getCounts = () => [ledger.slots.size, ledger.claims.size, ledger.historyReadCount];
+  assert.deepEqual(getCounts(), [2, 3, 2]);
+  await ledger.createPayer([BONUS, SALARY]).sendRows();
+  assert.deepEqual(getCounts(), [2, 3, 2]);
+});
+
+test("of two concurrent runs with different rows only one pays", async () => {
+  const ledger = new MemoryLedger();
+  const runs = [recipient, otherRecipient].map((to) => ledger.createPayer([SALARY], to).sendRows());
+  await assert.rejects(Promise.all(runs), BatchInUseError);
+  await Promise.allSettled(runs);
+  assert.equal(ledger.slots.size, 1);
+});
+
+test("a signature never outlives its claim, and a finished run releases it", async () => {
+  const expiries: bigint[] = [];
+  const ledger = new MemoryLedger(async (expiry) => {
+    expiries.push(expiry);
+    ledger.chainHeight += 6n;
+    return "refunded";
+  });
+  await ledger.createPayer([SALARY, SALARY]).sendRows();
+  await ledger.createPayer([BONUS], otherRecipient).sendRows();
+  assert.deepEqual(expiries, [130n, 130n, 142n]);
+});
+
 test("concurrent runs with added and reordered rows pay each row once", async () => {
   const amounts = fc.array(fc.bigInt(1n, 3n), { minLength: 2, maxLength: 12 });
   const failures = fc.array(fc.boolean());
@@ -115,12 +205,16 @@ test("concurrent runs with added and reordered rows pay each row once", async ()
       const ledger = new MemoryLedger(() =>
         scheduler.schedule(Promise.resolve(pendingFailures.pop() ? "refunded" : "completed")),
       );
-      const runs = [rows.slice(1), rows.toReversed(), rows].map(async (runRows) => {
-        await scheduler.schedule(Promise.resolve());
-        await ledger.createPayer(runRows).sendRows();
-      });
+      const runs = [rows.slice(1), rows.slice(0, -1), rows.toReversed(), rows].map(
+        async (runRows) => {
+          await scheduler.schedule(Promise.resolve());
+          await ledger.createPayer(runRows).sendRows();
+        },
+      );
       await scheduler.waitFor(Promise.allSettled(runs));
       pendingFailures.length = 0;
+      // A run with an unknown row keeps its claim until that expires.
+      ledger.chainHeight += 31n;
       await scheduler.waitFor(ledger.createPayer(rows).sendRows());
       const paid = [...ledger.slots.values()].filter(({ status }) => status === "completed");
       assert.deepEqual(paid.map(({ amount }) => amount).sort(), values.toSorted());
@@ -132,13 +226,20 @@ test("concurrent runs with added and reordered rows pay each row once", async ()
 test("a debit of an older format needs confirmation, unless it is refunded, outdated or the batch's own", () => {
   const row = { recipient, amount: 5n, memo: "salary" };
   const batchUuid = computeBatchUuid("March");
-  const debit = { ...row, type: "debit", counterparty: recipient, id: "old", salt: "12345678" };
-  const ownDebit = { ...debit, id: computeRowId(batchUuid, recipient, 0n) };
+  const debit = {
+    ...row,
+    type: "debit",
+    counterparty: recipient,
+    id: "old",
+    sequence: 1n,
+    salt: "12345678",
+  };
+  const ownDebit = { ...debit, id: computeRowId(batchUuid, recipient, 0n), sequence: 2n };
   const needsConfirmation = (edit: object, ...entries: object[]) => {
     const history = new BatchHistory(batchUuid, [{ ...row, ...edit }]);
     for (const entry of entries) history.addEntry(entry as WalletEntry);
     history.excludeOwnDebits(new Set([ownDebit.id]));
-    return history.findSimilarPayment({ ...row, ...edit })?.needsConfirmation;
+    return history.findSimilarPayment({ ...row, ...edit }, false)?.needsConfirmation;
   };
   for (const edit of [{}, { recipient: "other" }, { amount: 6n }, { memo: "" }])
     assert.equal(needsConfirmation(edit, debit), true);
@@ -146,4 +247,10 @@ test("a debit of an older format needs confirmation, unless it is refunded, outd
   assert.equal(needsConfirmation({}, debit, { ...debit, type: "refund" }), undefined);
   assert.equal(needsConfirmation({}, debit, { ...debit, id: "new", salt: "00000000" }), false);
   assert.equal(needsConfirmation({}, debit, ownDebit), false);
+  const history = new BatchHistory(batchUuid, [row]);
+  history.addEntry({ ...debit, salt: "00000000" } as unknown as WalletEntry);
+  history.excludeOwnDebits(new Set());
+  assert.equal(history.findSimilarPayment(row, true)?.needsConfirmation, true);
+  for (const salt of ["12345678", "00000000"])
+    assert.equal(needsConfirmation({}, ownDebit, { ...debit, sequence: 3n, salt }), true);
 });

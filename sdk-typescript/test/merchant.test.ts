@@ -105,7 +105,7 @@ test("the ledger shows a paid row's edited address, an equal payment and an unop
 
   const bonus = { ...row, amount: 7n, memo: "bonus" };
   await payer.sendBatch({ id: "a3bb189e-8bf9-3888-9912-ace4e6543002", rows: [bonus] });
-  await assert.rejects(payer.sendBatch({ id: "May", rows: [bonus] }), /earlier release/);
+  await assert.rejects(payer.sendBatch({ id: "May", rows: [bonus] }), /paid outside this batch/);
   await payer.sendBatch({ id: "May", rows: [bonus], allowsSimilarRows: true });
   assert.equal(await payer.getBalance(), 100n - 19n - 3n * (await payer.getFee()));
 });
@@ -252,6 +252,7 @@ test("refunds go to the named payer, apply once per id, and never exceed the pay
     "completed repeat",
   ]);
   assert.equal(formatResult(await refundPart("a", 100n)), "completed repeat");
+  assert.equal(formatResult(await refundPart("A", 100n)), "completed repeat");
   await assert.rejects(refundPart("a", 99n), ConflictError);
   await assert.rejects(shop.refundPayment(payment), { remainingAmount: 200n });
   const outcomes = await Promise.all(

@@ -1,4 +1,5 @@
 import {
+  BatchInUseError,
   type BatchRowState,
   ChangedRowError,
   InsufficientFundsError,
@@ -48,10 +49,10 @@ export function describeReviewedRow(row: BatchRowState): RowStatus {
   }
 }
 
-/** A resumed run cannot tell its own payments from those of the tab that started it. */
+/** Concurrent runs send a row together, so no label says that this tab has paid it. */
 export function describeRowResult(result: RequestResult, isResumed: boolean): RowStatus {
   if (result.status === "completed") {
-    const label = isResumed ? "Paid" : result.isRepeat ? "Paid earlier" : "Paid now";
+    const label = result.isRepeat && !isResumed ? "Paid earlier" : "Paid";
     return { color: "serving", label };
   }
   return result.status === "unknown"
@@ -62,6 +63,8 @@ export function describeRowResult(result: RequestResult, isResumed: boolean): Ro
 export function describeBatchError(error: unknown, rows: BatchRow[]): string {
   if (error instanceof InsufficientFundsError)
     return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
+  if (error instanceof BatchInUseError)
+    return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks ?? 30} blocks. A new name would pay every line again.`;
   if (!(error instanceof InvalidRowError)) return describeError(error);
   const { cause, rowIndex } = error;
   const reason =

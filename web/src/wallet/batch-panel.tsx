@@ -145,7 +145,7 @@ function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
         ]}
         acceptance={
           needsConfirmation(review) &&
-          "A batch from before the upgrade may have paid these lines. Pay them anyway."
+          "You may have paid these lines outside this batch. Pay them anyway."
         }
         onConfirm={() => {
           try {

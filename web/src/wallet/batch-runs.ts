@@ -11,7 +11,7 @@ export interface PendingBatch {
   rows: BatchRow[];
   /** The fee per row that the user has accepted. */
   maxFee: bigint;
-  /** Whether the user has confirmed rows that resemble payments of an earlier release. */
+  /** Whether the user has confirmed rows that may have been paid under other ids. */
   allowsSimilarRows?: boolean;
 }
 

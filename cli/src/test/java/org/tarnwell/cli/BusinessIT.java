@@ -175,6 +175,9 @@ class BusinessIT {
     assertThat(CommandRun.parseCsv(Files.readString(resultFile)))
         .extracting(row -> row.get("status") + " " + row.get("paid_earlier"))
         .containsExactly("completed true", "completed false");
+    cluster
+        .runWallet("pay-batch", payee, file, "--id", "a")
+        .requireFailure("would pay every row again");
     payBatch(Files.writeString(file, rows.replace(",5", ",6")), "a")
         .requireFailure("batch.csv:2: ");
     Files.delete(resultFile);

@@ -24,11 +24,14 @@ final class BatchHistory {
   /** Two of a payment's three fields, so that a row with one edited cell still shares a key. */
   private record Key(@Nullable Address recipient, @Nullable Long amount, @Nullable String memo) {}
 
+  private record DebitPosition(UUID id, long sequence, boolean predatesFormatThree) {}
+
   private final UUID batchUuid;
   private final Map<Key, List<WalletEntry>> debitsByKey = new HashMap<>();
   private final Set<UUID> refundedIds = new HashSet<>();
-  private final Set<UUID> olderFormatIds = new HashSet<>();
   private final Map<Address, Integer> debitCounts = new HashMap<>();
+  private final List<DebitPosition> candidateDebits = new ArrayList<>();
+  private @Nullable DebitPosition firstOwnDebit;
 
   BatchHistory(UUID batchUuid, List<Payment> rows) {
     this.batchUuid = batchUuid;
@@ -45,9 +48,8 @@ final class BatchHistory {
       Payment payment = createPayment(entry);
       if (BatchIds.canBeRowId(batchUuid, entry.id())) {
         debitCounts.merge(payment.recipient(), 1, Integer::sum);
-        if (entry.predatesFormatThree()) {
-          olderFormatIds.add(entry.id());
-        }
+        candidateDebits.add(
+            new DebitPosition(entry.id(), entry.sequence(), entry.predatesFormatThree()));
       }
       listKeys(payment)
           .map(debitsByKey::get)
@@ -63,7 +65,11 @@ final class BatchHistory {
 
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   void excludeOwnDebits(Set<UUID> ownIds) {
-    olderFormatIds.retainAll(ownIds);
+    firstOwnDebit =
+        candidateDebits.stream()
+            .filter(debit -> ownIds.contains(debit.id))
+            .findFirst()
+            .orElse(null);
     debitsByKey.replaceAll(
         (_, debits) ->
             debits.reversed().stream()
@@ -73,30 +79,39 @@ final class BatchHistory {
   }
 
   /** Call {@link #excludeOwnDebits} first. */
-  @Nullable SimilarPayment findSimilarPayment(Payment row) {
+  @Nullable SimilarPayment findSimilarPayment(Payment row, boolean hasFailed) {
     List<WalletEntry> debits =
         listKeys(row)
             .flatMap(key -> Objects.requireNonNull(debitsByKey.get(key)).stream())
             .sorted(Comparator.comparing(debit -> !createPayment(debit).equals(row)))
             .toList();
     return debits.stream()
-        .filter(this::needsConfirmation)
+        .filter(debit -> needsConfirmation(debit, row, hasFailed))
         .findFirst()
         .or(() -> debits.stream().filter(debit -> createPayment(debit).equals(row)).findFirst())
-        .map(debit -> new SimilarPayment(debit, needsConfirmation(debit)))
+        .map(debit -> new SimilarPayment(debit, needsConfirmation(debit, row, hasFailed)))
         .orElse(null);
   }
 
   /**
    * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A batch that
-   * has debits of an older format is itself the one that was begun then.
+   * starts with a debit of an older format is itself the one that was begun then. A debit after the
+   * batch's start may have replaced a failed row.
    */
-  private boolean needsConfirmation(WalletEntry debit) {
-    return olderFormatIds.isEmpty()
-        && (debit.predatesFormatThree()
+  private boolean needsConfirmation(WalletEntry debit, Payment row, boolean hasFailed) {
+    boolean mayBeOfEarlierRelease =
+        debit.predatesFormatThree()
             || (BatchIds.isNamed(batchUuid)
                 && debit.id().version() == 8
-                && !BatchIds.isNamed(debit.id())));
+                && !BatchIds.isNamed(debit.id()));
+    boolean mayReplaceRow =
+        row.recipient().equals(debit.counterparty()) && row.amount() == debit.amount();
+    if (firstOwnDebit == null) {
+      return mayBeOfEarlierRelease || (hasFailed && mayReplaceRow);
+    }
+    return debit.sequence() < firstOwnDebit.sequence
+        ? mayBeOfEarlierRelease && !firstOwnDebit.predatesFormatThree
+        : mayBeOfEarlierRelease || mayReplaceRow;
   }
 
   private static Payment createPayment(WalletEntry debit) {

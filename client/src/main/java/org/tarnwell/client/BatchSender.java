@@ -55,6 +55,7 @@ final class BatchSender {
   private final NetworkClient client;
   private final WalletReader wallet;
   private final Signer signer;
+  private final BatchClaims claims;
   private final UUID batchUuid;
   private final List<Payment> payments;
   private final List<Action.Transfer> transfers = new ArrayList<>();
@@ -65,18 +66,23 @@ final class BatchSender {
   /** The height of the payer's ledger before this run sent anything. */
   private long startHeight;
 
+  /** Slots are read at this chain height or later, when the conflicting claims have expired. */
+  private long minReadHeight;
+
   private record Submission(Slot slot, CompletableFuture<RequestResult> result) {}
 
   BatchSender(
       NetworkClient client,
       WalletReader wallet,
       Signer signer,
+      RequestSender sender,
       UUID batchUuid,
       List<Payment> payments,
       Function<Payment, Action.Transfer> createTransfer) {
     this.client = client;
     this.wallet = wallet;
     this.signer = signer;
+    this.claims = new BatchClaims(client, wallet, sender, batchUuid, payments);
     this.batchUuid = batchUuid;
     this.payments = payments;
     this.results = new RequestResult[payments.size()];
@@ -115,33 +121,54 @@ final class BatchSender {
 
   private BatchReview readBatch() throws InterruptedException {
     requireLedgers();
+    long claimEndHeight = claims.readClaims();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
     WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
     startHeight = view.header().height();
-    BatchHistory history = new BatchHistory(batchUuid, payments);
-    client.readHistory(wallet, null, null, history::addEntry);
-    history.getDebitCounts().forEach(this::addRemovedRecipient);
+    long remainingBlocks = claimEndHeight - view.header().chainHeight();
+    minReadHeight = remainingBlocks > 0 ? 0 : claimEndHeight;
 
     List<Slot> absentSlots = new ArrayList<>();
     readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
+    BatchHistory history = new BatchHistory(batchUuid, payments);
+    if (!hasOpenRows()) {
+      return createReview(view.getBalance(), history);
+    }
+    client.readHistory(wallet, null, null, history::addEntry);
+    history
+        .getDebitCounts()
+        .forEach((recipient, count) -> absentSlots.addAll(addRemovedRecipient(recipient, count)));
     if (computeRequiredAmount().compareTo(BigInteger.valueOf(view.getBalance())) > 0) {
       // Members may not yet have committed the rows that an interrupted run has just paid.
       TimeUnit.NANOSECONDS.sleep(client.getTiming().getStatementPollIntervalNs());
-      readTrees(absentSlots, new ArrayList<>());
     }
+    // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
+    readTrees(absentSlots, new ArrayList<>());
     refuseReplacedRows();
+    if (remainingBlocks > 0 && hasOpenRows()) {
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "nothing was sent: an unfinished run of this batch had other rows, which may still be paid. Repeat it with those rows, or wait %d blocks."
+              .formatted(remainingBlocks));
+    }
     history.excludeOwnDebits(
         trees.values().stream().flatMap(SlotTree::listUsedIds).collect(Collectors.toSet()));
     return createReview(view.getBalance(), history);
   }
 
   /** Batches may share the start of their ids, so only the recipient's slots decide. */
-  private void addRemovedRecipient(Address recipient, int debitCount) {
-    if (!trees.containsKey(recipient)) {
-      SlotTree tree = new SlotTree(batchUuid, recipient, this::finishRow);
-      tree.setFirstSlotCount(Math.min(debitCount + 1, MAX_FIRST_SLOTS));
-      trees.put(recipient, tree);
+  private List<Slot> addRemovedRecipient(Address recipient, int debitCount) {
+    if (trees.containsKey(recipient)) {
+      return List.of();
     }
+    SlotTree tree = new SlotTree(batchUuid, recipient, this::finishRow);
+    tree.setFirstSlotCount(Math.min(debitCount + 1, MAX_FIRST_SLOTS));
+    trees.put(recipient, tree);
+    return tree.listFirstSlots();
+  }
+
+  private boolean hasOpenRows() {
+    return trees.values().stream().anyMatch(SlotTree::hasOpenRows);
   }
 
   List<RequestResult> sendRows(
@@ -161,7 +188,11 @@ final class BatchSender {
       reportRows(onResult);
       sendAttempts(attempts, onResult);
     } while (!attempts.isEmpty());
-    return Arrays.stream(results).map(Objects::requireNonNull).toList();
+    List<RequestResult> rowResults = Arrays.stream(results).map(Objects::requireNonNull).toList();
+    if (rowResults.stream().noneMatch(result -> result.status() == Status.UNKNOWN)) {
+      claims.releaseClaim();
+    }
+    return rowResults;
   }
 
   private void finishRow(int rowIndex, RequestResult result) {
@@ -207,7 +238,7 @@ final class BatchSender {
   private void readTrees(List<Slot> firstSlots, List<Slot> absentSlots)
       throws InterruptedException {
     for (List<Slot> slots = firstSlots;
-        !slots.isEmpty() && trees.values().stream().anyMatch(SlotTree::hasOpenRows);
+        !slots.isEmpty() && hasOpenRows();
         slots = collectSlots(SlotTree::listNextSlots)) {
       readSlots(slots, chooseExpiry(), false);
       slots.stream().filter(slot -> !slot.hasResult()).forEach(absentSlots::add);
@@ -262,7 +293,7 @@ final class BatchSender {
         throw new InvalidRowException(
             rowIndex,
             ProblemCode.CONFLICT,
-            "a batch of an earlier release may have paid this row, as id=%s with amount=%d and memo='%s' to %s; remove the paid rows, or accept it in checkReview"
+            "this row may have been paid outside this batch, as id=%s with amount=%d and memo='%s' to %s; remove the paid rows, or accept it in checkReview"
                 .formatted(debit.id(), debit.amount(), debit.memo(), debit.counterparty()));
       }
     }
@@ -277,7 +308,7 @@ final class BatchSender {
             new BatchReview.Row(
                 row.getValue() == null ? BatchReview.Status.UNPAID : BatchReview.Status.FAILED,
                 row.getValue(),
-                history.findSimilarPayment(payments.get(row.getKey())),
+                history.findSimilarPayment(payments.get(row.getKey()), row.getValue() != null),
                 null);
       }
     }
@@ -299,7 +330,10 @@ final class BatchSender {
   private void readSlots(List<Slot> slots, long expiry, boolean recordsTimeouts)
       throws InterruptedException {
     // Halfway to the chain's height: members have reached it, and it covers later signatures too.
-    long height = expiry - (Limits.MAX_EXPIRY_BLOCKS + client.getOptions().expiryBlocks()) / 2;
+    long height =
+        Math.max(
+            minReadHeight,
+            expiry - (Limits.MAX_EXPIRY_BLOCKS + client.getOptions().expiryBlocks()) / 2);
     for (int start = 0; start < slots.size(); start += MAX_OPEN_CALLS) {
       List<Slot> group = slots.subList(start, Math.min(slots.size(), start + MAX_OPEN_CALLS));
       long deadlineNs = client.computeDeadlineNs();
@@ -382,7 +416,7 @@ final class BatchSender {
   /** Returns the number of submissions. A signature discloses all its requests, so all are sent. */
   private int submitSlots(List<Slot> group, Queue<Submission> finished)
       throws InterruptedException {
-    long expiry = chooseExpiry();
+    long expiry = claims.limitExpiry(chooseExpiry());
     List<Slot> slots = proveAbsence(group, expiry);
     List<SignedRequest> signed =
         SignedRequest.signRequests(

@@ -43,8 +43,9 @@ record Refund(Address wallet, Result.Posting credit, long amount, @Nullable Stri
     return "refund " + credit.id() + (refundId == null ? "" : " " + refundId);
   }
 
+  /** Case does not distinguish refund ids. */
   boolean matchesMemo(String memo) {
-    return memo.equals(getName()) || memo.startsWith(getName() + NONCE_SEPARATOR);
+    return memo.split(NONCE_SEPARATOR, -1)[0].equalsIgnoreCase(getName());
   }
 
   /** The memo ends in a new nonce, so that the debit shows which of several calls has applied. */

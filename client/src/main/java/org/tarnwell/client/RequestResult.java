@@ -14,8 +14,9 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param decision the result on the recipient's ledger: the CREDIT entry or a Refusal
  * @param detail why the status is UNKNOWN or EXPIRED; otherwise empty
  * @param incoming whether the wallet that asked received this payment, and did not send it
- * @param isRepeat whether an earlier call sent this refund, batch row or payment of a payment
- *     request, so that this call sent nothing
+ * @param isRepeat whether this refund, batch row or payment of a payment request was already saved,
+ *     so that this call sent nothing. Except for a refund, concurrent calls send one payment
+ *     together and may all have false.
  */
 public record RequestResult(
     UUID id,

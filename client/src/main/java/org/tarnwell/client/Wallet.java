@@ -169,10 +169,10 @@ public final class Wallet {
   /**
    * Pays the rows that batchId has not paid yet, and returns the results in the order of the rows.
    * A repeat retries failed rows, and may reorder rows, add some and correct unpaid ones. Nothing
-   * is sent if a row is invalid, a row is unpaid while a paid one is missing, or an earlier release
-   * may have paid a row ({@link InvalidRowException}), or if the balance does not cover the unpaid
-   * rows. It reads the wallet's whole history first. The timeout applies to each row from its
-   * submission.
+   * is sent if a row is invalid, a row is unpaid while a paid one is missing, or a row may have
+   * been paid under another id ({@link InvalidRowException}); if an unfinished run had other rows
+   * (CONFLICT); or if the balance does not cover the unpaid rows. If a row is unpaid, it reads the
+   * wallet's whole history first. The timeout applies to each row from its submission.
    *
    * @param batchId any name or UUID, which no other batch of this wallet has
    * @param onResult gets each row's index and result as it ends, on one thread, and may block
@@ -219,6 +219,7 @@ public final class Wallet {
         client,
         reader,
         signer,
+        sender,
         uuid,
         rows,
         row -> createTransfer(row.recipient(), row.amount(), fee, row.memo()));

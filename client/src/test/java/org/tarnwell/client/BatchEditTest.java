@@ -3,13 +3,18 @@ package org.tarnwell.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
 
 class BatchEditTest extends NetworkFixture {
   private static final Address OTHER = new Address(1, FakeLedger.createSigner(12).getPublicKey());
@@ -80,8 +85,8 @@ class BatchEditTest extends NetworkFixture {
     sendRows(earlierId, SALARY);
     source.timeMillis = 1_800_000_000_000L;
     for (String batchId : List.of("March", UUID.randomUUID().toString())) {
-      assertRefused(batchId, 1, "earlier release", NEW_ROW, SALARY);
-      EDITED_SALARIES.forEach(edited -> assertRefused(batchId, 0, "earlier release", edited));
+      assertRefused(batchId, 1, "outside this batch", NEW_ROW, SALARY);
+      EDITED_SALARIES.forEach(edited -> assertRefused(batchId, 0, "outside this batch", edited));
     }
     assertThat(sendRows(earlierId, SALARY, EDITED_SALARIES.getFirst()))
         .extracting(RequestResult::isRepeat)
@@ -92,9 +97,34 @@ class BatchEditTest extends NetworkFixture {
   }
 
   @Test
+  void failedRowThatWasThenPaidUnderAnotherIdNeedsConfirmation() {
+    Payment local = new Payment(new Address(0, OTHER.key()), 9, "");
+    for (long timeMillis : new long[] {0, 1_800_000_000_000L}) {
+      source.timeMillis = timeMillis;
+      String batchId = RequestIds.createId().toString();
+      network.ledgers.get(1).isRefusing = true;
+      wallet.sendBatch(batchId, List.of(local, SALARY), _ -> {}, (_, _) -> {}).join();
+      network.ledgers.get(1).isRefusing = false;
+      wallet.sendPayment(RECIPIENT, 5, "late salary").join();
+      source.timeMillis = 1_800_000_000_000L;
+      assertRefused(batchId, 1, "outside this batch", local, SALARY);
+    }
+  }
+
+  @Test
+  void rejectedRowOfABatchWithoutADebitNeedsConfirmationAfterAnEqualPayment() {
+    UUID id = RequestIds.deriveRowId(BatchIds.deriveBatchUuid("March"), RECIPIENT, BigInteger.ZERO);
+    Request rejected =
+        new Request(wallet.getAddress(), id, 130, new Action.Transfer(RECIPIENT, 5, 1, "salary"));
+    source.saveOutcome(id, new Result.Rejection(rejected, Reason.UNKNOWN_RECIPIENT));
+    wallet.sendPayment(RECIPIENT, 5, "").join();
+    assertRefused("March", 0, "outside this batch", SALARY);
+  }
+
+  @Test
   void implicitBatchOnAnUpgradedLedgerNeedsConfirmationUnderAName() {
     sendRows(UUID.nameUUIDFromBytes(new byte[1]).toString(), SALARY);
-    assertRefused("March", 1, "earlier release", NEW_ROW, SALARY);
+    assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
   }
 
   @Test

@@ -57,7 +57,7 @@ class BatchTest extends NetworkFixture {
     assertThat(source.getState(SENDER.getPublicKey()).balance())
         .isEqualTo(FakeLedger.OPENING_BALANCE - 600 * 6);
     List<SignedRequest> resent =
-        listSubmissions().filter(signed -> signed.request().expiry() > 1000).toList();
+        listRowSubmissions().filter(signed -> signed.request().expiry() > 1000).toList();
     assertThat(resent).noneMatch(signed -> paidIds.contains(signed.request().id()));
     // One recipient's rows take a round, and so a signature, per level of its SlotTree.
     assertThat(resent.stream().map(SignedRequest::signature).distinct()).hasSizeBetween(1, 15);
@@ -72,7 +72,7 @@ class BatchTest extends NetworkFixture {
     assertThat(wallet.sendBatch(ID, rows, (_, _) -> {}).join())
         .extracting(RequestResult::status)
         .containsOnly(Status.COMPLETED);
-    assertThat(listSubmissions().map(SignedRequest::signature).distinct()).hasSize(3);
+    assertThat(listRowSubmissions().map(SignedRequest::signature).distinct()).hasSize(3);
   }
 
   @Test
@@ -88,7 +88,7 @@ class BatchTest extends NetworkFixture {
               InvalidRowException.class,
               exception -> assertThat(exception.getRowIndex()).isEqualTo(1));
     }
-    assertThat(listSubmissions()).isEmpty();
+    assertThat(listRowSubmissions()).isEmpty();
   }
 
   @Test
@@ -104,9 +104,9 @@ class BatchTest extends NetworkFixture {
         .containsExactly(
             BatchReview.Status.FAILED, BatchReview.Status.PAID, BatchReview.Status.UNPAID);
     assertThat(review.requiredAmount()).isEqualTo(ROW.amount() + BONUS.amount() + 2);
-    assertThat(listSubmissions()).isEmpty();
+    assertThat(listRowSubmissions()).isEmpty();
     assertThat(sendRows(ROW, local, BONUS)).containsOnly(Status.COMPLETED);
-    assertThat(listSubmissions().distinct()).hasSize(2);
+    assertThat(listRowSubmissions().distinct()).hasSize(2);
   }
 
   @Test
@@ -146,7 +146,7 @@ class BatchTest extends NetworkFixture {
               }
             })
         .join();
-    assertThat(listSubmissions())
+    assertThat(listRowSubmissions())
         .isNotEmpty()
         .allMatch(signed -> !signed.request().id().equals(paidId) && signed.batchPath() == null);
   }
@@ -164,7 +164,7 @@ class BatchTest extends NetworkFixture {
     for (CompletableFuture<List<RequestResult>> run : runs) {
       assertThat(run.join()).extracting(RequestResult::status).containsOnly(Status.COMPLETED);
     }
-    assertThat(source.outcomes).hasSize(60);
+    assertThat(source.getState(SENDER.getPublicKey()).sequence()).isEqualTo(60);
   }
 
   private List<Status> sendRows(Payment... rows) {
@@ -179,7 +179,7 @@ class BatchTest extends NetworkFixture {
     assertFailsWith(
         wallet.sendBatch(ID, List.of(half, half, ROW), (_, _) -> {}),
         ProblemCode.INVALID_TRANSACTION);
-    assertThat(listSubmissions()).isEmpty();
+    assertThat(listRowSubmissions()).isEmpty();
     for (int run = 0; run < 2; run++) {
       assertThat(wallet.sendBatch(ID, List.of(half, half), (_, _) -> {}).join())
           .extracting(RequestResult::status)
@@ -200,7 +200,7 @@ class BatchTest extends NetworkFixture {
         });
     assertThat(wallet.sendBatch(ID, List.of(ROW), (_, _) -> {}).join().getFirst().status())
         .isEqualTo(Status.COMPLETED);
-    assertThat(listSubmissions().distinct()).hasSizeGreaterThan(1);
+    assertThat(listRowSubmissions().distinct()).hasSizeGreaterThan(1);
   }
 
   @Test
@@ -211,8 +211,8 @@ class BatchTest extends NetworkFixture {
         IntStream.range(0, 500).mapToObj(_ -> wallet.sendPayment(RECIPIENT, 1, "")).toList();
     assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
     Verifier verifier = new Verifier(Ed25519.SCHEME, FakeLedger.NETWORK_ID);
-    assertThat(listSubmissions())
+    assertThat(listRowSubmissions())
         .allMatch(signed -> verifier.verifySignature(signed.createCheck()));
-    assertThat(listSubmissions().map(SignedRequest::signature).distinct()).hasSizeLessThan(250);
+    assertThat(listRowSubmissions().map(SignedRequest::signature).distinct()).hasSizeLessThan(250);
   }
 }

@@ -16,11 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
 
 /** Runs test-vectors/batches.json. */
 class BatchVectorsTest extends NetworkFixture {
-  record Vectors(List<BatchId> batchIds, String batchId, Address recipient, List<Run> runs) {}
+  record Vectors(
+      List<BatchId> batchIds, String batchId, Address recipient, List<Run> runs, Claim claim) {}
+
+  record Claim(List<Row> rows, UUID id, String digest) {}
 
   record BatchId(String text, UUID uuid) {}
 
@@ -58,6 +63,20 @@ class BatchVectorsTest extends NetworkFixture {
     }
   }
 
+  @Test
+  void commitsTheClaim() throws IOException {
+    Vectors vectors = readVectors();
+    List<Payment> rows =
+        vectors.claim.rows.stream()
+            .map(row -> new Payment(vectors.recipient, row.amount, row.memo))
+            .toList();
+    wallet.sendBatch(vectors.batchId, rows, (_, _) -> {}).join();
+    Request request = listSubmissions().findFirst().orElseThrow().request();
+    assertThat(request.id()).isEqualTo(vectors.claim.id);
+    assertThat(((Action.Transfer) request.action()).memo())
+        .matches("claim [0-9a-f]{12} 2 " + vectors.claim.digest);
+  }
+
   @ParameterizedTest
   @MethodSource("listRuns")
   void sendsExactlyTheExpectedIds(Run run) throws IOException {
@@ -85,6 +104,7 @@ class BatchVectorsTest extends NetworkFixture {
               InvalidRowException.class,
               exception -> assertThat(exception.getRowIndex()).isEqualTo(run.refusedRow));
     }
-    assertThat(source.outcomes).hasSize(run.ledger.size() + run.sent.size());
+    assertThat(listRowSubmissions().map(signed -> signed.request().id()).distinct())
+        .hasSize(run.ledger.size() + run.sent.size());
   }
 }

@@ -70,6 +70,16 @@ abstract class NetworkFixture {
         .map(call -> ((Call.Submit) call).request());
   }
 
+  /** Omits the claims of batches. */
+  Stream<SignedRequest> listRowSubmissions() {
+    return listSubmissions().filter(NetworkFixture::isRow);
+  }
+
+  static boolean isRow(SignedRequest signed) {
+    return signed.request().action() instanceof Action.Transfer transfer
+        && transfer.amount() < Long.MAX_VALUE;
+  }
+
   /** The test's timeout bounds the wait. */
   static void waitUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {

@@ -48,6 +48,8 @@ class RefundTest extends NetworkFixture {
     assertThat(merchant.refundPayment(credit, 200, "item-2").join().isRepeat()).isFalse();
     assertThat(merchant.refundPayment(credit, 200, "item-1").join())
         .isEqualTo(first.markAsRepeat());
+    assertThat(merchant.refundPayment(credit, 200, "ITEM-1").join())
+        .isEqualTo(first.markAsRepeat());
     assertFailsWith(merchant.refundPayment(credit, 100, "item-1"), ProblemCode.CONFLICT);
     assertThatThrownBy(merchant.refundPayment(credit, 101, "item-3")::join)
         .hasMessageContaining("remaining 100");

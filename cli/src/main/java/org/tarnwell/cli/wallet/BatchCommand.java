@@ -67,7 +67,7 @@ final class BatchCommand extends WalletSubcommand {
 
   @Option(
       names = "--allow-similar",
-      description = "Also pay rows that resemble payments of an earlier release.")
+      description = "Also pay rows that may have been paid under another id.")
   private boolean allowsSimilarRows;
 
   @Option(
@@ -79,7 +79,8 @@ final class BatchCommand extends WalletSubcommand {
   /**
    * The counts of a batch.
    *
-   * @param paidEarlier the completed rows that an earlier run paid
+   * @param paidEarlier the completed rows that were paid before this run started; a concurrent run
+   *     may have sent the others
    * @param failed rows that were rejected, refunded or expired
    */
   record Summary(
@@ -101,9 +102,9 @@ final class BatchCommand extends WalletSubcommand {
     if (!table.listIgnoredColumns().isEmpty()) {
       printDiagnostic("Ignoring the columns " + table.listIgnoredColumns() + ".");
     }
-    BatchResults output = new BatchResults(getResultFile(), getReceiptDirectory(), uuid, batch);
+    BatchResults output =
+        new BatchResults(getResultFile(), getReceiptDirectory(), wallet.getAddress(), uuid, batch);
     output.requireOwnFile();
-    BatchEdits.refuseReplacedRows(file, batch, getResultFile());
     try {
       return dryRun ? printPreview(wallet, uuid, batch) : payRows(wallet, uuid, batch, output);
     } catch (CompletionException failure) {
@@ -218,7 +219,7 @@ final class BatchCommand extends WalletSubcommand {
             unknownCount,
             getResultFile().toString(),
             getReceiptDirectory().toString()),
-        "%d rows paid now, %d paid earlier, %d failed, %d unknown. Results: %s"
+        "%d rows paid during this run, %d before it, %d failed, %d unknown. Results: %s"
             .formatted(
                 completedCount - earlierCount,
                 earlierCount,

@@ -32,7 +32,7 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
         _ -> "the recipient's ledger did not answer, so its wallet is unchecked");
   }
 
-  /** Throws if a batch of an earlier release may have paid a row. */
+  /** Throws if a row may have been paid under another id. */
   void refuseSimilarRows() {
     for (UUID implicitId : batch.listImplicitIds()) {
       if (review.rows().stream()
@@ -51,7 +51,7 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
             BatchFindings::describeSimilarPayment);
     if (rows.isPresent()) {
       throw new CommandException(
-          "nothing was sent: a batch of an earlier release may have paid these rows:\n%s\nTo finish that batch, give its id or remove the paid rows. If they are new payments, add --allow-similar."
+          "nothing was sent: these rows may have been paid under other ids:\n%s\nRemove the paid rows, or give the id of the batch that paid them. If they are new payments, add --allow-similar."
               .formatted(rows.get()));
     }
   }

@@ -20,6 +20,7 @@ import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Receipt;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.server.storage.DurableFiles;
 
 /**
@@ -27,18 +28,23 @@ import org.tarnwell.server.storage.DurableFiles;
  */
 final class BatchResults {
   private static final String HEADER =
-      "batch_id,line,address,amount,memo,status,reason,id,fee,receipt,paid_earlier";
+      "batch_id,line,address,amount,memo,status,reason,id,fee,receipt,paid_earlier,payer";
+
+  /** The last cell of the last row. Release 0.2 wrote no such column. */
+  private static final Pattern PAYER_CELL = Pattern.compile("[,;\t|]\"?(tw1\\w+)\\W*\\z");
 
   private static final List<Object> UNKNOWN_CELLS = List.of("unknown", "", "", "", "", "");
 
   private final Path file;
   private final Path receiptDirectory;
+  private final Address payer;
   private final UUID batchUuid;
   private final BatchFile batch;
 
-  BatchResults(Path file, Path receiptDirectory, UUID batchUuid, BatchFile batch) {
+  BatchResults(Path file, Path receiptDirectory, Address payer, UUID batchUuid, BatchFile batch) {
     this.file = file;
     this.receiptDirectory = receiptDirectory;
+    this.payer = payer;
     this.batchUuid = batchUuid;
     this.batch = batch;
   }
@@ -53,9 +59,9 @@ final class BatchResults {
       return;
     }
     // Tolerates a spreadsheet's delimiters, quotes and encoding.
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     Matcher matcher =
-        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})")
-            .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})").matcher(text);
     if (!matcher.lookingAt()) {
       throw new CommandException(
           file
@@ -65,6 +71,12 @@ final class BatchResults {
       throw new CommandException(
           "%s holds the results of another batch. To continue that batch, give --id %s. For a new batch, choose another file with --results."
               .formatted(file, matcher.group(1)));
+    }
+    Matcher earlierPayer = PAYER_CELL.matcher(text);
+    if (earlierPayer.find() && !earlierPayer.group(1).equals(payer.toString())) {
+      throw new CommandException(
+          "nothing was sent: %s holds the results of the wallet %s. A batch belongs to its wallet, so another one would pay every row again. Give that wallet's --key."
+              .formatted(file, earlierPayer.group(1)));
     }
   }
 
@@ -101,6 +113,7 @@ final class BatchResults {
               results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
                   ? UNKNOWN_CELLS
                   : listResultCells(results.get(index)));
+          cells.add(payer);
           printer.printRecord(cells);
         }
       }

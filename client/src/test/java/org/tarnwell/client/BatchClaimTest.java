@@ -1,0 +1,136 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+
+class BatchClaimTest extends NetworkFixture {
+  private static final Address OTHER = new Address(1, FakeLedger.createSigner(12).getPublicKey());
+  private static final Payment SALARY = new Payment(RECIPIENT, 5, "salary");
+  private static final Payment MOVED_SALARY = new Payment(OTHER, 5, "salary");
+  private static final Payment BONUS = new Payment(OTHER, 7, "bonus");
+
+  @BeforeEach
+  void stopChainClock() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+  }
+
+  private CompletableFuture<List<RequestResult>> sendRows(Payment... rows) {
+    return wallet.sendBatch("March", List.of(rows), (_, _) -> {});
+  }
+
+  /** Returns a row's request that was signed, but has not reached the ledger. */
+  private Request interruptRun(Payment... rows) {
+    network.behaviors.put(
+        0,
+        call ->
+            call.call() instanceof Call.Submit submit && isRow(submit.request())
+                ? null
+                : network.answerByRole(0, call));
+    CompletableFuture<?> interrupted = sendRows(rows);
+    waitUntil(() -> listRowSubmissions().findAny().isPresent());
+    stopChainClock();
+    assertThat(interrupted).isCompletedExceptionally();
+    network.behaviors.clear();
+    return listRowSubmissions().findFirst().orElseThrow().request();
+  }
+
+  private long getSpentAmount() {
+    return FakeLedger.OPENING_BALANCE - source.getState(SENDER.getPublicKey()).balance();
+  }
+
+  @Test
+  void editIsRefusedUntilTheEarlierSignatureHasExpired() {
+    Request delayed = interruptRun(SALARY);
+    source.chainHeight = delayed.expiry();
+    assertFailsWith(wallet.reviewBatch("March", List.of(MOVED_SALARY)), ProblemCode.CONFLICT);
+    assertThatThrownBy(sendRows(MOVED_SALARY)::join).hasMessageContaining("wait 1 blocks");
+    assertThat(getSpentAmount()).isZero();
+
+    source.chainHeight++;
+    stopChainClock();
+    assertThat(sendRows(MOVED_SALARY).join().getFirst().status()).isEqualTo(Status.COMPLETED);
+    assertThat(getSpentAmount()).isEqualTo(6);
+  }
+
+  @Test
+  void editIsRefusedForEverIfTheEarlierSignatureAppliesAtLast() {
+    Request delayed = interruptRun(SALARY);
+    source.chainHeight = delayed.expiry();
+    source.applyTransfer(delayed, network.ledgers.get(1));
+    source.chainHeight++;
+    assertThatThrownBy(sendRows(MOVED_SALARY)::join).hasMessageContaining("already sent amount=5");
+    assertThat(getSpentAmount()).isEqualTo(6);
+  }
+
+  @Test
+  void reorderedAndAppendedRowsNeedNoWait() {
+    interruptRun(SALARY, BONUS);
+    assertThat(sendRows(BONUS, SALARY, new Payment(OTHER, 9, "")).join())
+        .extracting(RequestResult::status)
+        .containsOnly(Status.COMPLETED);
+    assertThat(getSpentAmount()).isEqualTo(6 + 8 + 10);
+  }
+
+  @Test
+  void editedRunBetweenReviewAndSignatureStopsTheFirst() {
+    Consumer<BatchReview> runEdited = _ -> sendRows(MOVED_SALARY).join();
+    assertFailsWith(
+        wallet.sendBatch("March", List.of(SALARY), runEdited, (_, _) -> {}), ProblemCode.CONFLICT);
+    assertThat(getSpentAmount()).isEqualTo(6);
+  }
+
+  @Test
+  void pausedRunSignsNothingAfterAnEditedRunHasTakenOver() {
+    Payment edited = new Payment(OTHER, 7, "salary");
+    List<Payment> rows = List.of(SALARY, new Payment(RECIPIENT, 7, "salary"));
+    CompletableFuture<?> paused =
+        wallet.sendBatch(
+            "March",
+            rows,
+            (_, _) -> {
+              source.chainHeight += 31;
+              client.getChain().getRoute(0).join();
+              sendRows(SALARY, edited).join();
+            });
+    assertFailsWith(paused, ProblemCode.CONFLICT);
+    assertThat(getSpentAmount()).isEqualTo(6 + 8);
+  }
+
+  @Test
+  void signatureNeverOutlivesItsClaim() {
+    wallet
+        .sendBatch(
+            "March",
+            List.of(SALARY, new Payment(RECIPIENT, 7, "")),
+            (_, _) -> {
+              source.chainHeight += 5;
+              client.getChain().getRoute(0).join();
+            })
+        .join();
+    long claimExpiry = listSubmissions().findFirst().orElseThrow().request().expiry();
+    assertThat(listRowSubmissions().map(signed -> signed.request().expiry()))
+        .containsOnly(claimExpiry);
+  }
+
+  @Test
+  void repeatOfAPaidBatchSendsNothingAndReadsNoHistory() {
+    source.appendCredits(SENDER.getPublicKey(), 100);
+    sendRows(SALARY).join();
+    network.receivedCalls.clear();
+    assertThat(sendRows(SALARY).join().getFirst().isRepeat()).isTrue();
+    assertThat(listSubmissions()).isEmpty();
+    assertThat(network.receivedCalls)
+        .noneMatch(call -> call.call() instanceof Call.Read read && read.limit() > 0);
+  }
+}

@@ -1,0 +1,142 @@
+// One run's view of a batch's claim log (docs/client.md, "Claims"). No lookup shows a signature that
+// is still in flight, so a run first commits a claim with the digest of its rows, and signs nothing
+// that outlives that claim.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import type { RowFields } from "./batch-history.js";
+import { BatchInUseError, ConflictError } from "./errors.js";
+import { deriveId } from "./ids.js";
+import type { OutcomeReader } from "./outcome-reader.js";
+import type { RequestSender } from "./request-sender.js";
+import type { Answer_Outcome } from "./schema.generated.js";
+import { type CallOptions, runWithOptions } from "./timeouts.js";
+
+const MEMO_PATTERN = /^(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})$/;
+const NONCE_BYTES = 6;
+/** No balance covers this amount, and the rejection stores the request. */
+const RECORD_AMOUNT = 2n ** 63n - 1n;
+/** A third of a signature's lifetime. */
+const RENEWAL_BLOCKS = 10n;
+
+export interface ClaimContext {
+  wallet: { address: string };
+  outcomes: Pick<OutcomeReader, "findOutcome">;
+  sender: Pick<RequestSender, "submitOnce">;
+}
+
+/** Does not depend on the order of rows. */
+function hashRows(rows: RowFields[]): string {
+  const lines = rows.map(
+    ({ recipient, amount, memo }) => `${recipient}:${amount}:${bytesToHex(utf8ToBytes(memo))}`,
+  );
+  return bytesToHex(sha256(utf8ToBytes(lines.sort().join(","))));
+}
+
+export class BatchClaims {
+  readonly #nonce = bytesToHex(randomBytes(NONCE_BYTES));
+  readonly #digestsByRowCount = new Map<number, string>();
+  /** By nonce, the unreleased claims whose rows are not the first rows of this run. */
+  readonly #conflictingExpiries = new Map<string, bigint>();
+  #nextIndex = 0;
+  #ownExpiry?: bigint;
+  /** Orders the renewals of concurrent signatures. After a failure it stays rejected. */
+  #lastRenewal: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly context: ClaimContext,
+    private readonly batchUuid: string,
+    private readonly rows: RowFields[],
+    private readonly options: CallOptions,
+  ) {}
+
+  /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
+  async readClaims(): Promise<bigint> {
+    for (let outcome = await this.#findNext(); outcome; outcome = await this.#findNext())
+      this.#recordOutcome(outcome);
+    return [...this.#conflictingExpiries.values()].reduce(
+      (height, expiry) => (expiry < height ? height : expiry + 1n),
+      0n,
+    );
+  }
+
+  /** Commits a claim, unless this run has one that expires at minExpiry or later. Returns its expiry. */
+  commitClaim(minExpiry = 0n): Promise<bigint> {
+    const renewal = this.#lastRenewal.then(async () => {
+      if (this.#ownExpiry !== undefined && this.#ownExpiry < minExpiry) this.#ownExpiry = undefined;
+      while (this.#ownExpiry === undefined)
+        if (await this.#appendRecord("claim")) throw new BatchInUseError();
+      return this.#ownExpiry;
+    });
+    this.#lastRenewal = renewal;
+    return renewal;
+  }
+
+  /** Returns the expiry for a row's signature, at most `expiry`, after any claim that it needs. */
+  async limitExpiry(expiry: bigint): Promise<bigint> {
+    const ownExpiry = await this.commitClaim(expiry - RENEWAL_BLOCKS);
+    return expiry < ownExpiry ? expiry : ownExpiry;
+  }
+
+  /** Call it only if no signature of this run can still apply. */
+  async releaseClaim(): Promise<void> {
+    try {
+      while (this.#ownExpiry !== undefined) await this.#appendRecord("release");
+    } catch {
+      // The rows' results stand, and the claim expires.
+    }
+  }
+
+  /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
+  async #appendRecord(kind: "claim" | "release"): Promise<boolean> {
+    const { wallet, sender } = this.context;
+    const memo = `${kind} ${this.#nonce} ${this.rows.length} ${this.#computeDigest(this.rows.length)}`;
+    const transfer = { recipient: wallet.address, amount: RECORD_AMOUNT, maxFee: 0n, memo };
+    const action = { kind: "transfer" as const, ...transfer };
+    try {
+      const result = await runWithOptions(this.options, (signal) =>
+        sender.submitOnce({ id: this.#deriveNextId(), action, isNewId: false }, signal),
+      );
+      if (result.status === "unknown") throw result.cause;
+    } catch (error) {
+      if (!(error instanceof ConflictError)) throw error;
+    }
+    const outcome = await this.#findNext();
+    return outcome !== undefined && this.#recordOutcome(outcome);
+  }
+
+  #findNext(): Promise<Answer_Outcome | undefined> {
+    return runWithOptions(this.options, (signal) =>
+      this.context.outcomes.findOutcome(this.#deriveNextId(), "current", signal),
+    );
+  }
+
+  /** Takes the outcome at the next index. Returns whether it is a conflicting claim. */
+  #recordOutcome({ proof: { result } }: Answer_Outcome): boolean {
+    this.#nextIndex++;
+    if (result.kind !== "rejection" || result.request.action.kind !== "transfer") return false;
+    const [, kind, nonce, countText, digest] = MEMO_PATTERN.exec(result.request.action.memo) ?? [];
+    if (nonce === undefined) return false;
+    const { expiry } = result.request;
+    const rowCount = Number(countText);
+    if (nonce === this.#nonce) {
+      this.#ownExpiry = kind === "claim" ? expiry : undefined;
+    } else if (kind === "release") {
+      this.#conflictingExpiries.delete(nonce);
+    } else if (rowCount > this.rows.length || this.#computeDigest(rowCount) !== digest) {
+      const earlier = this.#conflictingExpiries.get(nonce) ?? 0n;
+      this.#conflictingExpiries.set(nonce, expiry > earlier ? expiry : earlier);
+      return true;
+    }
+    return false;
+  }
+
+  #deriveNextId(): string {
+    return deriveId(this.batchUuid, `claim:${this.#nextIndex}`);
+  }
+
+  #computeDigest(rowCount: number): string {
+    const digest = this.#digestsByRowCount.get(rowCount) ?? hashRows(this.rows.slice(0, rowCount));
+    this.#digestsByRowCount.set(rowCount, digest);
+    return digest;
+  }
+}
