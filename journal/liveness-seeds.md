@@ -47,8 +47,9 @@ With three backlogs on one node, a local payment's wait fell from 1.9 s to under
 | --- | --- |
 | A convicted operator led view 0 of its next epoch for 2 ms, and split the members with two forks. No view could start. | Members hold the updates of a convicted or deposed leader. |
 | The operator and the member that claimed the most cores succeeded each other by closing connections: view 30 after 1 s. | A participant that led in the last 20 s comes last: view 7. |
+| A member that was far behind timed an escalation that the leader had long committed, and accused a stall (3024285). | It first executes up to the height that was certified when the timeout ended. Pausing the timer while it is behind would let a leader keep it there. |
 | Every tick hashed every held delivery again. | It is checked only when the channel has moved. |
-| A false pause refused every ordinary debit of a channel. | A pause admits 4 debits a second. **This is partial.** A higher floor would also be the load that 400 sources may put on an honest destination. Only a majority of its members could refute a pause, and they cannot observe whether their leader is slow. |
+| A false pause refused every ordinary debit of a channel. | A pause admits a debit a second, in bursts of four. **This is partial.** With four a second, 2 of 1,000 seeds (`phaseRatio=1`) failed `BacklogsDrain`. A higher floor would also be the load that 400 sources may put on an honest destination. Only a majority of its members could refute a pause, and they cannot observe whether their leader is slow. |
 
 ## One overloaded ledger
 

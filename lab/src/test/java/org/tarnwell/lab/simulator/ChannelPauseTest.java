@@ -31,11 +31,11 @@ class ChannelPauseTest {
   }
 
   @Test
-  void falsePausesRefuseNothingOnAChannelOfFourTransfersASecond() {
+  void falsePausesRefuseNothingOnAChannelOfOneTransferASecond() {
     Scenario scenario = new Scenario(5, 1);
     for (int round = 0; round < 20; round++) {
       scenario.injectMessage(0, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
-      assertThat(countRefusals(scenario, 4)).isZero();
+      assertThat(countRefusals(scenario, 1)).isZero();
     }
   }
 

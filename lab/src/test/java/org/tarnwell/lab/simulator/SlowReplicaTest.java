@@ -56,6 +56,31 @@ class SlowReplicaTest {
         .isLessThan(scenario.getCommittedHead().height());
   }
 
+  /** The leader commits the request at once, and member 5 executes it over two blocks later. */
+  @Test
+  void memberThatIsFarBehindDoesNotSuspectTheLeaderOfOmittingAnEscalation() {
+    Scenario scenario = new Scenario(Topology.createTopology(8, 5).withEncoding(false), 1);
+    scenario.world.getNode(5).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(20_000));
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    for (int round = 0; round < 100; round++) {
+      submitTransfers(scenario, 0, 6);
+      scenario.simulation.runBlocks(0.01);
+    }
+    SignedRequest request =
+        scenario.wallets.signRequest(
+            scenario.getWallet(0),
+            new Action.Transfer(scenario.wallets.getAddress(0, 1), 1, 10, ""),
+            30);
+    scenario
+        .world
+        .getNode(5)
+        .receiveCall(new LedgerCall(0, true, new Call.Submit(request)), _ -> {});
+    scenario.simulation.runBlocks(2.2);
+
+    assertThat(scenario.getReplica(5).headHeight()).isLessThan(100);
+    assertThat(events).contains("escalation_overdue").doesNotContain("suspicion", "accusation");
+  }
+
   /** Submits transfers within ledger once, from wallets that neither retry nor escalate. */
   private static void submitTransfers(Scenario scenario, int ledger, int count) {
     for (int index = 0; index < count; index++) {

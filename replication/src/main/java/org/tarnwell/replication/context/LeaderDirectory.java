@@ -27,10 +27,10 @@ public final class LeaderDirectory {
 
   private static final long MAX_PAUSE_MICROS = 5_000_000;
 
-  /** A pause needs no proof, so it still admits a debit this often, with bursts of a second. */
-  private static final long PAUSED_DEBIT_MICROS = 250_000;
+  /** A pause needs no proof, so it still admits a debit this often, in bursts of four. */
+  private static final long PAUSED_DEBIT_MICROS = 1_000_000;
 
-  private static final long PAUSED_BURST_MICROS = 1_000_000;
+  private static final long PAUSED_BURST_MICROS = 4 * PAUSED_DEBIT_MICROS;
 
   private final ChainView chain;
   private final StallWatcher stalls;

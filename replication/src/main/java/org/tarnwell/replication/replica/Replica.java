@@ -142,7 +142,7 @@ public final class Replica {
     parts.clock.onTimer();
     parts.timeBounds.onTick();
     EpochSession live = getLiveSession();
-    parts.timers.onTick(live);
+    parts.timers.onTick(live, parts.download.isFarBehind());
     sessions.listSessions().forEach(session -> session.onTick(isHeartbeat));
     if (isHeartbeat) {
       parts.escalations.forwardAll();

@@ -43,6 +43,10 @@ final class ReplicaTimers {
   private @Nullable Header committedHeader;
 
   private long staleMicros;
+  private long workWaitMicros;
+
+  /** The newest certified height when the oldest work became overdue. */
+  private long overdueAtHeight;
 
   ReplicaTimers(
       NodeContext context,
@@ -96,7 +100,7 @@ final class ReplicaTimers {
         && !rules.isFrozen();
   }
 
-  void onTick(EpochSession live) {
+  void onTick(EpochSession live, boolean isFarBehind) {
     SigningRules rules = live.rules;
     int epoch = rules.getRecord().epoch();
     int operator = rules.getRecord().operator();
@@ -117,14 +121,7 @@ final class ReplicaTimers {
             progress.hasCommitted(epoch)
                 ? context.getTimeouts().getBlocksMicros(1)
                 : firstCommit.computeMicros(live)),
-        elapsedMicros ->
-            LongStream.of(
-                    advanceEscalations(elapsedMicros),
-                    escalations.getLateDeliveryWaitMicros(),
-                    advanceStaleTimer(elapsedMicros),
-                    handoverPolicy.advanceTimer(epoch, elapsedMicros))
-                .max()
-                .orElseThrow());
+        elapsedMicros -> advanceWork(epoch, elapsedMicros, isFarBehind));
     if (operator != storedSilence.operator()) {
       censoredThroughHeight = -1;
     }
@@ -145,6 +142,30 @@ final class ReplicaTimers {
       storedSilence = silence.getState();
       rows.putRow(SilenceTimer.State.class, createKey(), storedSilence);
     }
+  }
+
+  /**
+   * Returns the longest wait of the priority work. An update that this replica has yet to execute
+   * may hold that work, so it is not overdue before the log reaches a fixed height, which no leader
+   * can raise.
+   */
+  private long advanceWork(int epoch, long elapsedMicros, boolean isFarBehind) {
+    long waitMicros =
+        LongStream.of(
+                advanceEscalations(elapsedMicros),
+                escalations.getLateDeliveryWaitMicros(),
+                advanceStaleTimer(elapsedMicros),
+                handoverPolicy.advanceTimer(epoch, elapsedMicros))
+            .max()
+            .orElseThrow();
+    long timeoutMicros = context.getTimeouts().getProgressMicros();
+    if (workWaitMicros <= timeoutMicros || waitMicros < workWaitMicros + elapsedMicros) {
+      overdueAtHeight = log.getProvenHeight();
+    }
+    workWaitMicros = waitMicros;
+    return isFarBehind && log.getHeight() < overdueAtHeight
+        ? Math.min(waitMicros, timeoutMicros)
+        : waitMicros;
   }
 
   /**
