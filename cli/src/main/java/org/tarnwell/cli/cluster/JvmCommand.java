@@ -34,7 +34,6 @@ final class JvmCommand {
 
   private static final List<String> LARGE_NODE_FLAGS =
       List.of(
-          "-XX:CICompilerCount=3",
           "-XX:ParallelGCThreads=4",
           "-XX:InitialTenuringThreshold=2",
           "-XX:MaxTenuringThreshold=2",
@@ -70,10 +69,7 @@ final class JvmCommand {
   static List<String> createFlags(
       ClusterAddresses addresses, long hostedWalletCount, long largestLedgerWalletCount) {
     List<String> flags = new ArrayList<>();
-    String root = System.getProperty("tarnwell.root");
-    if (root != null) {
-      flags.add("@" + Path.of(root, "bin", "lib", "node.options"));
-    }
+    flags.addAll(includeOptionsFile("node"));
     String cache = System.getProperty("tarnwell.nodeCache");
     if (cache != null && Files.exists(Path.of(cache))) {
       flags.add("-XX:AOTCache=" + cache);
@@ -118,6 +114,7 @@ final class JvmCommand {
       youngMib = Math.min(MAX_LARGE_NODE_YOUNG_MIB, memoryMib / (8L * nodeCount));
       flags.addAll(NodeJvmOptions.PARALLEL_COLLECTOR_OPTIONS);
       flags.addAll(LARGE_NODE_FLAGS);
+      flags.addAll(includeOptionsFile("shared-compiler"));
     } else {
       flags.addAll(NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
     }
@@ -129,6 +126,12 @@ final class JvmCommand {
     }
     flags.addAll(List.of("-Xms" + initialMib + "m", "-Xmx" + maximumMib + "m"));
     return flags;
+  }
+
+  /** Returns the argument for a file in bin/lib, or none in a program that no launcher started. */
+  private static List<String> includeOptionsFile(String name) {
+    String root = System.getProperty("tarnwell.root");
+    return root == null ? List.of() : List.of("@" + Path.of(root, "bin", "lib", name + ".options"));
   }
 
   /** Returns whether each node has a core besides that of its core thread. */

@@ -6,9 +6,10 @@ import org.junit.jupiter.api.Test;
 
 class JvmCommandTest {
   @Test
-  void largeNodesWithSpareCoresGetTheFullCompilerAndAParallelCollector() {
+  void largeNodesWithSpareCoresGetTheSharedCompilerOptionsAndAParallelCollector() {
     assertThat(JvmCommand.createSharedHostFlags(8, 16, 128 << 10, 50_000, 30_000))
         .contains("-XX:+UseParallelGC", "-Xmn768m")
+        .anyMatch(flag -> flag.endsWith("/shared-compiler.options"))
         .doesNotContainAnyElementsOf(NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
   }
 
