@@ -4,12 +4,12 @@ import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.Provider;
 
 /** Loads the Amazon Corretto Crypto Provider without changing it for the rest of the JVM. */
-final class Corretto {
+public final class Corretto {
   /** Read by each instance's constructor. Without it, every signature converts its key. */
   private static final String KEY_FACTORY_PROPERTY =
       "com.amazon.corretto.crypto.provider.registerEdKeyFactory";
 
-  static final Provider PROVIDER = loadProvider();
+  public static final Provider PROVIDER = loadProvider();
 
   private Corretto() {}
 

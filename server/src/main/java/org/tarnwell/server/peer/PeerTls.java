@@ -14,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.tarnwell.protocol.crypto.Corretto;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 
@@ -42,7 +43,8 @@ final class PeerTls {
 
   PeerTls() throws IOException {
     try {
-      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      // The JDK's provider first computes a table, for an eighth of a node's start.
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", Corretto.PROVIDER);
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       KeyPair keyPair = generator.generateKeyPair();
       X509Certificate certificate = createCertificate(keyPair);
@@ -81,7 +83,8 @@ final class PeerTls {
             VALIDITY,
             NAME_CN_TARNWELL,
             keyPair.getPublic().getEncoded());
-    java.security.Signature signer = java.security.Signature.getInstance("SHA256withECDSA");
+    java.security.Signature signer =
+        java.security.Signature.getInstance("SHA256withECDSA", Corretto.PROVIDER);
     signer.initSign(keyPair.getPrivate());
     signer.update(content);
     byte[] encoded =
