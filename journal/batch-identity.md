@@ -85,7 +85,7 @@ belongs to the user and a payment request's is hashed into its id. So the report
 Unicode's condition itself.
 
 The confirmation was at first off for every batch that 0.2 had begun. But 0.2 told users to pay failed rows under a new id, so a repeat after the upgrade
-paid them twice. Now only debits before the batch's first one are exempt.
+paid them twice. Exempting only the debits before the batch's first one missed rows with a `payment_id`, so no exemption remains.
 
 A name with a zero-width space or a soft hyphen looked equal and named another batch. Such names are refused: removing the character would change
 the id of a batch that 0.2 began under that name.

@@ -31,7 +31,7 @@ export function countEqualFields(left: RowFields, right: RowFields): number {
 }
 
 /** From format 3 on, a salt starts with 32 zero bits. */
-function predatesFormatThree({ salt }: Pick<WalletEntry, "salt">): boolean {
+function predatesFormatThree({ salt }: WalletEntry): boolean {
   return !salt?.startsWith("00000000");
 }
 
@@ -40,8 +40,8 @@ export class BatchHistory {
   readonly debitCounts = new Map<string, number>();
   readonly #debitsByKey = new Map<string, WalletEntry[]>();
   readonly #refundedIds = new Set<string>();
-  readonly #candidateDebits: Pick<WalletEntry, "id" | "sequence" | "salt">[] = [];
-  #firstOwnDebit?: Pick<WalletEntry, "sequence" | "salt">;
+  readonly #candidateDebits: Pick<WalletEntry, "id" | "sequence">[] = [];
+  #firstOwnDebit?: Pick<WalletEntry, "sequence">;
 
   constructor(
     private readonly batchUuid: string,
@@ -57,7 +57,7 @@ export class BatchHistory {
     const fields = getFields(entry);
     if (canBeRowId(this.batchUuid, entry.id)) {
       this.debitCounts.set(fields.recipient, (this.debitCounts.get(fields.recipient) ?? 0) + 1);
-      this.#candidateDebits.push({ id: entry.id, sequence: entry.sequence, salt: entry.salt });
+      this.#candidateDebits.push({ id: entry.id, sequence: entry.sequence });
     }
     for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);
   }
@@ -82,9 +82,8 @@ export class BatchHistory {
   }
 
   /**
-   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A batch that
-   * starts with a debit of an older format is itself the one that was begun then. A debit after the
-   * batch's start may have replaced a failed row.
+   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A debit
+   * after the batch's start may have replaced a failed row.
    */
   #needsConfirmation(debit: WalletEntry, row: RowFields, hasFailed: boolean): boolean {
     const mayBeOfEarlierRelease =
@@ -92,9 +91,7 @@ export class BatchHistory {
       (isNamedId(this.batchUuid) && debit.id[14] === "8" && !isNamedId(debit.id));
     const first = this.#firstOwnDebit;
     const mayReplaceRow = row.recipient === debit.counterparty && row.amount === debit.amount;
-    if (!first) return mayBeOfEarlierRelease || (hasFailed && mayReplaceRow);
-    return debit.sequence < first.sequence
-      ? mayBeOfEarlierRelease && !predatesFormatThree(first)
-      : mayBeOfEarlierRelease || mayReplaceRow;
+    const isAfterStart = first ? debit.sequence > first.sequence : hasFailed;
+    return mayBeOfEarlierRelease || (mayReplaceRow && isAfterStart);
   }
 }

@@ -246,7 +246,9 @@ test("a debit of an older format needs confirmation, unless it is refunded, outd
   assert.equal(needsConfirmation({ recipient: "other", amount: 6n }, debit), undefined);
   assert.equal(needsConfirmation({}, debit, { ...debit, type: "refund" }), undefined);
   assert.equal(needsConfirmation({}, debit, { ...debit, id: "new", salt: "00000000" }), false);
-  assert.equal(needsConfirmation({}, debit, ownDebit), false);
+  assert.equal(needsConfirmation({}, debit, ownDebit), true);
+  assert.equal(needsConfirmation({}, { ...debit, salt: "00000000" }, ownDebit), false);
+  assert.equal(needsConfirmation({}, ownDebit), undefined);
   const history = new BatchHistory(batchUuid, [row]);
   history.addEntry({ ...debit, salt: "00000000" } as unknown as WalletEntry);
   history.excludeOwnDebits(new Set());

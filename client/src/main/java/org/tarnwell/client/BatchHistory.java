@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -24,14 +25,12 @@ final class BatchHistory {
   /** Two of a payment's three fields, so that a row with one edited cell still shares a key. */
   private record Key(@Nullable Address recipient, @Nullable Long amount, @Nullable String memo) {}
 
-  private record DebitPosition(UUID id, long sequence, boolean predatesFormatThree) {}
-
   private final UUID batchUuid;
   private final Map<Key, List<WalletEntry>> debitsByKey = new HashMap<>();
   private final Set<UUID> refundedIds = new HashSet<>();
   private final Map<Address, Integer> debitCounts = new HashMap<>();
-  private final List<DebitPosition> candidateDebits = new ArrayList<>();
-  private @Nullable DebitPosition firstOwnDebit;
+  private final Map<UUID, Long> candidateSequences = new HashMap<>();
+  private OptionalLong firstOwnSequence = OptionalLong.empty();
 
   BatchHistory(UUID batchUuid, List<Payment> rows) {
     this.batchUuid = batchUuid;
@@ -48,8 +47,7 @@ final class BatchHistory {
       Payment payment = createPayment(entry);
       if (BatchIds.canBeRowId(batchUuid, entry.id())) {
         debitCounts.merge(payment.recipient(), 1, Integer::sum);
-        candidateDebits.add(
-            new DebitPosition(entry.id(), entry.sequence(), entry.predatesFormatThree()));
+        candidateSequences.put(entry.id(), entry.sequence());
       }
       listKeys(payment)
           .map(debitsByKey::get)
@@ -65,11 +63,12 @@ final class BatchHistory {
 
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   void excludeOwnDebits(Set<UUID> ownIds) {
-    firstOwnDebit =
-        candidateDebits.stream()
-            .filter(debit -> ownIds.contains(debit.id))
-            .findFirst()
-            .orElse(null);
+    firstOwnSequence =
+        ownIds.stream()
+            .map(candidateSequences::get)
+            .filter(Objects::nonNull)
+            .mapToLong(Long::longValue)
+            .min();
     debitsByKey.replaceAll(
         (_, debits) ->
             debits.reversed().stream()
@@ -94,9 +93,8 @@ final class BatchHistory {
   }
 
   /**
-   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A batch that
-   * starts with a debit of an older format is itself the one that was begun then. A debit after the
-   * batch's start may have replaced a failed row.
+   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A debit
+   * after the batch's start may have replaced a failed row.
    */
   private boolean needsConfirmation(WalletEntry debit, Payment row, boolean hasFailed) {
     boolean mayBeOfEarlierRelease =
@@ -106,12 +104,9 @@ final class BatchHistory {
                 && !BatchIds.isNamed(debit.id()));
     boolean mayReplaceRow =
         row.recipient().equals(debit.counterparty()) && row.amount() == debit.amount();
-    if (firstOwnDebit == null) {
-      return mayBeOfEarlierRelease || (hasFailed && mayReplaceRow);
-    }
-    return debit.sequence() < firstOwnDebit.sequence
-        ? mayBeOfEarlierRelease && !firstOwnDebit.predatesFormatThree
-        : mayBeOfEarlierRelease || mayReplaceRow;
+    boolean isAfterStart =
+        firstOwnSequence.isPresent() ? debit.sequence() > firstOwnSequence.getAsLong() : hasFailed;
+    return mayBeOfEarlierRelease || (mayReplaceRow && isAfterStart);
   }
 
   private static Payment createPayment(WalletEntry debit) {

@@ -122,6 +122,15 @@ class BatchEditTest extends NetworkFixture {
   }
 
   @Test
+  void rowThatAnEarlierReleasePaidUnderItsOwnIdNeedsConfirmation() {
+    source.timeMillis = 0;
+    wallet.sendPayment(ID, RECIPIENT, 5, "salary").join();
+    sendRows("March", NEW_ROW);
+    source.timeMillis = 1_800_000_000_000L;
+    assertRefused("March", 0, "outside this batch", SALARY, NEW_ROW);
+  }
+
+  @Test
   void implicitBatchOnAnUpgradedLedgerNeedsConfirmationUnderAName() {
     sendRows(UUID.nameUUIDFromBytes(new byte[1]).toString(), SALARY);
     assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
