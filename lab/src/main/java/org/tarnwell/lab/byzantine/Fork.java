@@ -155,7 +155,7 @@ final class Fork {
             original.body().salt(),
             context.getChain());
     if (behavior == Behavior.FORGE_TRANSFER && branches.isEmpty()) {
-      // Members share out signature checks by index, so the index of the forgery varies.
+      // The forgery follows valid requests. Its signature selects the members that check it.
       for (int count = context.random.nextInt(epoch.members().size()); count > 0; count--) {
         builder.addEntry(new Entry.Submission(signWithdrawal()));
       }
