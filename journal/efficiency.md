@@ -71,6 +71,73 @@ Other settings were switched during those two runs, for 4 s each. Unchanged wind
 | The same with batching, the priorities and a commit delay target of 600 ms | 30,400 after 34,200; 40,600 after 42,000 | The window stayed full, so part of that loss may be the window's. |
 | Two verifier threads; no inline checks; eight times the batch spacing; less pacing by queueing | | No result: the host took 3 to 6 cores. |
 
+## The least number of signature checks
+
+A dishonest leader with a minority of the members must not commit a forged request, so a majority of the members checks each one. The leader
+checks it too, because proposing a forgery convicts it. That is 3, 4 or 5 checks per signature with 3, 5 or 7 members.
+
+| kind, with 3 members | checks | per transfer at 35,000/s |
+| --- | --- | --- |
+| Requests, on the leader and on members | 3 per signature; the SDK makes about 0.66 signatures per transfer | 2.0 |
+| Deliveries, on the destination's leader; members use tags | 3 per update and destination | 0.13 |
+| The proposal on each member, and the prevotes on the leader | 6 per update | 0.04 |
+| Certificates on members | 9 per update of 128 entries; now per 1,024 items | 0.05; now 0.02 |
+| Receipts in the SDK, which already shares a certificate's check among its wallets | 3 per update | 0.02 |
+
+The nodes' counters give the first two rows together, 2.1 to 2.3; the split and the other rows are computed from 210 updates a second.
+So nine tenths of the checks are those that the fault model requires, and **no safe change that we built saves more than a tenth**.
+
+## Second round
+
+The machine was busy: other work used its other 16 cores, and the host took up to 202 core-seconds of a run. One build's cost per transfer
+varied by half between runs, so small changes were timed in two JVMs that share one core, in thread CPU time, three pairs each.
+
+| change | by itself | verdict |
+| --- | --- | --- |
+| Shares by signature, and one check for adjacent requests of a batch | Not timed. A batch costs a majority's checks, where it cost every member's. | Kept |
+| Certificates every 1,024 items | Counted above; not timed | Kept |
+| State tree hashed in place | A debit and a credit under C1: 56.5, 32.7 and 32.8 µs before; 52.1, 28.1 and 32.6 after. An earlier round of one pair was 18% slower. | Kept |
+| A Bloom filter in each memtable bucket | Looking up an absent id: 1.42, 1.69 and 1.53 µs before; 1.07, 1.31 and 1.02 after | Kept |
+| Sorting index entries unboxed | Maintenance per transfer: 1.58, 1.77 and 1.68 µs before; 1.49, 1.70 and 1.43 after | Kept |
+| Answers reuse the execution's redacted entries; no rules before the signature check; a body is encoded once for its hash and the log | Not timed. They were 2.3, 1.5 and 2.0% of the busiest core thread. | Kept |
+| Generator: 1 ms between wake-ups, a guide table for its draws, half the socket threads | Not timed singly. Its arrival threads took 0.67 of the time of its SDK threads before, and 0.54 after. | Kept |
+| Codecs without a virtual call per hash or key, and one class lookup per hash | Within 2% under C1 | Dropped |
+| Longer update intervals under load, 3 verifier threads, twice the batch spacing | One run: a third fewer updates, and no gain | Dropped |
+| `SCHED_IDLE` for verifiers, switched every 5 s of one run | The busiest core thread waited 12% in place of 31 to 37%, but the rate fell: 25,200, 24,900 and 23,100/s after 34,300, 28,300 and 27,000 | Dropped |
+| Nice 8 for verifiers and compilers, in that run | 33,300, 27,900 and 24,000/s | Dropped |
+| `SCHED_BATCH` for verifiers; for all threads but the core thread. Six windows each | Means of 36,600 and 36,400/s against 32,900, or 34,600 without one stalled window | Within the noise; dropped |
+
+The first seven rows without the body's encoding, in one pair with 16,000 in flight and no host wait: 27,551/s before and 35,876/s after, at
+508 and 417 µs. That is more than the parts explain, so some of it is the machine.
+
+**The compiler was the largest item of the mixed workload.** With profiles from the AOT cache, C2 compiles callers first and inlines up to
+7 KB of bytecode into each, for 1 to 2 s per method. One node's compilations took 59 s of its first 70.
+
+| limits | compilations of one node, s | converged core thread | remark |
+| --- | --- | --- | --- |
+| No inlining of 15 groups of methods | 36 | | No gain in rate |
+| Inlining depth 6, and no inlining of any codec | 22 | about 15% slower | Mixed, seconds 12 to 38: 12,402/s against 7,707 |
+| **Depth 6, and no inlining of hashing, `Encoding` and Netty's pipeline** | | within 4% | `efficiency.json`, seconds 4 to 12: p50 413 and 177 ms against 1,974 |
+
+The slowdowns are relative to the SDK's threads in the same run. [node-jvm.md](node-jvm.md) has the options that ship.
+
+Against `3baa6b2`, with 40,000 in flight and the last row's limits:
+
+| workload | `3baa6b2`, saturated/s | wait, s | `4eb11e5` | wait, s |
+| --- | --- | --- | --- | --- |
+| `efficiency.json`; best phase | 8,322; 23,251 | 145 | 23,300; 23,706 | 202 |
+| `efficiency-mixed.json` | 6,590 | 110 | 10,950 | 96 |
+
+No phase of either build had a p99 within 360 ms, so these runs do not show the first target. At its best, 35,000 to 40,000/s, a transfer took
+these µs: core threads 120, verifiers 105, generator 65, sockets 42, storage 32 and compiler 12. The busiest core thread ran for 70% of the time and waited for 25%.
+Its profile: executing and hashing 39%, index maintenance 11%, appending to the log 9%, looking up ids 6%, answers 5%, before these changes.
+
+A two-core member of a hot ledger, emulated with six pinned nodes at 9,000 to 10,000 transfers and reads a second, spent 49% in its core thread,
+32% in checks, 7% in the collector, 6% in storage and 5% in the compiler. Those checks are about 1.4 times what its share explains; the run had
+unanimity timeouts, and the locked path checks everything.
+
+With 40,000 in flight, the mixed workload kept 14 to 14.8 cores busy, as with 16,000, so the commit window was left alone.
+
 ## Options not built
 
 - **Vectorized Ed25519 in C.** A prototype of 265 lines ran eight independent checks in AVX-512 IFMA lanes, at 9.8 µs each against the
@@ -78,5 +145,11 @@ Other settings were switched during those two runs, for 4 s each. Unchanged wind
   assigned by signature it cut the verifiers from 145 and 111 µs to 32 and 25, and with other prototypes it reached 79,000 to 90,000/s. **It does not
   ship**: it is unaudited curve arithmetic of our own, needs a native build, and one disagreement with the provider would split replicas. We
   found no maintained library that does the same.
-- **Shares by signature.** Members divide checks by position, so all of them check a signed batch. We estimate 4% of the checks.
+- **No check on the leader.** It could send each request to a majority of the members first, trust their answers, of which one is honest, and let
+  them remember the result. That saves a third of the checks with 3 members, about 9% of all CPU. It adds a round trip to each payment and work to the
+  members, which limit a hot ledger, so it would pay only where one machine hosts the whole network.
+- **Shares on the locked path.** Any 4 votes of 5 must include an honest check, so 4 members would check each request. That saves a fifth, and a vote would
+  no longer be evidence against its signer.
+- **Signing a wallet's whole backlog at once.** We estimate half the signatures with 30,000 requests waiting, but only in overload, and a signed request can expire.
 - **A thread per ledger.** The idle cores bound its gain at about a seventh.
+- **Reads and index merges on other threads.** They are each about a tenth of the core thread's time, and moving them saves no CPU.
