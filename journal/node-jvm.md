@@ -27,10 +27,97 @@ We expected the cache's profiles to be enough. But JDK 25 compiles a method only
 2 s of load. The experimental flag compiles a method once the classes that it uses are initialized, so the node initializes all of its own.
 The start takes about 3 s longer on one core, while another participant leads. We did not find the cause of the third row's tail.
 
-`bin/build` records the cache, in about 15 s (36 s on two busy cores) and 58 MB, from six nodes that are threads of one JVM. Recording on first start was rejected: it would
+`bin/build` records the cache, in about 20 s and 58 MB, from six nodes that are threads of one JVM. Recording on first start was rejected: it would
 compete with a one-core node for a minute, on each of 400 machines. The cache holds no adapters, because they are machine code for the
 recording processor. A node also collects once after loading its state, which the first young collection otherwise copied for 80 to 190 ms;
 that was not timed by itself.
+
+## Warm-up
+
+The runs from here to "Compiler" shared their 32 cores with builds and simulations. A signature check took about twice its usual time, and equal
+runs differed by up to a factor of two. Most figures are single runs; compare only those that ran side by side.
+
+**The compiler mostly scanned its own queue.** A one-core start took 3 to 9 s. In its profile `CompilationPolicy::select_task` had 35 to 50% of all
+samples: the eager flag queues every method of the training run, and HotSpot walks the whole queue to choose each task. Pre-touching
+the heap took up to 6 s more, because this host takes free pages back.
+
+| one core, one start each | methods compiled | C1 CPU, s | |
+| --- | --- | --- | --- |
+| Before | 6,600 | 8.7 | |
+| No replay of the training | 4,300 | 2.2 | The first traffic then compiles the rest. |
+| `-Xbatch` | 7,000 | 3.0 | The queue stays empty, but every later compilation blocks the core thread. |
+| **Training with ten times C1's thresholds** | 5,300 | 2.7 | It omits what only a start calls. |
+| The queueing thread at nice 19, in another run | | 3.1 and 7.3, against 8.0 | It needs only 40 ms, which even that weight gets. |
+
+Those thresholds also dropped methods that run once per update: 1,402 compilations followed the warm-up, against 685 before. With twice the small
+updates and reads in the training they are 647, and `select_task` has 6%. The training also loads every class of a node and starts its servers
+through the command line, so that the cache holds those classes.
+
+These changes were not timed by themselves:
+
+- A node serves while it compiles and generates its codecs, and `/ready` waits until the compilers are idle. Nodes of a shared host now do so too, and
+  a dense host no longer lowers its compile thresholds.
+- A one-core node does not pre-touch its heap.
+- Netty's key store derived a key from an empty password, and the JDK computed a P-256 table. Each took 5 to 12% of the main thread's start.
+- `-XX:-UseCodeCacheFlushing` had not prevented the code cache's full collection, of about 150 ms. `SweeperThreshold` is now 100.
+- `-XX:ArchiveRelocationMode=0` showed no gain in two starts.
+
+A rolling restart of six one-core nodes, one every 10 s, with 30,000 wallets, quorums of 5 and 300 transfers a second. Both ran side by side, before the
+P-256 and code cache changes:
+
+| | from stop to serving, s | longest wait, ms | p99 ms: during the restarts | first 10 s |
+| --- | --- | --- | --- | --- |
+| Before | 4.4; 5.4; 4.8; 7.3; 6.1; 9.0 | 1,349 | 515 | 740 |
+| **After** | 3.1; 3.2; 6.8; 3.0; 3.5; 3.2 | 530 | 402 | 412 |
+
+What remains is about half compilation, and the replay of the updates since each snapshot. A snapshot at SIGTERM would remove that replay; it was not built.
+
+**C2 on one core does not pay within 90 s.** Four nodes at 500 transfers and reads a second, side by side:
+
+| variant | cores: seconds 10 to 30 | 30 to 60 | 60 to 90 | p99 ms in those phases |
+| --- | --- | --- | --- | --- |
+| **C1** | 2.09 | 2.04 | 2.01 | 238; 243; 249 |
+| Light, with ten times C2's thresholds | 2.32 | 2.26 | 2.19 | 318; 274; 290 |
+| Medium (see below), without profiling while C2 has a queue | 2.41 | 2.28 | 1.86 | 306; 283; 255 |
+
+**The slow start of `efficiency.json` was C2's.** The cache sends each method that C2 compiled in training to C2 again within its first calls, and default
+C2 inlines the codecs and hashes into every caller. "Medium" is `bin/lib/shared-compiler.options` without its `dontinline` lines, and with `FreqInlineSize=120`; the rows with `dontinline` used wider patterns. The table has half of that
+workload, four nodes on 8 cores, two variants at a time. "Full" means that the limit of 12,000 operations in flight was reached.
+
+| variant | p99 s: 4 s at 2,000/s | 10 s at 6,000/s | saturated/s, from second 28 |
+| --- | --- | --- | --- |
+| `3baa6b2` | 3.2 | full | 9,200 |
+| Default C2 | 5.5 | full | 14,100 |
+| C2 threads at nice 10 | 7.8 | full | 9,900 |
+| No replay of the training | 8.4 | full | 17,400 |
+| One C2 thread, no profiling while it has a queue | 5.7 | full | 14,800 |
+| `SkipTier2IfPossible` and `dontinline` | 5.2 | full | 15,700 |
+| **Medium**, three runs | 2.6; 5.3; 5.2 | 0.7; 3.1; 3.3 | 14,600; 15,100; not run |
+| **Medium and `dontinline`**, two runs | 4.1; 2.5 | 1.3; 0.7 | 17,100; 12,700 |
+| Medium, one C2 thread | 3.0 | 0.5 | 12,300 |
+| Medium and `SkipTier2IfPossible` | 5.4 | 2.8 | 11,000 |
+| Medium, C2 threads at nice 10 | 4.4 | 1.8 | not run |
+| Medium, 16 times as many calls before C2 | 2.8 | 0.7 | not run |
+| C1 only | 0.6 | not run | not run |
+
+We expected the warm-up to finish C2's work before the load. It does little of it, probably because those compilations depend on classes that only the
+training's client and chain initialize.
+
+The whole workload on 16 cores, alternating, with the options that ship. Neither build sustained 15,000/s at a low latency on this host:
+
+| build | 4 s at 5,000/s: p50; p99 s | completed/s of 15,000: next 10 s | next 6 s |
+| --- | --- | --- | --- |
+| `564d853` | 3.6; 10.7 | 10,738 | 15,288 |
+| `3baa6b2` | 4.6; 14.6 | 5,716 | 5,552 |
+| `564d853` | 2.6; 7.5 | 13,042 | 16,577 |
+| `3baa6b2` | 5.0; 7.8 | 8,923 | 13,626 |
+
+**Small shared hosts.** The load generator's C2 took over a core for the whole run, so `run` uses C1 on up to 8 cores. `equivocation.json` and
+`lottery-stall.json` still missed P2 on 5 and 8 of these slowed cores. After the first 20 s compilation is under 5% of the profile, and a transfer takes over 2 ms,
+so the offered rate exceeds the capacity. A young generation of 64 MiB changed nothing. With an update period, `equivocation.json` completed 1,135/s against 1,068.
+
+On two cores, a restarted node gets a tenth of the CPU and needs 5 to 8 s. A quorum of three waits for it, which is probably why the integration test with two load shards
+misses P2 there. An update period did not shorten that.
 
 ## Compiler
 
