@@ -55,3 +55,9 @@ which compared its old pending epoch with the current chain. The leader now chec
 `bin/promise-check --minutes 8` ran against 12 one-core machines and a chain, on `df9ec6c` and again on `a31f58e`. Neither run violated a promise.
 The faults were a one-way partition, 1% packet loss, an equivocation, a slow disk with power loss, a wiped, a corrupted and a rolled-back disk, a partition
 into halves, two power losses of all servers, and an absence of 45 blocks. The power losses dropped the servers' logs, so those were not searched for halts.
+
+## A cheater froze its ledger twice
+
+In the 400-machine run the equivocator's ledger waited 31 s. The epoch after a takeover still names the deposed operator until the lottery ends, and it leads
+view 0. Members append none of its proposals, but they froze again on its next equivocation. They no longer do if it was deposed before the epoch began.
+The leader changes on that quorum's other ledgers came from the [rollback](rollback.md), which blocked each one-core member for about 2 s. That remains.

@@ -17,7 +17,13 @@ import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * The longest wait of any transfer from or to ledger 0, in virtual time, with a 40 ms round trip. A
@@ -184,6 +190,53 @@ class FailoverScenariosTest {
         .isLessThanOrEqualTo(maxWaitMs);
     assertThat(scenario.isConvicted(5)).isTrue();
     assertThat(scenario.world.getChain().listParticipants(ledger)).doesNotContain(5);
+  }
+
+  /** The cheater is still the next epoch's operator, and leads its first view. */
+  @Test
+  void deposedOperatorCannotFreezeItsLedgerAgain() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.corruptNodes(List.of(0), Behavior.EQUIVOCATE);
+    scenario.awaitFreeze();
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Suspect);
+    scenario.awaitOutcome();
+    int epoch = scenario.getEpoch().epoch();
+    scenario.simulation.runUntil(
+        "the members' next epoch",
+        1,
+        () ->
+            scenario.listMembers().stream()
+                .allMatch(member -> scenario.getReplica(member).epoch() == epoch));
+    assertThat(scenario.getEpoch().operator()).isZero();
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    PeerMessage conflict =
+        new PeerMessage.Conflict(
+            0, new Transaction.Equivocation(signFork(scenario, 1), signFork(scenario, 2)));
+    scenario.listMembers().forEach(member -> scenario.injectMessage(0, member, conflict));
+    scenario.simulation.runUntil("the evidence", 1, () -> events.contains("equivocation"));
+    scenario.world.getNetwork().getDropFilters().clear();
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.5))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(events).doesNotContain("freeze");
+    scenario.finishScenario();
+  }
+
+  private static SignedAttestation signFork(Scenario scenario, int forkIndex) {
+    UpdateId id =
+        new UpdateId(
+            0,
+            scenario.getEpoch().epoch(),
+            scenario.getCommittedHead().height() + 1,
+            Hashing.hashBytes(new byte[] {(byte) forkIndex}));
+    return SignedAttestation.createProposal(
+        id,
+        0,
+        scenario
+            .world
+            .getNode(0)
+            .getSigner()
+            .signRecord(new Attestation(Attestation.Kind.PROPOSE, id)));
   }
 
   /** Node 1 would lead the next view. */

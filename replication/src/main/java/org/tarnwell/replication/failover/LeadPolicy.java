@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
@@ -121,13 +120,8 @@ public final class LeadPolicy {
 
   /** Returns whether participant may not lead, because it is convicted or deposed. */
   boolean isIneligible(int participant) {
-    Vacancy vacancy = log.getEpochs().getRecord().vacancy();
     return context.submitter().isConvicted(participant)
-        || (vacancy != null
-            && vacancy.cause() != Vacancy.Cause.RESIGNATION
-            && participant
-                == Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()))
-                    .operator());
+        || log.getEpochs().isDeposed(participant, Long.MAX_VALUE);
   }
 
   void onSlowSync() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 
@@ -34,6 +35,15 @@ public final class LedgerEpochs {
 
   public LedgerRecord getRecord() {
     return Objects.requireNonNull(context.chain().findLedger(ledgerId));
+  }
+
+  /** Returns whether participant is the operator, and was deposed at or before chainHeight. */
+  public boolean isDeposed(int participant, long chainHeight) {
+    Vacancy vacancy = getRecord().vacancy();
+    return vacancy != null
+        && vacancy.cause() != Vacancy.Cause.RESIGNATION
+        && vacancy.vacatedAt() <= chainHeight
+        && participant == Objects.requireNonNull(findEpoch(getRecord().currentEpoch())).operator();
   }
 
   public @Nullable EpochRecord findEpoch(int epoch) {

@@ -172,6 +172,10 @@ public final class FraudReporter {
    * @param invalidUpdate null for two conflicting signatures
    */
   private void freezeForFraud(int cheater, @Nullable UpdateId invalidUpdate) {
+    if (invalidUpdate == null && log.getEpochs().isDeposed(cheater, record.registeredAt())) {
+      // It leads view 0, but no member has appended a proposal of it.
+      return;
+    }
     if (cheater == record.operator()
         && (invalidUpdate != null
             || cheater == rules.getLeader()
