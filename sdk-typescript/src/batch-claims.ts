@@ -39,8 +39,10 @@ export class BatchClaims {
   readonly #conflictingExpiries = new Map<string, bigint>();
   #nextIndex = 0;
   #ownExpiry?: bigint;
-  /** Orders the renewals of concurrent signatures. After a failure it stays rejected. */
-  #lastRenewal: Promise<unknown> = Promise.resolve();
+  /** Concurrent rows await one promise, so they go on together and still share a signature. */
+  #claim?: Promise<bigint>;
+  /** Absent while #claim is pending or rejected. */
+  #committedExpiry?: bigint;
 
   constructor(
     private readonly context: ClaimContext,
@@ -61,14 +63,19 @@ export class BatchClaims {
 
   /** Commits a claim, unless this run has one that expires at minExpiry or later. Returns its expiry. */
   commitClaim(minExpiry = 0n): Promise<bigint> {
-    const renewal = this.#lastRenewal.then(async () => {
-      if (this.#ownExpiry !== undefined && this.#ownExpiry < minExpiry) this.#ownExpiry = undefined;
-      while (this.#ownExpiry === undefined)
-        if (await this.#appendRecord("claim")) throw new BatchInUseError();
-      return this.#ownExpiry;
-    });
-    this.#lastRenewal = renewal;
-    return renewal;
+    if (this.#committedExpiry !== undefined && this.#committedExpiry < minExpiry)
+      this.#claim = undefined;
+    this.#claim ??= this.#appendClaim();
+    return this.#claim;
+  }
+
+  async #appendClaim(): Promise<bigint> {
+    this.#committedExpiry = undefined;
+    this.#ownExpiry = undefined;
+    while (this.#ownExpiry === undefined)
+      if (await this.#appendRecord("claim")) throw new BatchInUseError();
+    this.#committedExpiry = this.#ownExpiry;
+    return this.#ownExpiry;
   }
 
   /** Returns the expiry for a row's signature, at most `expiry`, after any claim that it needs. */

@@ -3,8 +3,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import fc from "fast-check";
+import { BatchClaims } from "../src/batch-claims.js";
 import { BatchHistory } from "../src/batch-history.js";
-import { BatchPayer } from "../src/batch-payment.js";
+import { type BatchContext, BatchPayer } from "../src/batch-payment.js";
 import { computeBatchUuid, computeRowId } from "../src/ids.js";
 import {
   type Answer_Outcome,
@@ -38,60 +39,60 @@ class MemoryLedger {
   constructor(public decideStatus: (expiry: bigint) => Promise<Status> = async () => "completed") {}
 
   createPayer(contents: Content[], to = recipient): BatchPayer {
+    const rows = contents.map(({ amount, memo }) => ({ to, amount, memo }));
+    return new BatchPayer(this.createContext(to), { id: batchId, rows }, {});
+  }
+
+  createContext(to = recipient): BatchContext {
     const ledger = this;
     const getResult = (id: string) => ({ id, status: this.slots.get(id)?.status }) as RequestResult;
-    return new BatchPayer(
-      {
-        fee: 1n,
-        client: { hasLedger: async () => true, isWalletOpen: async () => true },
-        wallet: {
-          address: recipient,
-          getHistory: async () =>
-            ({ balance: 1000n, chainHeight: this.chainHeight }) as HistoryPage,
-          async *readStatement() {
-            ledger.historyReadCount++;
-            yield* [];
-          },
-        },
-        outcomes: {
-          findOutcome: async (id) => {
-            const request = this.claims.get(id);
-            return (
-              request && ({ proof: { result: { kind: "rejection", request } } } as Answer_Outcome)
-            );
-          },
-          findResult: async (id) => {
-            const slot = this.slots.get(id);
-            const result = {
-              kind: "redacted_entry",
-              type: "debit",
-              counterparty: to,
-              ...slot,
-            };
-            const outcome = { proof: { result } } as unknown as Answer_Outcome;
-            return slot && { outcome, result: { ...getResult(id), isRepeat: true } };
-          },
-        },
-        sender: {
-          submitOnce: async ({ id, action, limitExpiry }) => {
-            const { amount, memo } = action as Content;
-            const expiry = this.chainHeight + 30n;
-            if (!limitExpiry) {
-              if (!this.claims.has(id)) this.claims.set(id, { action, expiry });
-              return { id, status: "rejected", reason: "insufficient_funds" };
-            }
-            const status = await this.decideStatus(await limitExpiry(expiry));
-            const earlier = this.slots.get(id);
-            if (earlier && (earlier.amount !== amount || earlier.memo !== memo))
-              throw new ConflictError();
-            if (!earlier) this.slots.set(id, { amount, memo, status });
-            return { ...getResult(id), ...(earlier && { isRepeat: true }) };
-          },
+    return {
+      fee: 1n,
+      client: { hasLedger: async () => true, isWalletOpen: async () => true },
+      wallet: {
+        address: recipient,
+        getHistory: async () => ({ balance: 1000n, chainHeight: this.chainHeight }) as HistoryPage,
+        async *readStatement() {
+          ledger.historyReadCount++;
+          yield* [];
         },
       },
-      { id: batchId, rows: contents.map(({ amount, memo }) => ({ to, amount, memo })) },
-      {},
-    );
+      outcomes: {
+        findOutcome: async (id) => {
+          const request = this.claims.get(id);
+          return (
+            request && ({ proof: { result: { kind: "rejection", request } } } as Answer_Outcome)
+          );
+        },
+        findResult: async (id) => {
+          const slot = this.slots.get(id);
+          const result = {
+            kind: "redacted_entry",
+            type: "debit",
+            counterparty: to,
+            ...slot,
+          };
+          const outcome = { proof: { result } } as unknown as Answer_Outcome;
+          return slot && { outcome, result: { ...getResult(id), isRepeat: true } };
+        },
+      },
+      sender: {
+        submitOnce: async ({ id, action, limitExpiry }) => {
+          const { amount, memo } = action as Content;
+          const expiry = this.chainHeight + 30n;
+          if (!limitExpiry) {
+            if (!this.claims.has(id)) this.claims.set(id, { action, expiry });
+            return { id, status: "rejected", reason: "insufficient_funds" };
+          }
+          const status = await this.decideStatus(await limitExpiry(expiry));
+          const earlier = this.slots.get(id);
+          if (earlier && (earlier.amount !== amount || earlier.memo !== memo))
+            throw new ConflictError();
+          if (!earlier) this.slots.set(id, { amount, memo, status });
+          return { ...getResult(id), ...(earlier && { isRepeat: true }) };
+        },
+      },
+    };
   }
 }
 
@@ -193,6 +194,22 @@ test("a signature never outlives its claim, and a finished run releases it", asy
   await ledger.createPayer([SALARY, SALARY]).sendRows();
   await ledger.createPayer([BONUS], otherRecipient).sendRows();
   assert.deepEqual(expiries, [130n, 130n, 142n]);
+});
+
+test("concurrent rows share a renewal, and get their expiry before the signer's microtask", async () => {
+  const ledger = new MemoryLedger();
+  const claims = new BatchClaims(ledger.createContext(), computeBatchUuid(batchId), [], {});
+  await claims.commitClaim();
+  ledger.chainHeight += 11n;
+  const expiries: bigint[] = [];
+  const firstGroup = await new Promise((resolve) => {
+    for (let index = 0; index < 100; index++)
+      claims.limitExpiry(141n).then((expiry) => {
+        if (expiries.push(expiry) === 1) queueMicrotask(() => resolve([...expiries]));
+      });
+  });
+  assert.deepEqual(firstGroup, new Array(100).fill(141n));
+  assert.equal(ledger.claims.size, 2);
 });
 
 test("concurrent runs with added and reordered rows pay each row once", async () => {

@@ -59,7 +59,7 @@ test("a batch continues after a reload, and the review of a repeat shows the pai
   await saveScreenshot(page, "batch-review");
   await checkNarrowLayout(page, "batch-review-narrow");
   await clickButton(panel, "Pay 31");
-  await waitForText(panel, "2 paid earlier, 1 paid");
+  await waitForText(panel, "2 paid earlier, 1 paid during this run");
   assert.deepEqual([await payee.getBalance(), await wallet.getBalance()], [60n, 837n]);
   await page.context().close();
 });
@@ -72,7 +72,7 @@ test("a failed row is named with its reason, and can be retried and corrected", 
   await reviewFile(panel, text);
   await waitForText(panel, "No wallet has the address of 1 of these lines");
   await confirmPayment(panel);
-  await waitForText(panel, "1 not paid, 1 paid");
+  await waitForText(panel, "1 not paid, 1 paid during this run");
   assert.match(await panel.locator("li").first().innerText(), /^Line 3: 20 .*No wallet has this/s);
   const results = readFileSync(await saveDownload(panel, "Download results", directory), "utf8");
   assert.match(results, /\n3,tw1.*,refunded,unknown_recipient/);
@@ -83,7 +83,7 @@ test("a failed row is named with its reason, and can be retried and corrected", 
   const latePayee = await createSdkWallet(lateKey);
   await reviewFile(panel, text.replace(",20,", ",25,"));
   await clickButton(panel, "Pay 26");
-  await waitForText(panel, "1 paid earlier, 1 paid");
+  await waitForText(panel, "1 paid earlier, 1 paid during this run");
   assert.deepEqual([await payee.getBalance(), await latePayee.getBalance()], [10n, 25n]);
   await page.context().close();
 });
@@ -128,6 +128,6 @@ test("the review accepts files as people save them, and knows the SDK's and an e
   assert.ok(await panel.getByRole("button", { name: "Pay 8" }).isDisabled());
   await panel.getByLabel("Pay them anyway").check();
   await clickButton(panel, "Pay 8");
-  await waitForText(panel, "1 paid");
+  await waitForText(panel, "1 paid during this run");
   await page.context().close();
 });

@@ -52,7 +52,7 @@ export function describeReviewedRow(row: BatchRowState): RowStatus {
 /** Concurrent runs send a row together, so no label says that this tab has paid it. */
 export function describeRowResult(result: RequestResult, isResumed: boolean): RowStatus {
   if (result.status === "completed") {
-    const label = result.isRepeat && !isResumed ? "Paid earlier" : "Paid";
+    const label = isResumed ? "Paid" : result.isRepeat ? "Paid earlier" : "Paid during this run";
     return { color: "serving", label };
   }
   return result.status === "unknown"
