@@ -56,6 +56,19 @@ The same scan finds a row under another id. Refusing every equal row would stop 
 may have made needs confirmation, and others are listed. The version of the entry's chain block would date it, but a batch must work while the chain is
 down, and a new field would stop clients of 0.2. So an entry's salt carries the mark.
 
+### The cost of the scan
+
+A run whose rows are all paid skips the scan. For the others no bound was found that keeps the checks:
+
+| option | defect |
+| --- | --- |
+| Scan from the batch's first claim, and not at all for a new id | A batch of 0.2 has no claim, and a new id is exactly the case in which equal payments must be listed. |
+| Scan the older formats' entries and the last few months | Clients of 0.2 also pay on an upgraded ledger, and an old file under a new id would get no notice. |
+| Read backwards until every row has a match | A new row never has one. |
+
+`benchmarks/commands.sh`, on 14 shared cores at a load average of about 50: 20,000 rows took 11.5, 10.3 and 10.3 s, their repeats 8.2, 5.9 and 5.3 s, and
+10 rows after 60,000 entries 2.3, 2.5 and 2.6 s. A single payment took 0.9 s.
+
 ## Signatures in flight
 
 A row that was edited before its signature reached the ledger could be paid in both forms, because no lookup sees that signature.
@@ -86,6 +99,9 @@ Unicode's condition itself.
 
 The confirmation was at first off for every batch that 0.2 had begun. But 0.2 told users to pay failed rows under a new id, so a repeat after the upgrade
 paid them twice. Exempting only the debits before the batch's first one missed rows with a `payment_id`, so no exemption remains.
+
+TypeScript at first chained one promise per row to wait for the claim, which separated the rows' lookups and signatures: 20,000 rows took 108 s of CPU.
+They now await one promise.
 
 A name with a zero-width space or a soft hyphen looked equal and named another batch. Such names are refused: removing the character would change
 the id of a batch that 0.2 began under that name.
