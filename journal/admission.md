@@ -44,7 +44,11 @@ That destination window first grew by an eighth per round trip, like the others.
 one destination's transfers waiting 8 to 21 s while the median was 2 s. Windows now reopen faster for as long as no refusal follows.
 
 With 1 s blocks 28% of an overload's transfers still expired. A transfer that waited unsigned in the shared window was signed with that window's permit, and then queued in the
-window that its destination had got meanwhile. So one pause signed a whole backlog. Such a transfer now moves unsigned. That cause was found by reading, and is shown by a unit test only.
+window that its destination had got meanwhile. So one pause signed a whole backlog. Such a transfer now moves unsigned. That was a defect, but not the cause: the same share expired afterwards.
+
+The unsigned wait ended at the call's timeout by signing anyway. So after 60 s requests were signed as fast as they had arrived, went ahead of the unsigned ones, and expired in the
+queue. The lab's timeouts of 60, 80 and 400 s for blocks of 1, 2 and 10 s match the 28%, 19% and 0% that expired. Such a request now fails unsigned, and the lab waits until its drain ends.
+A loopback comparison on cores that were shared with builds gave no result, since both versions starved and froze.
 
 ## Pacing: nothing helped
 

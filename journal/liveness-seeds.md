@@ -49,7 +49,15 @@ With three backlogs on one node, a local payment's wait fell from 1.9 s to under
 | The operator and the member that claimed the most cores succeeded each other by closing connections: view 30 after 1 s. | A participant that led in the last 20 s comes last: view 7. |
 | A member that was far behind timed an escalation that the leader had long committed, and accused a stall (3024285). | It first executes up to the height that was certified when the timeout ended. Pausing the timer while it is behind would let a leader keep it there. |
 | Every tick hashed every held delivery again. | It is checked only when the channel has moved. |
-| A false pause refused every ordinary debit of a channel. | A pause admits a debit a second, in bursts of four. **This is partial.** With four a second, 2 of 1,000 seeds (`phaseRatio=1`) failed `BacklogsDrain`. A higher floor would also be the load that 400 sources may put on an honest destination. Only a majority of its members could refute a pause, and they cannot observe whether their leader is slow. |
+| A false pause refused every ordinary debit of a channel. | A pause admits a debit a second, in bursts of four. **This is partial.**  A higher floor would also be the load that 400 sources may put on an honest destination. Only a majority of its members could refute a pause, and they cannot observe whether their leader is slow. |
+
+## Still failing
+
+Of 36,000 new seeds on `20cb869`, two failed: 3024285 above, and 3011120. There the source's leader hid the debit's certificate, its members' notices named the message two blocks
+later, and then both ledgers' dishonest leaders idled through a rotation. It is not fixed.
+
+With `phaseRatio=1`, 3 of seeds 5,001 to 6,000 failed `BacklogsDrain` on `224d553`. In the traced one, two slow members of a quorum of 5 still delayed its commits 15 s after the load.
+A wrong guess: the debits that a pause admits were lowered from four a second to one, and the same two seeds failed again.
 
 ## One overloaded ledger
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Action;
 
 /** The windows of one ledger, which keep one backlog from delaying other calls. Thread-safe. */
@@ -54,7 +55,10 @@ final class LedgerWindows {
     }
   }
 
-  /** Runs signer once a submission of action need not wait, and at the latest at deadlineNs. */
+  /**
+   * Runs signer once a submission of action need not wait, or fails with TIMEOUT at deadlineNs.
+   * Requests that were signed then would precede the unsigned ones, and expire in the queue.
+   */
   <T> CompletableFuture<T> signWhenAdmitted(
       Scheduler scheduler, Action action, long deadlineNs, Supplier<CompletableFuture<T>> signer) {
     CallWindow window = getWindow(action);
@@ -67,7 +71,15 @@ final class LedgerWindows {
     CompletableFuture<T> submitted =
         Scheduler.forwardResult(start.thenCompose(_ -> signer.get()), signed);
     CoarseTimers.Timer timer =
-        scheduler.getCoarseTimers().scheduleAt(deadlineNs, () -> start.complete(true));
+        scheduler
+            .getCoarseTimers()
+            .scheduleAt(
+                deadlineNs,
+                () ->
+                    start.completeExceptionally(
+                        new ClientException(
+                            ProblemCode.TIMEOUT,
+                            "timed out behind earlier requests to an overloaded or unavailable ledger; nothing was signed or sent")));
     queueUnsigned(
         action,
         permit -> {

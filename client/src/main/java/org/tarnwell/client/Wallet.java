@@ -106,7 +106,13 @@ public final class Wallet {
    * requests share a signature and disclose each other, so treat the result as already sent.
    */
   public CompletableFuture<SignedRequest> prepareNewRequest(UUID id, Action action) {
-    return sender.signNewId(id, action, client.computeDeadlineNs());
+    return prepareNewRequest(id, action, client.getOptions().timeout());
+  }
+
+  /** Fails with TIMEOUT, and signs nothing, if an overloaded ledger has no room within timeout. */
+  public CompletableFuture<SignedRequest> prepareNewRequest(
+      UUID id, Action action, Duration timeout) {
+    return sender.signNewId(id, action, Timing.computeDeadlineNs(timeout));
   }
 
   /** Signs a transfer whose maxFee is the ledger's fee. */

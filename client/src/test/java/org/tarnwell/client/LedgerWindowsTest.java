@@ -1,12 +1,15 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.CallWindow.Feedback;
 import org.tarnwell.client.CallWindow.Permit;
@@ -47,6 +50,27 @@ class LedgerWindowsTest {
     assertThat(granted).isEmpty();
     releasePermits(destinationPermits.subList(0, 3));
     assertThat(granted).hasSize(3);
+  }
+
+  @Test
+  void transferThatTimesOutInTheQueueIsNeverSigned() {
+    List<Permit> permits = fillWindow();
+    AtomicInteger signedCount = new AtomicInteger();
+    Scheduler scheduler = new Scheduler();
+    CompletableFuture<Integer> result =
+        windows.signWhenAdmitted(
+            scheduler,
+            TRANSFER,
+            System.nanoTime(),
+            () -> CompletableFuture.completedFuture(signedCount.incrementAndGet()));
+
+    assertThatThrownBy(result::join)
+        .hasRootCauseInstanceOf(ClientException.class)
+        .hasMessageContaining("nothing was signed");
+    releasePermits(permits);
+    assertThat(signedCount).hasValue(0);
+    assertThat(fillWindow()).hasSize(CallWindow.MIN_LIMIT);
+    scheduler.stopThreads();
   }
 
   /** Takes every permit of the transfer's window, after a refusal has lowered its limit. */

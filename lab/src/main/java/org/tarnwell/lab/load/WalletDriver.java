@@ -119,11 +119,10 @@ final class WalletDriver {
         new Action.Transfer(
             record.wallets().getAddress(transfer.receiver()), transfer.amount(), record.fee(), "");
     wallet
-        .prepareNewRequest(record.shard().createId(row), action)
+        .prepareNewRequest(record.shard().createId(row), action, getRemainingTime())
         .thenCompose(
             request -> {
-              Duration timeout =
-                  Duration.ofNanos(Math.max(1, drainEndUs - clock.getTimeUs()) * 1000);
+              Duration timeout = getRemainingTime();
               CompletableFuture<RequestResult> first = client.sendRequest(request, timeout);
               if (!duplicated) {
                 return first.thenAccept(result -> recordResult(row, transfer, result));
@@ -134,6 +133,10 @@ final class WalletDriver {
                   .thenCompose(_ -> first.thenAcceptBoth(second, this::compareDuplicates));
             })
         .whenComplete((_, failure) -> finishOperation(failure));
+  }
+
+  private Duration getRemainingTime() {
+    return Duration.ofNanos(Math.max(1, drainEndUs - clock.getTimeUs()) * 1000);
   }
 
   void sendRead(int phase, int wallet, long scheduledUs, boolean withHistory) {
