@@ -115,7 +115,7 @@ The first seven rows without the body's encoding, in one pair with 16,000 in fli
 
 | limits | compilations of one node, s | converged core thread | remark |
 | --- | --- | --- | --- |
-| No inlining of 15 groups of methods | 36 | | No gain in rate |
+| No inlining of 15 groups of methods | 36 | | Mixed: 10,393/s in seconds 12 to 38, and no gain afterwards |
 | Inlining depth 6, and no inlining of any codec | 22 | about 15% slower | Mixed, seconds 12 to 38: 12,402/s against 7,707 |
 | **Depth 6, and no inlining of hashing, `Encoding` and Netty's pipeline** | | within 4% | `efficiency.json`, seconds 4 to 12: p50 413 and 177 ms against 1,974 |
 
@@ -128,15 +128,17 @@ Against `3baa6b2`, with 40,000 in flight and the last row's limits:
 | `efficiency.json`; best phase | 8,322; 23,251 | 145 | 23,300; 23,706 | 202 |
 | `efficiency-mixed.json` | 6,590 | 110 | 10,950 | 96 |
 
-No phase of either build had a p99 within 360 ms, so these runs do not show the first target. At its best, 35,000 to 40,000/s, a transfer took
+No phase of either build had a p99 within 360 ms, so these runs do not show the first target. With 10,000 in flight, over seconds 30 to 42 and
+with under 10 s of wait, `3baa6b2` completed 15,861/s and `d6e86ad` with those limits 23,181/s. The latter had reached 35,000/s half an hour earlier. At its best, 35,000 to 40,000/s, a transfer took
 these µs: core threads 120, verifiers 105, generator 65, sockets 42, storage 32 and compiler 12. The busiest core thread ran for 70% of the time and waited for 25%.
-Its profile: executing and hashing 39%, index maintenance 11%, appending to the log 9%, looking up ids 6%, answers 5%, before these changes.
+Its profile: executing and hashing 36%, index maintenance 11%, appending to the log 9%, looking up ids 6%, answers 5%, before these changes.
 
 A two-core member of a hot ledger, emulated with six pinned nodes at 9,000 to 10,000 transfers and reads a second, spent 49% in its core thread,
 32% in checks, 7% in the collector, 6% in storage and 5% in the compiler. Those checks are about 1.4 times what its share explains; the run had
 unanimity timeouts, and the locked path checks everything.
 
-With 40,000 in flight, the mixed workload kept 14 to 14.8 cores busy, as with 16,000, so the commit window was left alone.
+With 10,000 and then 40,000 in flight, `3f82ef1` completed 21,519 and 21,838/s with equally busy cores. The loss that the first round blamed on the
+commit window did not recur, so the window is unchanged.
 
 ## Options not built
 
