@@ -103,3 +103,14 @@ covers only those that accusations have. The coalition's exemption for a source 
 | Registered keys that claim a higher chain height delay the relay of blocks by a tick each (tested). | It affects only a node that cannot reach the chain, and now costs the lead at most. A node that has just been drawn knows no peer that it could prefer. |
 | An update that is just under half full can leave no room for a delivery near the largest size, and members count that as an omission. | It needs over 10 MiB of deliveries from colluding sources, and delayed votes so that no further update follows. |
 | The answer for a used id takes longer than that for an unused one. | It reads the stored result. Equal times would need a fixed delay. |
+
+## Fifth review
+
+It read the fourth review's fixes, the changes for speed and liveness that followed, and the claims of batches. Each test failed before its fix.
+
+| finding | cause | fix | test |
+| --- | --- | --- | --- |
+| A batch paid a row again after its address was edited | A statement of absence covers only earlier chain heights. Two dishonest members of five and one that lags can give it for a debit of the last blocks. The run then took that debit, which its history showed, for another batch's. | Neither SDK accepts an absence for an id that the history has. | `BatchEditTest`, `batches.test.ts` |
+
+The same three members can still hide a rejected slot, which no history shows, and with it a debit below it that is not among the first slots. Excluding that needs an absence past the current block, so
+each run would wait for a block, and none could pay while the chain is down.

@@ -38,6 +38,8 @@ function predatesFormatThree({ salt }: WalletEntry): boolean {
 export class BatchHistory {
   /** Per recipient, the number of debits whose ids may be the batch's. */
   readonly debitCounts = new Map<string, number>();
+  /** The chain height of each of those debits, by id. */
+  readonly debitHeights = new Map<string, bigint>();
   readonly #debitsByKey = new Map<string, WalletEntry[]>();
   readonly #refundedIds = new Set<string>();
   readonly #candidateDebits: Pick<WalletEntry, "id" | "sequence">[] = [];
@@ -57,6 +59,7 @@ export class BatchHistory {
     const fields = getFields(entry);
     if (canBeRowId(this.batchUuid, entry.id)) {
       this.debitCounts.set(fields.recipient, (this.debitCounts.get(fields.recipient) ?? 0) + 1);
+      this.debitHeights.set(entry.id, entry.chainHeight);
       this.#candidateDebits.push({ id: entry.id, sequence: entry.sequence });
     }
     for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);

@@ -120,6 +120,7 @@ export class BatchPayer {
   readonly #trees: SlotTree[];
   readonly #results = new Map<number, RequestResult>();
   readonly #claims: BatchClaims;
+  readonly #history: BatchHistory;
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   #minReadHeight = 0n;
   #isSending = false;
@@ -152,6 +153,7 @@ export class BatchPayer {
     this.#batchUuid = batchUuid;
     this.#trees = [...trees.values()];
     this.#claims = new BatchClaims(context, batchUuid, this.#transfers, options);
+    this.#history = new BatchHistory(batchUuid, this.#transfers);
   }
 
   async reviewRows(): Promise<BatchReview> {
@@ -184,7 +186,7 @@ export class BatchPayer {
     const remainingBlocks = claimEndHeight - chainHeight;
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
-    const history = new BatchHistory(this.#batchUuid, this.#transfers);
+    const history = this.#history;
     if (!this.#hasOpenRows) return this.#createReview(balance, history);
     for await (const entry of wallet.readStatement(this.options)) history.addEntry(entry);
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
@@ -269,7 +271,10 @@ export class BatchPayer {
   }
 
   async #findResult({ id, tree }: Slot, signal: AbortSignal) {
-    const saved = await this.context.outcomes.findResult(id, this.#minReadHeight, signal);
+    // An absence covers only earlier chain heights, so it must be past a debit in the history.
+    const debitHeight = this.#history.debitHeights.get(id);
+    const minHeight = debitHeight === undefined ? this.#minReadHeight : debitHeight + 1n;
+    const saved = await this.context.outcomes.findResult(id, minHeight, signal);
     return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 

@@ -167,6 +167,26 @@ test("an edit is refused until the earlier signature has expired", async () => {
   assert.equal(ledger.slots.size, 1);
 });
 
+test("an edit of a paid row is refused although a majority states its absence", async () => {
+  const ledger = new MemoryLedger();
+  const [paid] = await ledger.createPayer([SALARY]).sendRows();
+  const { chainHeight } = ledger;
+  const context = ledger.createContext();
+  const { findResult } = context.outcomes;
+  context.outcomes.findResult = async (id, bound, signal) =>
+    bound !== "current" && bound > chainHeight ? findResult(id, bound, signal) : undefined;
+  context.wallet.readStatement = async function* () {
+    const debit = { ...SALARY, type: "debit", counterparty: recipient, salt: "00000000" };
+    yield { ...debit, id: paid?.id, sequence: 1n, chainHeight } as WalletEntry;
+  };
+  const batch = { id: batchId, rows: [{ ...SALARY, to: otherRecipient }] };
+  await assert.rejects(
+    new BatchPayer(context, batch, {}).sendRows(),
+    ({ cause }: InvalidRowError) => cause instanceof ChangedRowError,
+  );
+  assert.equal(ledger.slots.size, 1);
+});
+
 test("an appended row needs no wait, and the repeat of a paid batch reads no history", async () => {
   const ledger = await interruptRun();
   await ledger.createPayer([SALARY, BONUS]).sendRows();

@@ -56,6 +56,11 @@ final class BatchHistory {
     }
   }
 
+  /** Returns whether the history has a debit with id, which must be one of the batch's slots. */
+  boolean hasDebit(UUID id) {
+    return candidateSequences.containsKey(id);
+  }
+
   /** Returns the number of debits per recipient whose ids may be the batch's. */
   Map<Address, Integer> getDebitCounts() {
     return debitCounts;

@@ -56,6 +56,7 @@ final class BatchSender {
   private final WalletReader wallet;
   private final Signer signer;
   private final BatchClaims claims;
+  private final BatchHistory history;
   private final UUID batchUuid;
   private final List<Payment> payments;
   private final List<Action.Transfer> transfers = new ArrayList<>();
@@ -83,6 +84,7 @@ final class BatchSender {
     this.wallet = wallet;
     this.signer = signer;
     this.claims = new BatchClaims(client, wallet, sender, batchUuid, payments);
+    this.history = new BatchHistory(batchUuid, payments);
     this.batchUuid = batchUuid;
     this.payments = payments;
     this.results = new RequestResult[payments.size()];
@@ -130,9 +132,8 @@ final class BatchSender {
 
     List<Slot> absentSlots = new ArrayList<>();
     readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
-    BatchHistory history = new BatchHistory(batchUuid, payments);
     if (!hasOpenRows()) {
-      return createReview(view.getBalance(), history);
+      return createReview(view.getBalance());
     }
     client.readHistory(wallet, null, null, history::addEntry);
     history
@@ -153,7 +154,7 @@ final class BatchSender {
     }
     history.excludeOwnDebits(
         trees.values().stream().flatMap(SlotTree::listUsedIds).collect(Collectors.toSet()));
-    return createReview(view.getBalance(), history);
+    return createReview(view.getBalance());
   }
 
   /** Batches may share the start of their ids, so only the recipient's slots decide. */
@@ -299,7 +300,7 @@ final class BatchSender {
     }
   }
 
-  private BatchReview createReview(long balance, BatchHistory history) {
+  private BatchReview createReview(long balance) {
     BatchReview.Row[] rows = new BatchReview.Row[transfers.size()];
     for (SlotTree tree : trees.values()) {
       tree.finishBlockedRows();
@@ -357,9 +358,10 @@ final class BatchSender {
 
   private CompletableFuture<Optional<RequestResult>> findResult(
       UUID id, long minChainHeight, long deadlineNs) {
+    // An absence covers only earlier chain heights, so none counts against the history.
     return wallet
         .outcomes()
-        .findOutcome(id, minChainHeight, deadlineNs)
+        .findOutcome(id, history.hasDebit(id) ? Long.MAX_VALUE : minChainHeight, deadlineNs)
         .thenCompose(
             outcome ->
                 outcome.isEmpty()

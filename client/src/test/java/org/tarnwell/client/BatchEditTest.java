@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -49,6 +51,28 @@ class BatchEditTest extends NetworkFixture {
       assertRefused("March", 1, "to " + RECIPIENT, NEW_ROW, edited);
     }
     assertRefused("March", 0, "already sent amount=5", NEW_ROW);
+  }
+
+  /** One lagging member and a dishonest minority can state the absence of a recent outcome. */
+  @Test
+  void editOfAPaidRowIsRefusedAlthoughAMajorityStatesItsAbsence() {
+    sendRows("March", SALARY);
+    for (int node : List.of(2, 3)) {
+      network.behaviors.put(
+          node,
+          call ->
+              call.call() instanceof Call.GetAbsence get
+                  ? signAbsenceOfAll(node, get)
+                  : network.answerByRole(node, call));
+    }
+    for (Payment edited : EDITED_SALARIES) {
+      assertRefused("March", 1, "to " + RECIPIENT, NEW_ROW, edited);
+    }
+  }
+
+  private Answer signAbsenceOfAll(int node, Call.GetAbsence get) {
+    return FakeLedger.signStatement(
+        node, new Statement.Absence(wallet.getAddress(), source.chainHeight, get.ids()));
   }
 
   @Test
