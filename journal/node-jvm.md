@@ -117,7 +117,8 @@ The whole workload on 16 cores, alternating, with the options that ship. Neither
 so the offered rate exceeds the capacity. A young generation of 64 MiB changed nothing. With an update period, `equivocation.json` completed 1,135/s against 1,068.
 
 On two cores, a restarted node gets a tenth of the CPU and needs 5 to 8 s. A quorum of three waits for it, which is probably why the integration test with two load shards
-misses P2 there. An update period did not shorten that.
+misses P2 there. An update period did not shorten that. On two slowed cores the unit tests, `field-faults.test.ts` and `flood.test.ts` passed;
+`RelayedHelloIT`, `ReportSuppressionIT` and the equivocation test of `WorkloadIT` also failed there, for causes that we did not trace, and passed on 16 cores.
 
 ## Compiler
 
