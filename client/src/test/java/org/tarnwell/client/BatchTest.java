@@ -88,7 +88,7 @@ class BatchTest extends NetworkFixture {
               InvalidRowException.class,
               exception -> assertThat(exception.getRowIndex()).isEqualTo(1));
     }
-    assertThat(listRowSubmissions()).isEmpty();
+    assertThat(listSubmissions()).isEmpty();
   }
 
   @Test
@@ -104,7 +104,7 @@ class BatchTest extends NetworkFixture {
         .containsExactly(
             BatchReview.Status.FAILED, BatchReview.Status.PAID, BatchReview.Status.UNPAID);
     assertThat(review.requiredAmount()).isEqualTo(ROW.amount() + BONUS.amount() + 2);
-    assertThat(listRowSubmissions()).isEmpty();
+    assertThat(listSubmissions()).isEmpty();
     assertThat(sendRows(ROW, local, BONUS)).containsOnly(Status.COMPLETED);
     assertThat(listRowSubmissions().distinct()).hasSize(2);
   }
@@ -179,7 +179,7 @@ class BatchTest extends NetworkFixture {
     assertFailsWith(
         wallet.sendBatch(ID, List.of(half, half, ROW), (_, _) -> {}),
         ProblemCode.INVALID_TRANSACTION);
-    assertThat(listRowSubmissions()).isEmpty();
+    assertThat(listSubmissions()).isEmpty();
     for (int run = 0; run < 2; run++) {
       assertThat(wallet.sendBatch(ID, List.of(half, half), (_, _) -> {}).join())
           .extracting(RequestResult::status)
