@@ -197,14 +197,9 @@ public final class CallHandler {
                 ? queue.hasRoomForRequest(verifyingCount)
                 : queue.hasRoomForNonce());
     if ((isNewWork && isFull) || pendingCalls.getCount() >= MAX_PENDING_CALLS) {
-      return createOverloaded();
+      return pendingCalls.createOverloaded();
     }
     return null;
-  }
-
-  private Answer.Problem createOverloaded() {
-    return Answer.Problem.createProblem(
-        ProblemCode.OVERLOADED, "ledger=" + log.getLedgerId() + " has a full queue");
   }
 
   private static Answer.Problem createUnavailable(String detail) {
@@ -315,7 +310,7 @@ public final class CallHandler {
         return PendingCalls.createProblem(signed.request(), admission);
       }
       if (escalations.isFull()) {
-        return createOverloaded();
+        return pendingCalls.createOverloaded();
       }
       escalations.addRequest(signed);
     }

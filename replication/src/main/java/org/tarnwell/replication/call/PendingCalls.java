@@ -317,11 +317,24 @@ public final class PendingCalls {
   public void refuseRequest(Request request, Admission admission) {
     // A duplicate's calls are answered by the first copy's result.
     if (admission != Admission.DUPLICATE) {
-      Answer problem = createProblem(request, admission);
-      requests
-          .takeWaiters(RequestKey.createKey(request))
-          .forEach(waiter -> waiter.reply().accept(problem));
+      failRequest(request, createProblem(request, admission));
     }
+  }
+
+  /** Answers the calls for a request that the leader has removed from its queue. */
+  void refuseAsOverloaded(Request request) {
+    failRequest(request, createOverloaded());
+  }
+
+  private void failRequest(Request request, Answer.Problem problem) {
+    requests
+        .takeWaiters(RequestKey.createKey(request))
+        .forEach(waiter -> waiter.reply().accept(problem));
+  }
+
+  Answer.Problem createOverloaded() {
+    return Answer.Problem.createProblem(
+        ProblemCode.OVERLOADED, "ledger=" + log.getLedgerId() + " has a full queue");
   }
 
   public static Answer.Problem createProblem(Request request, Admission admission) {

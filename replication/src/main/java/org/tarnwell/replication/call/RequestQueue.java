@@ -24,8 +24,11 @@ import org.tarnwell.replication.storage.HistoryIndex;
 public final class RequestQueue {
   private static final int MAX_QUEUED_CALLS = 2 * Limits.MAX_UPDATE_ENTRIES;
 
-  /** An admitted request waits for at most this many commit windows. */
+  /** A request is admitted if fewer than this many commit windows are queued. */
   private static final int MAX_QUEUED_WINDOWS = 2;
+
+  /** The queue's bound when the window shrinks. One halving refuses no admitted request. */
+  private static final int MAX_RETAINED_WINDOWS = 2 * MAX_QUEUED_WINDOWS;
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -58,9 +61,15 @@ public final class RequestQueue {
     return getRequestCount() == 0 && nonces.isEmpty() && escalatedNonces.getCount() == 0;
   }
 
-  /** Sets the number of items that the quorum commits in a fraction of a second. */
+  /**
+   * Sets the number of items that the quorum commits in a fraction of a second, and refuses the
+   * newest requests if a much larger window admitted them.
+   */
   public void setWindowSize(int size) {
     maxRequestCount = Math.min(MAX_QUEUED_CALLS, MAX_QUEUED_WINDOWS * size);
+    while (requests.size() > MAX_RETAINED_WINDOWS * size) {
+      pendingCalls.refuseAsOverloaded(requests.removeLast().request());
+    }
   }
 
   /** verifyingCount is the number of admitted requests that have yet to arrive here. */
