@@ -15,7 +15,7 @@ server's queues, and [failure-detector.md](failure-detector.md) the timers.
 | Refuse when the oldest request has waited 300 ms | Admits 900 ms of work at three times the capacity, and then drains completely before it admits again. |
 | A window from the leader's execution time alone | The slowest member may be ten times slower than the leader. |
 | Halve the window at every late commit | One pause of a member makes twelve commits late. |
-| **Halve it when a commit that was proposed after a late one is late too** | Chosen, with a target of 150 ms above the least latency. The request queue holds two windows. |
+| **Halve it when a commit that was proposed after a late one is late too** | Chosen, with a target of 150 ms above the least latency. The request queue admits two windows, and [keeps at most four](liveness-seeds.md) when the window shrinks. |
 
 Delay that other ledgers cause would shrink the window for ever, so a small window tolerates proportionally more delay.
 

@@ -51,13 +51,29 @@ With three backlogs on one node, a local payment's wait fell from 1.9 s to under
 | Every tick hashed every held delivery again. | It is checked only when the channel has moved. |
 | A false pause refused every ordinary debit of a channel. | A pause admits a debit a second, in bursts of four. **This is partial.**  A higher floor would also be the load that 400 sources may put on an honest destination. Only a majority of its members could refute a pause, and they cannot observe whether their leader is slow. |
 
+## A queue that outlasts its window (5178, 5697, 5994 with `phaseRatio=1`)
+
+The request queue's limit of two windows applied only on admission. After the window had fallen to 16, leaders still held about 100 requests, and proposed five per update.
+That saturated the slowest member for 20 s after the load, which kept the window small. A wrong guess came first: lowering the debits that a pause admits from four a second to one.
+
+Of seeds 5,001 to 6,000, 733 have an overload. The table shows the slowest of each seed's payments a block after it; the deadline is 5 s.
+
+| version | p50, p99, maximum, ms | seeds over 2 s | failed |
+| --- | --- | --- | --- |
+| `f47d80a` | 257, 2,253, 3,886 | 9 | 0 |
+| `988103c` | 275, 1,396, over 5,000 | 7 | 3 |
+| **Refuse the newest requests beyond four windows** | 271, 1,087, 2,874 | 4 | 0 |
+| Beyond two windows | 268, 939, 2,544 | 1 | 0 |
+
+The first two rows show no clear regression: both have the long tail. Two windows would discard verified requests at every halving of a full queue's window.
+
 ## Still failing
 
 Of 36,000 new seeds on `20cb869`, two failed: 3024285 above, and 3011120. There the source's leader hid the debit's certificate, its members' notices named the message two blocks
-later, and then both ledgers' dishonest leaders idled through a rotation. It is not fixed.
+later, and then both ledgers' dishonest leaders idled through a rotation. It is not fixed: the delays add up across several timers, and shortening those affects honest leaders under load too.
 
-With `phaseRatio=1`, 3 of seeds 5,001 to 6,000 failed `BacklogsDrain` on `224d553`. In the traced one, two slow members of a quorum of 5 still delayed its commits 15 s after the load.
-A wrong guess: the debits that a pause admits were lowered from four a second to one, and the same two seeds failed again.
+With `phaseRatio=1`, seed 6057 fails `LoadIsNoFault`, with and without the queue's bound below. A saturated operator starts a view without the previous leader's two uncommitted updates. That member has signed
+those heights and does not vote, so the quorum of 5 needs a member that is 30 updates behind. Nothing commits for 10 s, and a member accuses a stall. It is not fixed, since that changes when a view may start.
 
 ## One overloaded ledger
 
