@@ -27,7 +27,7 @@ time_batches() {
       for (row = 0; row < rows; row++) print address[row % NR] "," 1 + row % 97 ",salary " batch "/" row
     }' addresses >"$batch.csv"
     [[ -f $batch.id ]] || cat /proc/sys/kernel/random/uuid >"$batch.id"
-    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv" --id "$(<"$batch.id")")
+    batch_ms=$(measure_ms run_wallet pay-batch payer.key "$batch.csv" --id "$(<"$batch.id")" --allow-similar)
     echo "$1_ms: $batch_ms"
   done
 }
@@ -46,7 +46,7 @@ for _ in $(seq "$PAYMENT_COUNT"); do
 done | sort -n >pay_ms
 echo "pay_ms: $(xargs <pay_ms)"
 
-if "$tarnwell" wallet --help | grep pay-batch >/dev/null; then
+if "$tarnwell" wallet pay-batch --help 2>&1 | grep -e --allow-similar >/dev/null; then
   time_batches batch 1 "$ROW_COUNT"
   time_batches repeat 1 "$ROW_COUNT"
   time_batches small_batch $((BATCH_COUNT + 1)) 10

@@ -53,7 +53,7 @@ To the trees, a paid row with another address was a new row, and only the comman
 Any unpaid row may be an edited copy, so a debit without a row now blocks every recipient.
 
 The same scan finds a row under another id. Refusing every equal row would stop each month's unchanged payroll, so only a debit that release 0.2
-may have made needs confirmation, and others are listed. The version of the entry's chain block would date it, but a batch must work while the chain is
+may have made needs confirmation, or a [recent one](#rows-paid-outside-the-batch), and others are listed. The version of the entry's chain block would date it, but a batch must work while the chain is
 down, and a new field would stop clients of 0.2. So an entry's salt carries the mark.
 
 ### The cost of the scan
@@ -68,6 +68,19 @@ A run whose rows are all paid skips the scan. For the others no bound was found 
 
 `benchmarks/commands.sh`, on 14 shared cores at a load average of about 50: 20,000 rows took 11.5, 10.3 and 10.3 s, their repeats 8.2, 5.9 and 5.3 s, and
 10 rows after 60,000 entries 2.3, 2.5 and 2.6 s. A single payment took 0.9 s.
+
+## Rows paid outside the batch
+
+A row that was paid by hand or in another batch was paid again when the batch had no debit yet: all its rows were rejected, or its first run sent nothing.
+
+| a debit with the row's recipient and amount needs confirmation if | verdict |
+| --- | --- |
+| It follows the batch's first debit, or the row has failed | Built first, and removed. An edit hides the failure, and a run that sent nothing leaves no debit. |
+| It has any age | Stops every unchanged monthly payroll, so users would always confirm. |
+| It is at most 5 days old | A failed row that is repeated after a week is paid twice. |
+| It is at most 5 days older than the batch's first claim or slot, or than the current read if there is none | Chosen. It uses only certified header times, and a weekly payroll passes. Equal daily payouts need confirmation. |
+
+A run that is refused before its claim leaves nothing on the ledger. So a row that is then paid by hand is protected for only 5 days, until a run commits a claim.
 
 ## Signatures in flight
 

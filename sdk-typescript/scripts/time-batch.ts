@@ -33,7 +33,11 @@ try {
   const ids = [createRequestId(), createRequestId(), createRequestId()];
   for (const [index, id] of [...ids, ids[0] as string].entries()) {
     const [startedAtMs, startUsage] = [performance.now(), process.cpuUsage()];
-    const results = await new Wallet(cluster.createClient(), key).sendBatch({ id, rows });
+    const results = await new Wallet(cluster.createClient(), key).sendBatch({
+      id,
+      rows,
+      allowsSimilarRows: true,
+    });
     const seconds = (performance.now() - startedAtMs) / 1000;
     const { user, system } = process.cpuUsage(startUsage);
     assert.equal(results.filter(({ status }) => status === "completed").length, rowCount);
@@ -42,7 +46,7 @@ try {
   }
   const smallRows = rows.slice(0, 10).map((row) => ({ ...row, memo: "bonus" }));
   const smallStartMs = performance.now();
-  await wallet.sendBatch({ id: createRequestId(), rows: smallRows });
+  await wallet.sendBatch({ id: createRequestId(), rows: smallRows, allowsSimilarRows: true });
   console.log(
     `| ${smallRows.length} rows | ${((performance.now() - smallStartMs) / 1000).toFixed(1)} | |`,
   );

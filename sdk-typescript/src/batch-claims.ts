@@ -10,6 +10,7 @@ import type { OutcomeReader } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
+import { getProvenHeader } from "./verification.js";
 
 const MEMO_PATTERN = /^(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})$/;
 const NONCE_BYTES = 6;
@@ -33,6 +34,8 @@ function hashRows(rows: RowFields[]): string {
 }
 
 export class BatchClaims {
+  /** The ledger time of the log's first record. */
+  firstTimeMillis?: bigint;
   readonly #nonce = bytesToHex(randomBytes(NONCE_BYTES));
   readonly #digestsByRowCount = new Map<number, string>();
   /** By nonce, the unreleased claims whose rows are not the first rows of this run. */
@@ -118,8 +121,9 @@ export class BatchClaims {
   }
 
   /** Takes the outcome at the next index. Returns whether it is a conflicting claim. */
-  #recordOutcome({ proof: { result } }: Answer_Outcome): boolean {
+  #recordOutcome({ proof: { result, header } }: Answer_Outcome): boolean {
     this.#nextIndex++;
+    this.firstTimeMillis ??= getProvenHeader(header).timeMillis ?? 0n;
     if (result.kind !== "rejection" || result.request.action.kind !== "transfer") return false;
     const [, kind, nonce, countText, digest] = MEMO_PATTERN.exec(result.request.action.memo) ?? [];
     if (nonce === undefined) return false;

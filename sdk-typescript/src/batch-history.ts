@@ -3,6 +3,9 @@
 import { canBeRowId, isNamedId } from "./ids.js";
 import type { WalletEntry } from "./verification.js";
 
+/** Five days, which is below the period of a weekly payroll. */
+const LOOKBACK_MILLIS = 5n * 86_400_000n;
+
 export interface RowFields {
   recipient: string;
   amount: bigint;
@@ -12,7 +15,10 @@ export interface RowFields {
 /** A debit under another id that equals a row, or differs from it in one field. */
 export interface SimilarPayment {
   debit: WalletEntry;
-  /** It may be this row's payment, by an earlier release or since the batch began. See allowsSimilarRows. */
+  /**
+   * It may be this row's payment, by an earlier release or at most 5 days before the batch's first
+   * run, or later. See allowsSimilarRows.
+   */
   needsConfirmation: boolean;
 }
 
@@ -42,14 +48,19 @@ export class BatchHistory {
   readonly debitHeights = new Map<string, bigint>();
   readonly #debitsByKey = new Map<string, WalletEntry[]>();
   readonly #refundedIds = new Set<string>();
-  readonly #candidateDebits: Pick<WalletEntry, "id" | "sequence">[] = [];
-  #firstOwnDebit?: Pick<WalletEntry, "sequence">;
+  #startTimeMillis?: bigint;
 
   constructor(
     private readonly batchUuid: string,
     rows: RowFields[],
   ) {
     for (const key of rows.flatMap(listKeys)) this.#debitsByKey.set(key, []);
+  }
+
+  /** Takes the ledger time of this run, or of a claim or slot of the batch. The earliest counts. */
+  recordBatchTime(timeMillis = 0n): void {
+    if (this.#startTimeMillis === undefined || timeMillis < this.#startTimeMillis)
+      this.#startTimeMillis = timeMillis;
   }
 
   /** Takes the wallet's entries, oldest first. */
@@ -60,14 +71,12 @@ export class BatchHistory {
     if (canBeRowId(this.batchUuid, entry.id)) {
       this.debitCounts.set(fields.recipient, (this.debitCounts.get(fields.recipient) ?? 0) + 1);
       this.debitHeights.set(entry.id, entry.chainHeight);
-      this.#candidateDebits.push({ id: entry.id, sequence: entry.sequence });
     }
     for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);
   }
 
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   excludeOwnDebits(ownIds: Set<string>): void {
-    this.#firstOwnDebit = this.#candidateDebits.find(({ id }) => ownIds.has(id));
     for (const [key, debits] of this.#debitsByKey) {
       const others = debits.filter(({ id }) => !ownIds.has(id) && !this.#refundedIds.has(id));
       this.#debitsByKey.set(key, others.slice(-1));
@@ -75,26 +84,25 @@ export class BatchHistory {
   }
 
   /** Call excludeOwnDebits first. */
-  findSimilarPayment(row: RowFields, hasFailed: boolean): SimilarPayment | undefined {
+  findSimilarPayment(row: RowFields): SimilarPayment | undefined {
     const debits = listKeys(row).flatMap((key) => this.#debitsByKey.get(key) ?? []);
     const equalDebits = debits.filter((debit) => countEqualFields(getFields(debit), row) === 3);
     const debit =
-      [...equalDebits, ...debits].find((other) => this.#needsConfirmation(other, row, hasFailed)) ??
+      [...equalDebits, ...debits].find((other) => this.#needsConfirmation(other, row)) ??
       equalDebits[0];
-    return debit && { debit, needsConfirmation: this.#needsConfirmation(debit, row, hasFailed) };
+    return debit && { debit, needsConfirmation: this.#needsConfirmation(debit, row) };
   }
 
   /**
-   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A debit
-   * after the batch's start may have replaced a failed row.
+   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A recent debit
+   * may have paid the row by hand or in another batch, under any memo.
    */
-  #needsConfirmation(debit: WalletEntry, row: RowFields, hasFailed: boolean): boolean {
+  #needsConfirmation(debit: WalletEntry, row: RowFields): boolean {
     const mayBeOfEarlierRelease =
       predatesFormatThree(debit) ||
       (isNamedId(this.batchUuid) && debit.id[14] === "8" && !isNamedId(debit.id));
-    const first = this.#firstOwnDebit;
     const mayReplaceRow = row.recipient === debit.counterparty && row.amount === debit.amount;
-    const isAfterStart = first ? debit.sequence > first.sequence : hasFailed;
-    return mayBeOfEarlierRelease || (mayReplaceRow && isAfterStart);
+    const isRecent = (debit.timeMillis ?? 0n) >= (this.#startTimeMillis ?? 0n) - LOOKBACK_MILLIS;
+    return mayBeOfEarlierRelease || (mayReplaceRow && isRecent);
   }
 }

@@ -20,7 +20,7 @@ import { MAX_SIGNED_BATCH } from "./request-signer.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type Attempt, type Content, type Slot, SlotTree } from "./slot-tree.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import { isPosting } from "./verification.js";
+import { getProvenHeader, isPosting } from "./verification.js";
 import type { WalletReader } from "./wallet-reader.js";
 
 /** Of MAX_SIGNED_BATCH calls each. A ledger queues 8,192 calls from all of its clients. */
@@ -182,7 +182,11 @@ export class BatchPayer {
     await this.#checkLedgers();
     const claimEndHeight = await this.#claims.readClaims();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    const { balance, chainHeight } = await wallet.getHistory({ ...this.options, limit: 0 });
+    const { balance, chainHeight, timeMillis } = await wallet.getHistory({
+      ...this.options,
+      limit: 0,
+    });
+    this.#history.recordBatchTime(this.#claims.firstTimeMillis ?? timeMillis);
     const remainingBlocks = claimEndHeight - chainHeight;
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
@@ -275,6 +279,8 @@ export class BatchPayer {
     const debitHeight = this.#history.debitHeights.get(id);
     const minHeight = debitHeight === undefined ? this.#minReadHeight : debitHeight + 1n;
     const saved = await this.context.outcomes.findResult(id, minHeight, signal);
+    if (saved)
+      this.#history.recordBatchTime(getProvenHeader(saved.outcome.proof.header).timeMillis);
     return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 
@@ -307,10 +313,7 @@ export class BatchPayer {
     for (const tree of this.#trees) {
       tree.finishBlockedRows();
       for (const { rowIndex, failure } of tree.listOpenRows()) {
-        const similarPayment = history.findSimilarPayment(
-          this.#transfers[rowIndex] as Transfer,
-          failure !== undefined,
-        );
+        const similarPayment = history.findSimilarPayment(this.#transfers[rowIndex] as Transfer);
         rows[rowIndex] = {
           ...(failure ? { status: "failed", result: failure } : { status: "unpaid" }),
           ...(similarPayment && { similarPayment }),

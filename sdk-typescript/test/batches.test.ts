@@ -17,6 +17,7 @@ import {
   type InvalidRowError,
   type Request,
   type RequestResult,
+  SimilarRowError,
   type WalletEntry,
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
@@ -29,9 +30,19 @@ const { batch_id: batchId, recipient } = vectors;
 
 type Status = "completed" | "refunded";
 
+const DAY_MILLIS = 86_400_000n;
+
+function createHeaderProof(timeMillis = 0n) {
+  return { ancestors: [], certificate: { header: { timeMillis } } };
+}
+
 class MemoryLedger {
   readonly slots = new Map<string, Content & { status: Status }>();
   readonly claims = new Map<string, Pick<Request, "action" | "expiry">>();
+  /** The ledger time of each slot and claim, by id. */
+  readonly outcomeTimes = new Map<string, bigint>();
+  readonly outsideDebits: WalletEntry[] = [];
+  timeMillis = 1_800_000_000_000n;
   chainHeight = 100n;
   historyReadCount = 0;
 
@@ -43,6 +54,12 @@ class MemoryLedger {
     return new BatchPayer(this.createContext(to), { id: batchId, rows }, {});
   }
 
+  payOutsideBatch(counterparty: string, amount: bigint, memo: string, id = "by hand"): void {
+    const { timeMillis } = this;
+    const debit = { type: "debit", id, counterparty, amount, memo, timeMillis, salt: "00000000" };
+    this.outsideDebits.push(debit as WalletEntry);
+  }
+
   createContext(to = recipient): BatchContext {
     const ledger = this;
     const getResult = (id: string) => ({ id, status: this.slots.get(id)?.status }) as RequestResult;
@@ -51,18 +68,23 @@ class MemoryLedger {
       client: { hasLedger: async () => true, isWalletOpen: async () => true },
       wallet: {
         address: recipient,
-        getHistory: async () => ({ balance: 1000n, chainHeight: this.chainHeight }) as HistoryPage,
+        getHistory: async () =>
+          ({
+            balance: 1000n,
+            chainHeight: this.chainHeight,
+            timeMillis: this.timeMillis,
+          }) as HistoryPage,
         async *readStatement() {
           ledger.historyReadCount++;
-          yield* [];
+          yield* ledger.outsideDebits;
         },
       },
       outcomes: {
         findOutcome: async (id) => {
           const request = this.claims.get(id);
-          return (
-            request && ({ proof: { result: { kind: "rejection", request } } } as Answer_Outcome)
-          );
+          const header = createHeaderProof(this.outcomeTimes.get(id));
+          const proof = { result: { kind: "rejection", request }, header };
+          return request && ({ proof } as unknown as Answer_Outcome);
         },
         findResult: async (id) => {
           const slot = this.slots.get(id);
@@ -72,7 +94,8 @@ class MemoryLedger {
             counterparty: to,
             ...slot,
           };
-          const outcome = { proof: { result } } as unknown as Answer_Outcome;
+          const header = createHeaderProof(this.outcomeTimes.get(id));
+          const outcome = { proof: { result, header } } as unknown as Answer_Outcome;
           return slot && { outcome, result: { ...getResult(id), isRepeat: true } };
         },
       },
@@ -80,6 +103,7 @@ class MemoryLedger {
         submitOnce: async ({ id, action, limitExpiry }) => {
           const { amount, memo } = action as Content;
           const expiry = this.chainHeight + 30n;
+          if (!this.outcomeTimes.has(id)) this.outcomeTimes.set(id, this.timeMillis);
           if (!limitExpiry) {
             if (!this.claims.has(id)) this.claims.set(id, { action, expiry });
             return { id, status: "rejected", reason: "insufficient_funds" };
@@ -270,13 +294,15 @@ test("a debit of an older format needs confirmation, unless it is refunded, outd
     id: "old",
     sequence: 1n,
     salt: "12345678",
+    timeMillis: 0n,
   };
   const ownDebit = { ...debit, id: computeRowId(batchUuid, recipient, 0n), sequence: 2n };
   const needsConfirmation = (edit: object, ...entries: object[]) => {
     const history = new BatchHistory(batchUuid, [{ ...row, ...edit }]);
     for (const entry of entries) history.addEntry(entry as WalletEntry);
+    history.recordBatchTime(30n * DAY_MILLIS);
     history.excludeOwnDebits(new Set([ownDebit.id]));
-    return history.findSimilarPayment({ ...row, ...edit }, false)?.needsConfirmation;
+    return history.findSimilarPayment({ ...row, ...edit })?.needsConfirmation;
   };
   for (const edit of [{}, { recipient: "other" }, { amount: 6n }, { memo: "" }])
     assert.equal(needsConfirmation(edit, debit), true);
@@ -286,10 +312,52 @@ test("a debit of an older format needs confirmation, unless it is refunded, outd
   assert.equal(needsConfirmation({}, debit, ownDebit), true);
   assert.equal(needsConfirmation({}, { ...debit, salt: "00000000" }, ownDebit), false);
   assert.equal(needsConfirmation({}, ownDebit), undefined);
-  const history = new BatchHistory(batchUuid, [row]);
-  history.addEntry({ ...debit, salt: "00000000" } as unknown as WalletEntry);
-  history.excludeOwnDebits(new Set());
-  assert.equal(history.findSimilarPayment(row, true)?.needsConfirmation, true);
   for (const salt of ["12345678", "00000000"])
-    assert.equal(needsConfirmation({}, ownDebit, { ...debit, sequence: 3n, salt }), true);
+    assert.equal(
+      needsConfirmation({}, ownDebit, { ...debit, timeMillis: 31n * DAY_MILLIS, salt }),
+      true,
+    );
+});
+
+function assertNeedsConfirmation(payer: BatchPayer): Promise<void> {
+  return assert.rejects(
+    payer.sendRows(),
+    ({ cause }: InvalidRowError) => cause instanceof SimilarRowError,
+  );
+}
+
+test("a failed row that was paid by hand needs confirmation after any edit and delay", async () => {
+  const ledger = new MemoryLedger(async () => "refunded");
+  await ledger.createPayer([SALARY]).sendRows();
+  for (const to of [recipient, otherRecipient]) ledger.payOutsideBatch(to, 5n, "by hand");
+  for (const dayCount of [0n, 60n]) {
+    ledger.timeMillis += dayCount * DAY_MILLIS;
+    await assertNeedsConfirmation(ledger.createPayer([SALARY]));
+    await assertNeedsConfirmation(ledger.createPayer([{ ...SALARY, memo: "edited" }]));
+    await assertNeedsConfirmation(ledger.createPayer([SALARY], otherRecipient));
+  }
+  // Release 0.2 committed no claim.
+  ledger.claims.clear();
+  await assertNeedsConfirmation(ledger.createPayer([SALARY]));
+  assert.equal(ledger.slots.size, 1);
+});
+
+test("a payment before the first run needs confirmation for five days", async () => {
+  const ledger = new MemoryLedger();
+  await assert.rejects(ledger.createPayer([SALARY, { amount: 1000n, memo: "" }]).sendRows(), {
+    name: "InsufficientFundsError",
+  });
+  ledger.payOutsideBatch(recipient, 5n, "by hand");
+  ledger.timeMillis += 5n * DAY_MILLIS;
+  await assertNeedsConfirmation(ledger.createPayer([SALARY]));
+  ledger.timeMillis++;
+  assert.equal((await ledger.createPayer([SALARY]).sendRows())[0]?.status, "completed");
+});
+
+test("a corrected row that another batch paid needs confirmation", async () => {
+  const ledger = new MemoryLedger(async () => "refunded");
+  await ledger.createPayer([SALARY]).sendRows();
+  const id = computeRowId(computeBatchUuid("corrections"), otherRecipient, 0n);
+  ledger.payOutsideBatch(otherRecipient, SALARY.amount, SALARY.memo, id);
+  await assertNeedsConfirmation(ledger.createPayer([SALARY], otherRecipient));
 });

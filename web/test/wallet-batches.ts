@@ -116,7 +116,11 @@ test("the review accepts files as people save them, and knows the SDK's and an e
     ["March", "March"],
     [earlierId, uuidName],
   ] as const) {
-    await wallet.sendBatch({ id, rows: [{ to, amount: 90n, memo: "100" }] });
+    await wallet.sendBatch({
+      id,
+      rows: [{ to, amount: 90n, memo: "100" }],
+      allowsSimilarRows: true,
+    });
     await reviewFile(panel, savedFile, name);
     await waitForText(panel, "1 paid earlier");
     await clickButton(panel, "Back");

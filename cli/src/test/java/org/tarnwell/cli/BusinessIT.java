@@ -187,24 +187,36 @@ class BusinessIT {
   }
 
   @Test
-  void equalRowsArePaidUnderANewIdUnlessTheEarlierReleaseBeganThem() throws Exception {
+  void equalRowsUnderANewIdNeedConfirmation() throws Exception {
     Path file = directory.resolve("batch.csv");
     Files.writeString(file, "address,amount\n" + payeeAddress + ",5\n");
     payBatch(file, "January").requireSuccess();
     payBatch(file, "February").requireFailure("results of another batch");
-    assertThat(
-            payBatch(file, "February", "--results", directory.resolve("2.csv"))
-                .requireSuccess()
-                .errors())
-        .contains("batch.csv:2: amount=5 was sent to " + payeeAddress);
+    payBatch(file, "February", "--results", directory.resolve("2.csv"))
+        .requireFailure("batch.csv:2: amount=5 was sent to " + payeeAddress);
+    payBatch(file, "February", "--results", directory.resolve("2.csv"), "--allow-similar")
+        .requireSuccess();
     String implicitId =
         UUID.nameUUIDFromBytes(
                 "[\"%s\",\"5\",\"\"]".formatted(payeeAddress).getBytes(StandardCharsets.UTF_8))
             .toString();
-    payBatch(file, implicitId, "--results", directory.resolve("3.csv")).requireSuccess();
+    payBatch(file, implicitId, "--results", directory.resolve("3.csv"), "--allow-similar")
+        .requireSuccess();
     payBatch(file, "March", "--results", directory.resolve("4.csv"))
         .requireFailure("--id " + implicitId);
     assertThat(cluster.getBalance(payee)).isEqualTo("15");
+  }
+
+  @Test
+  void rejectedRowThatWasPaidByHandNeedsConfirmation() throws Exception {
+    Path file = directory.resolve("batch.csv");
+    String header = "address,amount,memo\n";
+    Files.writeString(file, header + KeyFile.generateKey(0).getAddress() + ",5,salary\n");
+    assertThat(payBatch(file, "a").exitCode()).isEqualTo(3);
+    cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 5).requireSuccess();
+    payBatch(Files.writeString(file, header + payeeAddress + ",5,salary\n"), "a")
+        .requireFailure("--allow-similar");
+    assertThat(cluster.getBalance(payee)).isEqualTo("5");
   }
 
   private CommandRun payBatch(Path file, String id, Object... options) throws Exception {

@@ -41,6 +41,7 @@ final class BatchClaims {
   private final Map<String, Long> conflictingExpiries = new HashMap<>();
 
   private int nextIndex;
+  private long firstTimeMillis = Long.MAX_VALUE;
   private @Nullable Long ownExpiry;
 
   BatchClaims(
@@ -69,6 +70,11 @@ final class BatchClaims {
       }
       recordOutcome(outcome.get().proof());
     }
+  }
+
+  /** Returns the ledger time of the log's first record, or Long.MAX_VALUE if it has none. */
+  long getFirstTimeMillis() {
+    return firstTimeMillis;
   }
 
   /** Returns the expiry for a row's signature, at most expiry, after any claim that it needs. */
@@ -119,6 +125,7 @@ final class BatchClaims {
   /** Takes the outcome at nextIndex. Returns whether it is a conflicting claim. */
   private boolean recordOutcome(ResultProof outcome) {
     nextIndex++;
+    firstTimeMillis = Math.min(firstTimeMillis, outcome.header().getHeader().timeMillis());
     if (!(outcome.result() instanceof Result.Rejection rejection
         && rejection.request().action() instanceof Action.Transfer transfer)) {
       return false;

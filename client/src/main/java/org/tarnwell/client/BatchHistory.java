@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -22,6 +22,9 @@ import org.tarnwell.protocol.wallet.EntryType;
  * that an edit may have removed, and payments under other ids (docs/client.md, "Batches").
  */
 final class BatchHistory {
+  /** Below the period of a weekly payroll. */
+  private static final long LOOKBACK_MILLIS = Duration.ofDays(5).toMillis();
+
   /** Two of a payment's three fields, so that a row with one edited cell still shares a key. */
   private record Key(@Nullable Address recipient, @Nullable Long amount, @Nullable String memo) {}
 
@@ -29,14 +32,19 @@ final class BatchHistory {
   private final Map<Key, List<WalletEntry>> debitsByKey = new HashMap<>();
   private final Set<UUID> refundedIds = new HashSet<>();
   private final Map<Address, Integer> debitCounts = new HashMap<>();
-  private final Map<UUID, Long> candidateSequences = new HashMap<>();
-  private OptionalLong firstOwnSequence = OptionalLong.empty();
+  private final Set<UUID> candidateIds = new HashSet<>();
+  private long startTimeMillis = Long.MAX_VALUE;
 
   BatchHistory(UUID batchUuid, List<Payment> rows) {
     this.batchUuid = batchUuid;
     rows.stream()
         .flatMap(BatchHistory::listKeys)
         .forEach(key -> debitsByKey.putIfAbsent(key, new ArrayList<>(0)));
+  }
+
+  /** Takes the ledger time of this run, or of a claim or slot of the batch. The earliest counts. */
+  void recordBatchTime(long timeMillis) {
+    startTimeMillis = Math.min(startTimeMillis, timeMillis);
   }
 
   /** Takes the wallet's entries, oldest first. */
@@ -47,7 +55,7 @@ final class BatchHistory {
       Payment payment = createPayment(entry);
       if (BatchIds.canBeRowId(batchUuid, entry.id())) {
         debitCounts.merge(payment.recipient(), 1, Integer::sum);
-        candidateSequences.put(entry.id(), entry.sequence());
+        candidateIds.add(entry.id());
       }
       listKeys(payment)
           .map(debitsByKey::get)
@@ -58,7 +66,7 @@ final class BatchHistory {
 
   /** Returns whether the history has a debit with id, which must be one of the batch's slots. */
   boolean hasDebit(UUID id) {
-    return candidateSequences.containsKey(id);
+    return candidateIds.contains(id);
   }
 
   /** Returns the number of debits per recipient whose ids may be the batch's. */
@@ -68,12 +76,6 @@ final class BatchHistory {
 
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   void excludeOwnDebits(Set<UUID> ownIds) {
-    firstOwnSequence =
-        ownIds.stream()
-            .map(candidateSequences::get)
-            .filter(Objects::nonNull)
-            .mapToLong(Long::longValue)
-            .min();
     debitsByKey.replaceAll(
         (_, debits) ->
             debits.reversed().stream()
@@ -83,25 +85,25 @@ final class BatchHistory {
   }
 
   /** Call {@link #excludeOwnDebits} first. */
-  @Nullable SimilarPayment findSimilarPayment(Payment row, boolean hasFailed) {
+  @Nullable SimilarPayment findSimilarPayment(Payment row) {
     List<WalletEntry> debits =
         listKeys(row)
             .flatMap(key -> Objects.requireNonNull(debitsByKey.get(key)).stream())
             .sorted(Comparator.comparing(debit -> !createPayment(debit).equals(row)))
             .toList();
     return debits.stream()
-        .filter(debit -> needsConfirmation(debit, row, hasFailed))
+        .filter(debit -> needsConfirmation(debit, row))
         .findFirst()
         .or(() -> debits.stream().filter(debit -> createPayment(debit).equals(row)).findFirst())
-        .map(debit -> new SimilarPayment(debit, needsConfirmation(debit, row, hasFailed)))
+        .map(debit -> new SimilarPayment(debit, needsConfirmation(debit, row)))
         .orElse(null);
   }
 
   /**
-   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A debit
-   * after the batch's start may have replaced a failed row.
+   * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A recent
+   * debit may have paid the row by hand or in another batch, under any memo.
    */
-  private boolean needsConfirmation(WalletEntry debit, Payment row, boolean hasFailed) {
+  private boolean needsConfirmation(WalletEntry debit, Payment row) {
     boolean mayBeOfEarlierRelease =
         debit.predatesFormatThree()
             || (BatchIds.isNamed(batchUuid)
@@ -109,9 +111,8 @@ final class BatchHistory {
                 && !BatchIds.isNamed(debit.id()));
     boolean mayReplaceRow =
         row.recipient().equals(debit.counterparty()) && row.amount() == debit.amount();
-    boolean isAfterStart =
-        firstOwnSequence.isPresent() ? debit.sequence() > firstOwnSequence.getAsLong() : hasFailed;
-    return mayBeOfEarlierRelease || (mayReplaceRow && isAfterStart);
+    boolean isRecent = debit.timeMillis() >= startTimeMillis - LOOKBACK_MILLIS;
+    return mayBeOfEarlierRelease || (mayReplaceRow && isRecent);
   }
 
   private static Payment createPayment(WalletEntry debit) {

@@ -23,8 +23,9 @@ public record BatchReview(List<Row> rows, BigInteger requiredAmount, long balanc
   /**
    * A debit under another id that equals a row, or differs from it in one field.
    *
-   * @param needsConfirmation whether it may be this row's payment, by an earlier release or since
-   *     the batch began, so that {@link Wallet#sendBatch} refuses the row by default
+   * @param needsConfirmation whether it may be this row's payment, by an earlier release or at most
+   *     5 days before the batch's first run, or later, so that {@link Wallet#sendBatch} refuses the
+   *     row by default
    */
   public record SimilarPayment(Result.WalletEntry debit, boolean needsConfirmation) {}
 

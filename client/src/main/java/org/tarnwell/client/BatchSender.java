@@ -127,6 +127,7 @@ final class BatchSender {
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
     WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
     startHeight = view.header().height();
+    history.recordBatchTime(Math.min(view.header().timeMillis(), claims.getFirstTimeMillis()));
     long remainingBlocks = claimEndHeight - view.header().chainHeight();
     minReadHeight = remainingBlocks > 0 ? 0 : claimEndHeight;
 
@@ -309,7 +310,7 @@ final class BatchSender {
             new BatchReview.Row(
                 row.getValue() == null ? BatchReview.Status.UNPAID : BatchReview.Status.FAILED,
                 row.getValue(),
-                history.findSimilarPayment(payments.get(row.getKey()), row.getValue() != null),
+                history.findSimilarPayment(payments.get(row.getKey())),
                 null);
       }
     }
@@ -350,10 +351,17 @@ final class BatchSender {
         }
         Scheduler.awaitResult(lookup)
             .ifPresentOrElse(
-                result -> slot.tree.recordResult(slot, findContent(slot, result), result),
-                () -> slot.absenceHeight = height);
+                result -> recordLookup(slot, result), () -> slot.absenceHeight = height);
       }
     }
+  }
+
+  private void recordLookup(Slot slot, RequestResult result) {
+    ResultProof outcome = result.outcome();
+    if (outcome != null) {
+      history.recordBatchTime(outcome.header().getHeader().timeMillis());
+    }
+    slot.tree.recordResult(slot, findContent(slot, result), result);
   }
 
   private CompletableFuture<Optional<RequestResult>> findResult(

@@ -44,6 +44,57 @@ class BatchEditTest extends NetworkFixture {
     assertThat(source.outcomes).hasSize(outcomeCount);
   }
 
+  private void advanceLedgerTime(Duration duration) {
+    source.timeMillis += duration.toMillis();
+  }
+
+  @Test
+  void editedRowOfABatchWithoutADebitNeedsConfirmationAtAnyLaterTime() {
+    // The log of a run whose rows were all rejected. No later row leads to their slots.
+    UUID id = RequestIds.deriveId(BatchIds.deriveBatchUuid("March"), "claim:0");
+    Action record = new Action.Transfer(wallet.getAddress(), Long.MAX_VALUE, 0, "");
+    source.saveOutcome(
+        id,
+        new Result.Rejection(
+            new Request(wallet.getAddress(), id, 130, record), Reason.INSUFFICIENT_FUNDS));
+    wallet.sendPayment(RECIPIENT, 5, "by hand").join();
+    for (int dayCount : List.of(0, 60)) {
+      advanceLedgerTime(Duration.ofDays(dayCount));
+      assertRefused("March", 0, "outside this batch", SALARY);
+      assertRefused("March", 1, "outside this batch", NEW_ROW, EDITED_SALARIES.getLast());
+    }
+  }
+
+  @Test
+  void paymentBeforeTheFirstRunNeedsConfirmationForFiveDays() {
+    Payment excessive = new Payment(OTHER, FakeLedger.OPENING_BALANCE, "");
+    assertThatThrownBy(() -> sendRows("March", SALARY, excessive))
+        .hasMessageContaining("exceeds the balance");
+    wallet.sendPayment(RECIPIENT, 5, "by hand").join();
+    advanceLedgerTime(Duration.ofDays(5));
+    assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
+    advanceLedgerTime(Duration.ofMillis(1));
+    assertThat(sendRows("March", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void rowThatIsRestoredLaterNeedsConfirmation() {
+    wallet.sendPayment(RECIPIENT, 5, "by hand").join();
+    sendRows("March", NEW_ROW);
+    advanceLedgerTime(Duration.ofDays(60));
+    assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
+  }
+
+  @Test
+  void correctedRowThatAnotherBatchPaidNeedsConfirmation() {
+    Payment corrected = EDITED_SALARIES.getFirst();
+    network.ledgers.get(1).isRefusing = true;
+    sendRows("March", SALARY);
+    network.ledgers.get(1).isRefusing = false;
+    sendRows("March corrections", corrected);
+    assertRefused("March", 0, "outside this batch", corrected);
+  }
+
   @Test
   void everyEditOfAPaidRowIsRefused() {
     sendRows("March", SALARY);
@@ -117,6 +168,7 @@ class BatchEditTest extends NetworkFixture {
         .containsExactly(true, false);
 
     wallet.sendBatch("April", List.of(SALARY), _ -> {}, (_, _) -> {}).join();
+    advanceLedgerTime(Duration.ofDays(30));
     assertThat(sendRows("May", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
   }
 
@@ -142,6 +194,7 @@ class BatchEditTest extends NetworkFixture {
         new Request(wallet.getAddress(), id, 130, new Action.Transfer(RECIPIENT, 5, 1, "salary"));
     source.saveOutcome(id, new Result.Rejection(rejected, Reason.UNKNOWN_RECIPIENT));
     wallet.sendPayment(RECIPIENT, 5, "").join();
+    advanceLedgerTime(Duration.ofDays(60));
     assertRefused("March", 0, "outside this batch", SALARY);
   }
 
@@ -163,6 +216,7 @@ class BatchEditTest extends NetworkFixture {
   @Test
   void reviewNamesEqualPaymentsAndUnopenedRecipients() {
     UUID paidId = sendRows("February", SALARY).getFirst().id();
+    advanceLedgerTime(Duration.ofDays(7));
     network.ledgers.get(1).unopenedWallets.add(OTHER.key());
 
     List<BatchReview.Row> rows =
