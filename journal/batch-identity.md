@@ -118,3 +118,11 @@ They now await one promise.
 
 A name with a zero-width space or a soft hyphen looked equal and named another batch. Such names are refused: removing the character would change
 the id of a batch that 0.2 began under that name.
+
+## What the third tester found
+
+Three testers with only the docs tried in turn. None paid a checkout, a refund id or a batch id's row twice under one identity. The first two paid
+rows again that had been paid outside the batch, which led to the confirmation rule. The third, on `2b7997f`, did so in two ways that remain:
+a payment by hand while an 8,000-row run was under way, and two simultaneous runs of one file under different ids. The rule reads the history
+once, at the start. Reading it before each group of rows would narrow that window but not close it, because only the ledger orders two processes' payments.
+Closing it needs a ledger rule, such as a batch that holds the wallet exclusively. A refund that timed out also printed the nil id, which is deliberate and was undocumented.

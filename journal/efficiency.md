@@ -57,7 +57,7 @@ batch spacing.
 
 The socket threads raised no rate here. They stay because they take work from the serial limit; alone on the machine a run with them
 reached 37,400/s after a minute, and one without 32,500/s. A cluster uses these settings only with two cores per node, and the JVM options only for nodes
-of at least 16,384 wallets, because the full compiler [slows the first seconds](node-jvm.md#shared-machines).
+of at least 16,384 wallets, because the full compiler [slows the first seconds](node-jvm.md#shared-machines). Those nodes later got the inlining limits of `bin/lib/shared-compiler.options`.
 
 Other settings were switched during those two runs, for 4 s each. Unchanged windows ranged from 21,000 to 37,400/s, so none was kept.
 

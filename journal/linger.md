@@ -56,3 +56,15 @@ machines. The figure is the core thread's time over the tunnel's, against the de
 | **50, 20** | −9%; −3% without that division | 1.3 to 5.0 |
 | 120, 30, and 14 levels | −8%; −6% | 6 to 23 |
 | 325, 100, and 20 levels | +22% | did not end; 28 leader changes and a freeze |
+
+## One overloaded ledger: two scheduler changes that failed
+
+A one-core leader at three times its capacity completed only 20 syncs a second, so each of its other ledgers waited about 25 ms per sync and 17 ms per proposal.
+The setting changed every 8 s in a short `overload/one-ledger.json`. The figures are the other ledgers' p99 in ms.
+
+| change | without | with |
+| --- | --- | --- |
+| The core thread yields the core every 0.5 ms | 501; 539; 549 | 590; 594; 586 |
+| A flush after each long poll, and deferred events in shorter slices | 568; 565; 525 | 534; 584; 623 |
+
+Neither raised the sync rate, and the store's writer waited for the core only 2% of the time. We did not find what limits it. The collector took 9% of that core.
