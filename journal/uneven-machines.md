@@ -61,3 +61,19 @@ into halves, two power losses of all servers, and an absence of 45 blocks. The p
 In the 400-machine run the equivocator's ledger waited 31 s. The epoch after a takeover still names the deposed operator until the lottery ends, and it leads
 view 0. Members append none of its proposals, but they froze again on its next equivocation. They no longer do if it was deposed before the epoch began.
 The leader changes on that quorum's other ledgers came from the [rollback](rollback.md), which blocked each one-core member for about 2 s. That remains.
+
+## The runs with lingering
+
+[docs/performance.md](../docs/performance.md) has the results. The sections above describe the earlier figures: p99 430 ms, 56% busy and 7.1 ms of CPU.
+
+| commit | run | remarks |
+| --- | --- | --- |
+| `df7fed2` | `peak-uneven.json`, 400 machines, twice | The first run had p99 5.9 s. Its largest ledger's 8-core machine lost 19 to 53% of its time to the host from second 40 to 75, and that ledger queued for 7 s. In the other seconds p99 was 310 to 480 ms. We repeated it on the same machines in the same order: 344 ms. The runs had 5 and 3 leader changes before the faults. |
+| `df7fed2` | `peak-triple.json` | At 60,000/s the slowest one-core machines were 97 to 100% busy, and the median 66%. There were 17 leader changes, and no freeze. |
+| `df7fed2` | The floor | Its first attempt started late and has no valid figure. |
+| `f5d48ad` | `overload/` | With 1 and 2 s blocks, 28 and 19% expired, because the SDK signed a waiting request at its timeout. One overloaded ledger took the others' p99 from 257 to 462 and 511 ms, and passed the check. |
+| `2b7997f` | `uneven-machines.json`, `overload/` and the outage workloads | They ran at the same time on subsets of the 400 machines. The first seed's subset held several of the slowest. |
+| `2b7997f` | The black-box check on loopback, 6 minutes, 10 operators | No violation. |
+
+A leader yields for load only to a member whose spare *cores* exceed its own, although a ledger's limit is one thread. Comparing threads would have
+let the first run's largest ledger move to an idle four-core member. That is the next thing to try.
