@@ -75,7 +75,7 @@ The leader changes on that quorum's other ledgers came from the [rollback](rollb
 | `2b7997f` | `uneven-machines.json`, `overload/` and the outage workloads | They ran at the same time on subsets of the 400 machines. The first seed's subset held several of the slowest. |
 | `2b7997f` | `hot-ledger.json` | The busiest two-core member was 77% busy over the last two rates. |
 | `56361f9` | `efficiency.json` and `efficiency-mixed.json`, alternating with `3baa6b2` | The cores waited 123, 4 and 3 s for the host, and 39, 19 and 2 s in the old build's runs. The 49,266/s are one phase of 8 s; the four before it had 39,335 to 43,631/s. |
-| `2b7997f` | The black-box check on loopback, 6 minutes, 10 operators | No violation. |
+| `2b7997f` | The black-box check on loopback for 6 minutes, and on 12 machines with the faults above | No violation. |
 
 A leader yields for load only to a member whose spare *cores* exceed its own, although a ledger's limit is one thread. Comparing threads would have
 let the first run's largest ledger move to an idle four-core member. That is the next thing to try.
