@@ -10,6 +10,7 @@
   <description>A payment network of small ledgers with staked operators and co-signing quorums</description>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>ledger</module>
     <module>settlement</module>
