@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -70,10 +71,39 @@ final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final ArchiveFiles archive;
 
-  Database(Path directory, ResourceLimits limits) throws IOException {
-    this.directory = Files.createDirectories(directory);
+  /** Null only in a read-only store of format 1 or 2. */
+  private final @Nullable BatchCounter batchCounter;
+
+  /** Opens or creates a store, and converts one of an earlier format. */
+  static Database openWritable(Path directory, ResourceLimits limits) throws IOException {
+    Files.createDirectories(directory);
     DurableFiles.syncParent(directory);
-    marker = new SyncMarker(directory);
+    SyncMarker.createIfNew(directory);
+    return openDatabase(directory, limits, false);
+  }
+
+  static Database openReadOnly(Path directory, ResourceLimits limits) throws IOException {
+    return openDatabase(directory, limits, true);
+  }
+
+  private static Database openDatabase(Path directory, ResourceLimits limits, boolean isReadOnly)
+      throws IOException {
+    SyncMarker marker = new SyncMarker(directory);
+    try {
+      if (marker.getSequence() > 0 || StoreFiles.hasDataFiles(directory)) {
+        StoreFiles.requireManifest(directory);
+      }
+      return new Database(directory, limits, marker, isReadOnly);
+    } catch (IOException | RuntimeException exception) {
+      marker.close();
+      throw exception;
+    }
+  }
+
+  private Database(Path directory, ResourceLimits limits, SyncMarker marker, boolean isReadOnly)
+      throws IOException {
+    this.directory = directory;
+    this.marker = marker;
     cache = new LRUCache(limits.getBlockCacheMib() * MIB, 0, false, 0.5);
     long memtableBytes = limits.getMemtableMib() * MIB;
     configureOptions(memtableBytes);
@@ -83,32 +113,44 @@ final class Database implements AutoCloseable {
             .setMemtableWholeKeyFiltering(true);
     pointerOptions =
         createFamilyOptions(memtableBytes / 4).setCompressionType(CompressionType.LZ4_COMPRESSION);
-    if (marker.getSequence() > 0 && !Files.exists(directory.resolve("CURRENT"))) {
-      throw new CorruptStoreException(directory, "file=CURRENT is missing", null);
-    }
+    boolean hasPointerFamily = !(isReadOnly && marker.isOldVersion());
     try {
-      rocks = RocksDB.open(options, directory.toString(), listFamilies(), families);
+      List<ColumnFamilyDescriptor> descriptors = listFamilies(hasPointerFamily);
+      rocks =
+          isReadOnly
+              ? RocksDB.openReadOnly(options, directory.toString(), descriptors, families)
+              : RocksDB.open(options, directory.toString(), descriptors, families);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
     try {
       if (marker.isOldVersion()) {
-        upgradeMarker();
+        requireOldLog();
+        if (!isReadOnly) {
+          marker.upgradeVersion();
+        }
       }
-      archive = new ArchiveFiles(directory, readFileSizes());
-      if (families.size() > 2) {
+      batchCounter = hasPointerFamily ? new BatchCounter(directory, rocks, families) : null;
+      archive = new ArchiveFiles(directory, hasPointerFamily ? readFileSizes() : Map.of());
+      if (families.size() > 2 && !isReadOnly) {
         migrateOldRows(families.getLast());
       }
+    } catch (RocksDBException exception) {
+      closeRocks();
+      throw translateException(exception);
     } catch (IOException | RuntimeException exception) {
       closeRocks();
       throw exception;
     }
   }
 
-  private List<ColumnFamilyDescriptor> listFamilies() throws RocksDBException {
+  private List<ColumnFamilyDescriptor> listFamilies(boolean hasPointerFamily)
+      throws RocksDBException {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, indexOptions));
-    descriptors.add(new ColumnFamilyDescriptor(POINTER_FAMILY, pointerOptions));
+    if (hasPointerFamily) {
+      descriptors.add(new ColumnFamilyDescriptor(POINTER_FAMILY, pointerOptions));
+    }
     try (Options defaults = new Options()) {
       if (RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
           .anyMatch(name -> Arrays.equals(name, OLD_FAMILY))) {
@@ -118,7 +160,7 @@ final class Database implements AutoCloseable {
     return descriptors;
   }
 
-  private void upgradeMarker() {
+  private void requireOldLog() {
     long recovered = rocks.getLatestSequenceNumber();
     if (recovered < marker.getSequence()) {
       throw new CorruptStoreException(
@@ -127,7 +169,26 @@ final class Database implements AutoCloseable {
               .formatted(recovered, marker.getSequence()),
           null);
     }
-    marker.upgradeVersion();
+  }
+
+  /** Reads every table file, blob and archived value. */
+  void verifyRows() throws IOException {
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false)) {
+      rocks.verifyChecksum();
+      for (int index = 0; index < families.size(); index++) {
+        boolean isPointerFamily = index == 1 && !marker.isOldVersion();
+        try (RocksIterator iterator = rocks.newIterator(families.get(index), readOptions)) {
+          for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+            if (isPointerFamily && Table.isArchiveKey(iterator.key())) {
+              archive.readValue(iterator.value());
+            }
+          }
+          iterator.status();
+        }
+      }
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
   }
 
   /** Moves the updates of formats 1 and 2 into the archive. It resumes after a crash. */
@@ -154,7 +215,11 @@ final class Database implements AutoCloseable {
       throws IOException, RocksDBException {
     try (RocksIterator iterator = rocks.newIterator(family)) {
       iterator.seek(new byte[] {table});
-      BooleanSupplier hasRow = () -> iterator.isValid() && iterator.key()[0] == table;
+      BooleanSupplier hasRow =
+          () ->
+              iterator.isValid()
+                  && iterator.key()[0] == table
+                  && !BatchCounter.isCounterKey(iterator.key());
       while (hasRow.getAsBoolean()) {
         try (Batch batch = createBatch()) {
           for (long byteCount = 0;
@@ -394,6 +459,7 @@ final class Database implements AutoCloseable {
       putPointer(
           APPLIED_SEQUENCE_KEY, ByteBuffer.allocate(Long.BYTES).putLong(appliedSequence).array());
       try {
+        Objects.requireNonNull(batchCounter).countBatch(writes);
         rocks.write(syncedWrite, writes);
       } catch (RocksDBException exception) {
         throw translateException(exception);
@@ -440,6 +506,7 @@ final class Database implements AutoCloseable {
   public void close() throws IOException {
     closeRocks();
     archive.close();
+    marker.close();
   }
 
   private void closeRocks() {

@@ -63,7 +63,7 @@ final class StorageEngine implements AutoCloseable {
       throws IOException {
     this.failureListener = failureListener;
     segmentBytes = limits.getMemtableMib() * (1L << 20) / 2;
-    database = new Database(directory, limits);
+    database = Database.openWritable(directory, limits);
     log = new WriteAheadLog(directory);
     try {
       long appliedSequence = database.readAppliedSequence();
@@ -74,12 +74,12 @@ final class StorageEngine implements AutoCloseable {
         nextSequence = segment.nextSequence;
       }
       log.prepareFiles(segmentBytes);
+      // The caller may rely on what it reads, although the last process never synced it.
+      database.getMarker().writeSequence(nextSequence - 1);
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
     }
-    // The caller may rely on what it reads, although the last process never synced it.
-    database.getMarker().setSequence(nextSequence - 1);
     flusher.execute(ThreadPriority::lowerPriority);
     List.copyOf(segments).reversed().forEach(this::scheduleFlush);
   }
@@ -210,7 +210,7 @@ final class StorageEngine implements AutoCloseable {
   private void syncSegment(LogSegment segment) throws IOException {
     if (hasUnsyncedRecords) {
       segment.file.syncData();
-      database.getMarker().setSequence(nextSequence - 1);
+      database.getMarker().writeSequence(nextSequence - 1);
       hasUnsyncedRecords = false;
     }
   }

@@ -2,7 +2,6 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +12,10 @@ import java.util.zip.CRC32C;
 /**
  * The file that holds a store's format version and the newest sequence number known to be synced.
  * Log recovery stops at the first damaged record; this number tells a torn, never acknowledged tail
- * from lost data. It is written after each sync and never synced itself, so after power loss it can
- * be too low but never too high (journal/storage.md).
+ * from lost data. It is synced after the records that it counts, and before they are acknowledged
+ * (journal/storage.md).
  */
-final class SyncMarker {
+final class SyncMarker implements AutoCloseable {
   static final String FILE_NAME = "SYNCED";
   static final int FORMAT_VERSION = 3;
 
@@ -26,26 +25,37 @@ final class SyncMarker {
   private static final int SEQUENCE_OFFSET = Long.BYTES;
   private static final int SIZE_BYTES = 2 * Long.BYTES;
 
-  private final MappedByteBuffer content;
+  private final Path file;
+  private final FileChannel channel;
+  private final ByteBuffer content;
 
-  SyncMarker(Path directory) throws IOException {
+  /** Creates the file of a store that has no data. */
+  static void createIfNew(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    if (!Files.exists(file)) {
-      if (Files.exists(directory.resolve("CURRENT"))) {
-        throw new CorruptStoreException(directory, "file=" + FILE_NAME + " is missing", null);
-      }
+    if (Files.notExists(file) && !StoreFiles.hasDataFiles(directory)) {
       createFile(file, 0);
     }
+  }
+
+  /** Locks the file until {@link #close}: see {@link DirectoryLock}. */
+  SyncMarker(Path directory) throws IOException {
+    file = directory.resolve(FILE_NAME);
+    if (Files.notExists(file)) {
+      throw new CorruptStoreException(directory, "file=" + FILE_NAME + " is missing", null);
+    }
+    content = readContent(directory, file);
+    channel = FileChannel.open(file, StandardOpenOption.WRITE);
+    DirectoryLock.requireLock(channel, directory);
+  }
+
+  private static ByteBuffer readContent(Path directory, Path file) throws IOException {
     if (Files.size(file) != SIZE_BYTES) {
       throw new CorruptStoreException(
           directory,
           "file=" + FILE_NAME + " has size=" + Files.size(file) + "; expected " + SIZE_BYTES,
           null);
     }
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      content = channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
-    }
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     // The check value tells a damaged version, which means lost state, from another release's
     // store.
     int version = content.getInt(0);
@@ -62,6 +72,7 @@ final class SyncMarker {
               + "; this release reads version "
               + FORMAT_VERSION);
     }
+    return content;
   }
 
   /**
@@ -93,19 +104,26 @@ final class SyncMarker {
   }
 
   /** Makes earlier releases refuse the store. The inode stays, because the chain records it. */
-  void upgradeVersion() {
-    setSequence(0);
-    content.putLong(
-        0,
-        ((long) FORMAT_VERSION << 32) | Integer.toUnsignedLong(computeCheckValue(FORMAT_VERSION)));
-    content.force();
+  void upgradeVersion() throws IOException {
+    content.putInt(0, FORMAT_VERSION).putInt(Integer.BYTES, computeCheckValue(FORMAT_VERSION));
+    writeSequence(0);
   }
 
   long getSequence() {
     return content.getLong(SEQUENCE_OFFSET);
   }
 
-  void setSequence(long sequence) {
-    content.putLong(SEQUENCE_OFFSET, sequence);
+  /** Makes sequence durable. The file lies within one sector, so the write is atomic. */
+  void writeSequence(long sequence) throws IOException {
+    content.putLong(SEQUENCE_OFFSET, sequence).rewind();
+    while (content.hasRemaining()) {
+      channel.write(content, content.position());
+    }
+    DurableFiles.syncData(channel, file);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
   }
 }

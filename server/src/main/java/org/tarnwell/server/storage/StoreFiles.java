@@ -1,0 +1,51 @@
+package org.tarnwell.server.storage;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.tarnwell.server.config.ResourceLimits;
+
+/** Checks of a store's files that change none of them. */
+public final class StoreFiles {
+  private StoreFiles() {}
+
+  /**
+   * Reads all of a store that no process has open, in any format, and checks every checksum. Throws
+   * {@link CorruptStoreException} if synced data is damaged or missing.
+   */
+  public static void verifyStore(Path directory) throws IOException {
+    try (Database database = Database.openReadOnly(directory, ResourceLimits.DEFAULTS);
+        WriteAheadLog log = new WriteAheadLog(directory)) {
+      database.verifyRows();
+      if (!database.getMarker().isOldVersion()) {
+        log.recoverSegments(database.readAppliedSequence(), database.getMarker().getSequence());
+      }
+    }
+  }
+
+  /** Returns whether directory has a file that only a completely created database has. */
+  static boolean hasDataFiles(Path directory) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "{CURRENT,*.log,*.sst,*.wal,*.archive}")) {
+      return files.iterator().hasNext();
+    }
+  }
+
+  /** RocksDB would replace a database without CURRENT, and call a lost manifest an I/O error. */
+  static void requireManifest(Path directory) throws IOException {
+    Path current = directory.resolve("CURRENT");
+    if (Files.notExists(current)) {
+      throw new CorruptStoreException(directory, "file=CURRENT is missing", null);
+    }
+    String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+    if (!name.matches("MANIFEST-[0-9]{1,20}")) {
+      throw new CorruptStoreException(directory, "file=CURRENT names no manifest", null);
+    }
+    if (Files.notExists(directory.resolve(name))) {
+      throw new CorruptStoreException(
+          directory, "file=" + name + ", which CURRENT names, is missing", null);
+    }
+  }
+}
