@@ -3,9 +3,10 @@ import { ChainClock } from "./chain-clock.js";
 import { requireProof } from "./errors.js";
 import { hashRecord, hashResult, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
+import { getAgeMs, Instant } from "./instant.js";
 import { formatJson, parseJson } from "./json.js";
 import { isAllowedNodeUrl } from "./node-urls.js";
-import { applyBlock } from "./route-updates.js";
+import { applyBlock, listParticipants } from "./route-updates.js";
 import type {
   Block,
   ChainFact,
@@ -23,7 +24,7 @@ import { getProvenHeader } from "./verification.js";
 
 interface RouteCache {
   route?: ChainFact_Route;
-  queriedAtMs: number;
+  queriedAt?: Instant;
   query?: Promise<ChainFact_Route> | undefined;
   /** The highest verified certificate. */
   certificate?: QuorumProof_Certificate | undefined;
@@ -65,7 +66,7 @@ export class ChainClient {
     maxAgeMs = this.network.blockIntervalMs,
   ): ChainFact_Route | undefined {
     const cache = this.#routes.get(ledger);
-    if (cache?.route && performance.now() - cache.queriedAtMs >= maxAgeMs) {
+    if (cache?.route && getAgeMs(cache.queriedAt) >= maxAgeMs) {
       // Payments continue on the cached route while the chain is down.
       this.fetchRoute(ledger).catch(() => {});
     }
@@ -74,7 +75,7 @@ export class ChainClient {
 
   /** Joins the query in flight, or starts one minIntervalMs after the end of the previous query. */
   fetchRoute(ledger: number, minIntervalMs = this.pollIntervalMs): Promise<ChainFact_Route> {
-    const cache = this.#routes.get(ledger) ?? { queriedAtMs: Number.NEGATIVE_INFINITY };
+    const cache: RouteCache = this.#routes.get(ledger) ?? {};
     this.#routes.set(ledger, cache);
     cache.query ??= this.#queryRoute(ledger, cache, minIntervalMs)
       .catch((error) => {
@@ -83,7 +84,7 @@ export class ChainClient {
       })
       .finally(() => {
         cache.query = undefined;
-        cache.queriedAtMs = performance.now();
+        cache.queriedAt = new Instant();
       });
     return cache.query;
   }
@@ -105,8 +106,11 @@ export class ChainClient {
     const cacheKey = `${ledger}/${epoch}`;
     const finalRecord = this.#finalEpochs.get(cacheKey);
     if (finalRecord) return finalRecord;
-    const routeAgeMs = performance.now() - (this.#routes.get(ledger)?.queriedAtMs ?? 0);
-    if (routeAgeMs > MAX_ROUTE_AGE_BLOCKS * this.network.blockIntervalMs)
+    const routeAgeMs = getAgeMs(this.#routes.get(ledger)?.queriedAt);
+    if (
+      this.#routes.get(ledger)?.route &&
+      routeAgeMs > MAX_ROUTE_AGE_BLOCKS * this.network.blockIntervalMs
+    )
       await this.fetchRoute(ledger).catch(() => {});
     let route = this.getCachedRoute(ledger);
     const isForming = route?.epochs.some(
@@ -179,7 +183,7 @@ export class ChainClient {
     cache: RouteCache,
     minIntervalMs: number,
   ): Promise<ChainFact_Route> {
-    const delayMs = cache.queriedAtMs + minIntervalMs - performance.now();
+    const delayMs = minIntervalMs - getAgeMs(cache.queriedAt);
     if (delayMs > 0) await waitForDelay(delayMs);
     const route = await this.#fetchFact(`/v1/ledgers/${ledger}`, "route");
     requireProof(
@@ -193,10 +197,11 @@ export class ChainClient {
 
   /** While the chain is down, one participant per failed query supplies the blocks that the route lacks. */
   async #advanceRouteFromNode(cache: RouteCache): Promise<void> {
-    const nodes = cache.route?.operators.filter(({ apiUrl }) =>
+    if (!cache.route || cache.isReadingNodeBlocks) return;
+    const nodes = listParticipants(cache.route).filter(({ apiUrl }) =>
       isAllowedNodeUrl(apiUrl, this.network.chainUrl),
     );
-    if (!cache.route || !nodes?.length || cache.isReadingNodeBlocks) return;
+    if (nodes.length === 0) return;
     cache.isReadingNodeBlocks = true;
     const url = nodes[this.#nextNodeIndex++ % nodes.length]?.apiUrl;
     const blocks = await this.fetchBlocks(cache.route.chainHeight + 1n, url).catch(() => []);

@@ -1,4 +1,5 @@
 // The chain height from which expiries are computed (docs/client.md, "Paying").
+import { getAgeMs, Instant } from "./instant.js";
 
 /** An estimate from an older observation is not used. */
 const MAX_ESTIMATED_BLOCKS = 5;
@@ -7,12 +8,12 @@ const FACT_LAG_BLOCKS = 3;
 
 class HeightObservation {
   height = 0n;
-  seenAtMs = Number.NEGATIVE_INFINITY;
+  seenAt?: Instant;
 
   recordHeight(height: bigint): void {
     if (height < this.height) return;
     this.height = height;
-    this.seenAtMs = performance.now();
+    this.seenAt = new Instant();
   }
 }
 
@@ -23,7 +24,7 @@ class HeightObservation {
  */
 export class ChainClock {
   readonly #newestFact = new HeightObservation();
-  readonly #newestBlock = new HeightObservation();
+  #newestBlockHeight = 0n;
   readonly #newestHeaders = new Map<number, HeightObservation>();
 
   constructor(private readonly blockIntervalMs: number) {}
@@ -32,9 +33,9 @@ export class ChainClock {
     this.#newestFact.recordHeight(height);
   }
 
-  /** A block that a node relays may be old, so unlike a fact it sets no upper bound. */
+  /** A block that a node relays may be old, so it is only a lower bound, and never makes an estimate. */
   recordBlock(height: bigint): void {
-    this.#newestBlock.recordHeight(height);
+    if (height > this.#newestBlockHeight) this.#newestBlockHeight = height;
   }
 
   /** `chainHeight` must be that of a verified header of the ledger's current epoch. */
@@ -47,28 +48,33 @@ export class ChainClock {
   }
 
   getHeight(ledger: number): bigint {
-    return this.#findHighest(ledger).height;
+    const { height } = this.#findHighest(ledger);
+    if (height < this.#newestBlockHeight) return this.#newestBlockHeight;
+    return height;
   }
 
-  /** Returns undefined if the height was last seen MAX_ESTIMATED_BLOCKS or more intervals ago. */
+  /**
+   * Returns undefined if the height was last seen MAX_ESTIMATED_BLOCKS or more intervals ago, or if a
+   * relayed block refutes the estimate.
+   */
   estimateHeight(ledger: number): bigint | undefined {
     const observation = this.#findHighest(ledger);
     const blockCount = this.#countBlocksSince(observation);
-    return blockCount < MAX_ESTIMATED_BLOCKS ? observation.height + BigInt(blockCount) : undefined;
+    if (blockCount >= MAX_ESTIMATED_BLOCKS) return undefined;
+    const estimate = observation.height + BigInt(blockCount);
+    return estimate < this.#newestBlockHeight ? undefined : estimate;
   }
 
-  #countBlocksSince({ seenAtMs }: HeightObservation): number {
-    return Math.floor((performance.now() - seenAtMs) / this.blockIntervalMs);
+  #countBlocksSince({ seenAt }: HeightObservation): number {
+    return Math.floor(getAgeMs(seenAt) / this.blockIntervalMs);
   }
 
   #findHighest(ledger: number): HeightObservation {
-    const selectHigher = (left: HeightObservation, right = left) =>
-      right.height > left.height || (right.height === left.height && right.seenAtMs > left.seenAtMs)
-        ? right
-        : left;
-    return selectHigher(
-      selectHigher(this.#newestFact, this.#newestBlock),
-      this.#newestHeaders.get(ledger),
-    );
+    const fact = this.#newestFact;
+    const header = this.#newestHeaders.get(ledger) ?? fact;
+    const isNewer = getAgeMs(header.seenAt) < getAgeMs(fact.seenAt);
+    return header.height > fact.height || (header.height === fact.height && isNewer)
+      ? header
+      : fact;
   }
 }

@@ -2,7 +2,7 @@ import type { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
 import { hasProblemCode, TimeoutError, VerificationError } from "./errors.js";
 import { LeaderTracker } from "./leader-tracker.js";
-import { listOpenEpochs } from "./route-updates.js";
+import { listParticipants } from "./route-updates.js";
 import type { Call, ChainFact_Route } from "./schema.generated.js";
 import { addAbortCallback } from "./timeouts.js";
 
@@ -30,12 +30,9 @@ export class LedgerRouter {
     if (!route || route === this.#route) return route;
     this.#route = route;
     this.nodes = new Map();
-    for (const { operator, members } of listOpenEpochs(route)) {
-      for (const id of [operator, ...members.map((seat) => seat.operator)]) {
-        const record = route.operators.find((candidate) => candidate.id === id);
-        const sender = record && this.findSender(record.apiUrl);
-        if (sender) this.nodes.set(id, sender);
-      }
+    for (const { id, apiUrl } of listParticipants(route)) {
+      const sender = this.findSender(apiUrl);
+      if (sender) this.nodes.set(id, sender);
     }
     const current = route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch);
     this.tracker.setParticipants([...this.nodes.keys()], current?.operator ?? -1);

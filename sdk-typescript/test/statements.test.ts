@@ -1,15 +1,11 @@
 // Members' statements, and certificates of frozen and ended epochs, with the receipt of the test vectors and a mock network.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { hashRecord, hashVariant } from "../src/hashing.js";
 import {
   type ChainFact,
-  type ChainFact_Route,
   createKey,
   createRequestId,
-  decodeJson,
-  type EpochRecord,
   formatJson,
   getKeyAddress,
   type Header,
@@ -24,78 +20,19 @@ import {
 import { derivePublicKey, signHash } from "../src/signatures.js";
 import { getProvenHeader } from "../src/verification.js";
 import { waitUntil } from "./cluster.js";
-
-const vectors = JSON.parse(
-  readFileSync(new URL("../../test-vectors/client.json", import.meta.url), "utf8"),
-);
-const networkId: string = vectors.network_id;
-const receipt = decodeJson("Receipt", vectors.receipts[0].receipt);
-const { certificate } = receipt.debit.header;
-const { ledger, epoch, height } = certificate.header;
-const signingEpoch: EpochRecord = (vectors.receipts[0].epochs ?? vectors.epochs)
-  .map((json: unknown) => decodeJson("EpochRecord", json))
-  .find((record: EpochRecord) => record.ledger === ledger && record.epoch === epoch);
-const CURRENT_MEMBERS = [1, 2, 3];
-const CHAIN_ID = 9;
-
-function getSeed(id: number): Uint8Array {
-  return new Uint8Array(32).fill(id);
-}
-
-function createRoute(
-  current: EpochRecord,
-  change: Partial<ChainFact_Route["ledger"]> = {},
-): ChainFact {
-  const vault = {
-    balance: 0n,
-    paidToPool: 0n,
-    drawnFromPool: 0n,
-    withdrawn: 0n,
-    anchoredHeight: 0n,
-  };
-  const fixedFields = {
-    id: ledger,
-    fee: 1n,
-    minimumHeadroom: 0n,
-    quorumSize: 3,
-    createdAt: 0n,
-    stake: 0n,
-    vault,
-  };
-  return {
-    kind: "route",
-    chainHeight: 1000n,
-    ledger: {
-      ...fixedFields,
-      currentEpoch: current.epoch,
-      pendingEpoch: 0,
-      nextEpoch: current.epoch + 1,
-      ...change,
-    },
-    epochs: [current],
-    operators: CURRENT_MEMBERS.map((id) => ({
-      id,
-      key: derivePublicKey(getSeed(id)),
-      peerAddress: "",
-      apiUrl: `https://node-${id}.example`,
-      convicted: false,
-      stakedLedgerCount: 0,
-      seatCount: 0,
-    })),
-  };
-}
-
-const currentRoute = createRoute({
-  ...signingEpoch,
-  epoch: epoch + 1,
-  state: "active",
-  end: undefined,
-  members: CURRENT_MEMBERS.map((operator) => ({
-    operator,
-    key: derivePublicKey(getSeed(operator)),
-    commitment: "11".repeat(32),
-  })),
-});
+import {
+  CHAIN_ID,
+  certificate,
+  createRoute,
+  currentRoute,
+  epoch,
+  getSeed,
+  height,
+  ledger,
+  networkId,
+  receipt,
+  signingEpoch,
+} from "./mock-routes.js";
 
 function createClient(
   getFact: (path: string) => ChainFact,
