@@ -1,10 +1,13 @@
 // Collects what a wallet's history shows about a batch beyond the ids of its rows: the recipients
 // that an edit may have removed, and payments under other ids (docs/client.md, "Batches").
 import { canBeRowId, isNamedId } from "./ids.js";
+import { isAttemptId } from "./payment-request.js";
+import { isRefundMemo } from "./refunds.js";
 import type { WalletEntry } from "./verification.js";
 
 /** Five days, which is below the period of a weekly payroll. */
 const LOOKBACK_MILLIS = 5n * 86_400_000n;
+const MAX_EARLY_ATTEMPTS = 8;
 
 export interface RowFields {
   recipient: string;
@@ -39,6 +42,11 @@ export function countEqualFields(left: RowFields, right: RowFields): number {
 /** From format 3 on, a salt starts with 32 zero bits. */
 function predatesFormatThree({ salt }: WalletEntry): boolean {
   return !salt?.startsWith("00000000");
+}
+
+/** Later attempts are rare, and 1 in 256 rows of release 0.2 has the form of one. */
+function isEarlyAttemptId(id: string): boolean {
+  return isAttemptId(id) && Number.parseInt(id.slice(-2), 16) <= MAX_EARLY_ATTEMPTS;
 }
 
 export class BatchHistory {
@@ -100,7 +108,11 @@ export class BatchHistory {
   #needsConfirmation(debit: WalletEntry, row: RowFields): boolean {
     const mayBeOfEarlierRelease =
       predatesFormatThree(debit) ||
-      (isNamedId(this.batchUuid) && debit.id[14] === "8" && !isNamedId(debit.id));
+      (isNamedId(this.batchUuid) &&
+        debit.id[14] === "8" &&
+        !isNamedId(debit.id) &&
+        !isEarlyAttemptId(debit.id) &&
+        !isRefundMemo(debit.memo));
     const mayReplaceRow = row.recipient === debit.counterparty && row.amount === debit.amount;
     const isRecent = (debit.timeMillis ?? 0n) >= (this.#startTimeMillis ?? 0n) - LOOKBACK_MILLIS;
     return mayBeOfEarlierRelease || (mayReplaceRow && isRecent);

@@ -17,6 +17,7 @@ import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { createTransfer, type Payment } from "./payment-fields.js";
 import { MAX_SIGNED_BATCH } from "./request-signer.js";
+import { refuseRecoveryId } from "./reserved-ids.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type Attempt, type Content, type Slot, SlotTree } from "./slot-tree.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
@@ -42,7 +43,7 @@ export interface PaymentBatch {
 
 /** The timeout applies to each row, from its submission. */
 export interface BatchOptions extends CallOptions {
-  /** Called once per row, in order of completion. */
+  /** Called once per row, in order of completion. Its first error is logged, and the batch goes on. */
   onResult?(rowIndex: number, result: RequestResult): void;
 }
 
@@ -124,6 +125,7 @@ export class BatchPayer {
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   #minReadHeight = 0n;
   #isSending = false;
+  #hasCallbackFailed = false;
 
   constructor(
     private readonly context: BatchContext,
@@ -134,7 +136,7 @@ export class BatchPayer {
     const trees = new Map<string, SlotTree>();
     const finishRow = (rowIndex: number, result: RequestResult) => {
       this.#results.set(rowIndex, result);
-      if (this.#isSending) options.onResult?.(rowIndex, result);
+      if (this.#isSending) this.#reportResult(rowIndex, result);
     };
     this.#transfers = batch.rows.map((payment, rowIndex) => {
       try {
@@ -182,7 +184,7 @@ export class BatchPayer {
     await this.#checkLedgers();
     const claimEndHeight = await this.#claims.readClaims();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    const { balance, chainHeight, timeMillis } = await wallet.getHistory({
+    const { balance, chainHeight, timeMillis, keys } = await wallet.getHistory({
       ...this.options,
       limit: 0,
     });
@@ -196,6 +198,7 @@ export class BatchPayer {
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     await this.#readTrees([...absentSlots, ...this.#addRemovedRecipients(history)]);
     this.#refuseReplacedRows();
+    if (this.#hasOpenRows) refuseRecoveryId(this.#batchUuid, keys);
     if (remainingBlocks > 0n && this.#hasOpenRows) throw new BatchInUseError(remainingBlocks);
     history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
     return this.#createReview(balance, history);
@@ -227,7 +230,7 @@ export class BatchPayer {
     if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
     if (this.#hasOpenRows) await this.#claims.commitClaim();
     this.#isSending = true;
-    for (const [rowIndex, result] of this.#results) options.onResult?.(rowIndex, result);
+    for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
     while (this.#hasOpenRows) {
       const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
       await runInGroups(attempts, (group) => {
@@ -243,6 +246,17 @@ export class BatchPayer {
     );
     if (results.every(({ status }) => status !== "unknown")) await this.#claims.releaseClaim();
     return results;
+  }
+
+  /** Rows have been paid by now, and an error from sendRows would say that none has. */
+  async #reportResult(rowIndex: number, result: RequestResult): Promise<void> {
+    try {
+      await this.options.onResult?.(rowIndex, result);
+    } catch (error) {
+      if (!this.#hasCallbackFailed)
+        console.error(`onResult failed for rowIndex=${rowIndex}; the batch continues:`, error);
+      this.#hasCallbackFailed = true;
+    }
   }
 
   async #checkLedgers(): Promise<void> {

@@ -13,9 +13,10 @@ import {
 import { createRefundMemo, formatRefundName, hasRefundName, RefundSlots } from "./refunds.js";
 import type { RequestSender, Submission } from "./request-sender.js";
 import { checkContent, type Posting } from "./verification.js";
+import type { WalletReader } from "./wallet-reader.js";
 
 export interface CheckoutContext extends Pick<Submission, "onSigned"> {
-  address: string;
+  reader: WalletReader;
   outcomes: OutcomeReader;
   sender: RequestSender;
   fee: bigint;
@@ -31,7 +32,7 @@ function convertToUnknown(id: string, cause: unknown, signal: AbortSignal): Requ
 
 /** The result has the id of the request, and not that of its attempt. */
 export async function sendRequestPayment(
-  { address, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
+  { reader, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
   request: PaymentRequest,
 ): Promise<RequestResult> {
   const { to, amount, reference: memo } = request;
@@ -42,7 +43,7 @@ export async function sendRequestPayment(
     try {
       const saved = await outcomes.findResult(id, "current", signal);
       if (saved && isLastAttempt(saved.result))
-        checkContent({ wallet: address, id, action }, saved.outcome);
+        checkContent({ wallet: reader.address, id, action }, saved.outcome);
       const result =
         saved?.result ??
         (await sender.submitOnce({ id, action, isNewId: false, onSigned }, signal));
@@ -54,20 +55,43 @@ export async function sendRequestPayment(
   throw new ProblemError("conflict", `request id=${request.id} failed ${MAX_ATTEMPT_COUNT} times`);
 }
 
+interface RefundFields {
+  amount?: bigint;
+  refundId?: string;
+  /** Whether the amount is that of a credit which was found by its payer and id. */
+  mayBeAmbiguous: boolean;
+}
+
+/** A payer with a dishonest leader can apply an id twice, and a lookup returns only one credit. */
+async function refuseAmbiguousCredit(entries: AsyncIterable<Posting>, credit: Posting) {
+  for await (const { type, id, counterparty, amount } of entries) {
+    const hasSameName =
+      type === "credit" && id === credit.id && counterparty === credit.counterparty;
+    if (hasSameName && amount !== credit.amount) {
+      throw new ConflictError(
+        `payer=${counterparty} used id=${id} for several payments, with amount=${credit.amount} and amount=${amount}: pass the amount, or the history entry`,
+      );
+    }
+  }
+}
+
 /** An unknown result has the nil id, because its slot could still become another refund's. */
 export async function sendRefund(
-  { address, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
+  { reader, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
   credit: Posting,
-  { amount = credit.amount, refundId }: { amount?: bigint; refundId?: string },
+  { amount = credit.amount, refundId, mayBeAmbiguous }: RefundFields,
 ): Promise<RequestResult> {
-  const slots = new RefundSlots(outcomes, address, credit);
+  const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
+  const slots = new RefundSlots(outcomes, reader.address, credit);
   const name = formatRefundName(credit.id, refundId);
   const memo = createRefundMemo(name);
   const action = createTransfer({ to: slots.payer, amount, memo, maxFee }, fee);
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
+  let needsHistoryCheck = mayBeAmbiguous;
   for (;;) {
     try {
+      await slots.selectSignableIds(() => reader.getHistory({ ...options, limit: 0 }));
       await slots.readSlots(signal, name);
     } catch (cause) {
       return convertToUnknown(NIL, cause, signal);
@@ -82,6 +106,12 @@ export async function sendRefund(
     const remainingAmount = credit.amount - slots.refundedAmount;
     if (amount > remainingAmount) throw new ExcessiveRefundError(amount, remainingAmount);
     slots.requireFreeSlot();
+    try {
+      if (needsHistoryCheck) await refuseAmbiguousCredit(reader.readStatement(options), credit);
+      needsHistoryCheck = false;
+    } catch (cause) {
+      return convertToUnknown(NIL, cause, signal);
+    }
     try {
       const submission = { id: slots.nextId, action, isNewId: false, onSigned };
       const result = await sender.submitOnce(submission, signal);

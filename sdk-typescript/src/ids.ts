@@ -6,15 +6,30 @@ import { FormatError } from "./errors.js";
 
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
+const RECOVERY_NAMESPACE = "ffffffff-ffff-8000-8000-000000000000";
+/** Runtimes agree on how these characters affect the lowercase form of a capital sigma. */
+const UNPORTABLE_SIGMA_CONTEXT =
+  // biome-ignore lint/suspicious/noMisleadingCharacterClass: it matches single code points.
+  /[^\u0300-\u0344\u0021-\u024f\u0386-\u03ce\u0400-\u045f\u1f00-\u1ffc\u2010-\u2027\u20ac]/u;
 
 /** Returns a version 7 UUID, which nodes index most cheaply. */
 export function createRequestId(): string {
   return v7();
 }
 
-/** Only a recovery key may sign an id with this prefix, so a thief cannot consume it first. */
-export function createRecoveryId(): string {
-  return `ffffffff-ffff${v4().slice(13)}`;
+/** Once a wallet has a recovery key, only that key may sign such an id. */
+export function hasRecoveryPrefix(id: string): boolean {
+  return id.startsWith(RECOVERY_NAMESPACE.slice(0, 13));
+}
+
+/** Returns the id of a slot of the changes that a recovery key signs. A thief cannot consume it. */
+export function computeRecoveryId(recoveryKey: string, slotIndex: number): string {
+  return deriveId(RECOVERY_NAMESPACE, `recovery:${recoveryKey}:${slotIndex}`);
+}
+
+/** Returns the id of a slot of a view key's additions and removals. */
+export function computeViewKeyChangeId(viewKey: string, slotIndex: number): string {
+  return deriveId(BATCH_NAMESPACE, `view:${viewKey}:${slotIndex}`);
 }
 
 /** A version 7 UUID would be predictable from the previous one of the same millisecond. */
@@ -39,6 +54,10 @@ export function deriveId(parentId: string, label: string): string {
   return id.slice(0, 14) + hex.encode(digest.subarray(6, 16)).replace(/^(.{4})(.{4})/, "$1-$2-");
 }
 
+function formatCodePoint(character: string): string {
+  return `U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
+}
+
 /**
  * Returns batchId itself if it is a UUID, and otherwise a hash of that name. Case, repeated spaces
  * and Unicode normalization form do not distinguish names.
@@ -46,14 +65,25 @@ export function deriveId(parentId: string, label: string): string {
 export function computeBatchUuid(batchId: string): string {
   if (typeof batchId !== "string" || /^\s*$|[\p{Cs}\ufffd]/u.test(batchId))
     throw new FormatError("the batch id must be valid Unicode, and not empty");
-  const name = batchId.trim().normalize("NFKC").replace(/\s+/g, " ").toLowerCase();
+  const normalized = batchId.trim().normalize("NFKC").replace(/\s+/g, " ");
+  const name = normalized.toLowerCase();
   // Copied text may hold such a character, and would then look equal but name another batch.
-  const invisibleCodePoint = /[\p{Cc}\p{Cf}]/u.exec(name)?.[0].codePointAt(0);
-  if (invisibleCodePoint !== undefined) {
-    const digits = invisibleCodePoint.toString(16).toUpperCase().padStart(4, "0");
-    throw new FormatError(`the batch id has the invisible character U+${digits}; type it again`);
+  const invisible = /[\p{Cc}\p{Cf}]/u.exec(name)?.[0];
+  if (invisible !== undefined) {
+    throw new FormatError(
+      `the batch id has the invisible character ${formatCodePoint(invisible)}; type it again`,
+    );
   }
-  return UUID_PATTERN.test(name) ? name : deriveId(BATCH_NAMESPACE, `batch:${name}`);
+  const uuid = UUID_PATTERN.test(name) ? name : deriveId(BATCH_NAMESPACE, `batch:${name}`);
+  // A runtime with newer Unicode tables may normalize or lowercase an unassigned code point.
+  const sigmaWords = normalized.split(" ").filter((word) => word.includes("\u03a3"));
+  const unportable = /\p{Cn}/u.exec(batchId) ?? UNPORTABLE_SIGMA_CONTEXT.exec(sigmaWords.join(""));
+  if (unportable) {
+    throw new FormatError(
+      `the batch id has ${formatCodePoint(unportable[0])}, which clients read differently. Name a new batch without it. Continue a batch that was begun under this id only in the client that began it; in this client its id is ${uuid}`,
+    );
+  }
+  return uuid;
 }
 
 /** Whether the id starts as the id of every row of the batch does. */

@@ -6,7 +6,7 @@ import { ConflictError, hasProblemCode, requireProof } from "./errors.js";
 import { hashRecord } from "./hashing.js";
 import type { HistoryReader } from "./history-reader.js";
 import type { NetworkClient } from "./network-client.js";
-import { getLookupId } from "./payment-request.js";
+import { getLookupId, isPaymentRequestId } from "./payment-request.js";
 import type { CallSpecification } from "./pending-call.js";
 import type {
   Answer_Outcome,
@@ -182,6 +182,15 @@ export class OutcomeReader {
       if (hasProblemCode(error, "not_found")) return undefined;
       throw error;
     }
+  }
+
+  /** Returns the credit that paid this wallet's request, unless `payer` is given and did not pay it. */
+  async findRequestCredit(id: string, payer: string | undefined, signal: AbortSignal) {
+    if (!isPaymentRequestId(id)) return undefined;
+    const payment = await this.findRequestPayment(id, "current", signal);
+    if (!payment || (payer && (payment.result as Result_RequestPayment).payer !== payer))
+      return undefined;
+    return this.fetchRequestCredit(payment, signal);
   }
 
   /** The credit exists, so not_found only means that a node is behind. */

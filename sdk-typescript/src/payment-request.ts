@@ -41,6 +41,11 @@ export function isPaymentRequestId(id: string): boolean {
   return id[14] === "8" && id.endsWith("0000");
 }
 
+/** Whether a canonical id has the form of an attempt's. */
+export function isAttemptId(id: string): boolean {
+  return isPaymentRequestId(`${id.slice(0, -2)}00`) && !isPaymentRequestId(id);
+}
+
 /** The id under which the recipient's ledger indexes the request's payment. */
 export function getLookupId(requestId: string): string {
   return `${requestId.slice(0, 14)}f${requestId.slice(15)}`;

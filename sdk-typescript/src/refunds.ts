@@ -2,7 +2,8 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { escapeText, FormatError, ProblemError } from "./errors.js";
-import { computeRefundId } from "./ids.js";
+import type { HistoryPage } from "./history-reader.js";
+import { computeRefundId, hasRecoveryPrefix } from "./ids.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { isPosting, type Posting } from "./verification.js";
 
@@ -45,12 +46,24 @@ export function hasRefundName(memo: string, name: string | undefined): boolean {
   return (memo.split(NONCE_SEPARATOR)[0] as string).toLowerCase() === name?.toLowerCase();
 }
 
+/** Whether a memo has the form that createRefundMemo returns. */
+export function isRefundMemo(memo: string): boolean {
+  return /^refund [0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}( \S+)? #[0-9a-f]{12}$/.test(memo);
+}
+
+/** Replaces the prefix that only a recovery key may sign. */
+function getAlternateId(id: string): string {
+  return `fe${id.slice(2)}`;
+}
+
 /** Reads a credit's slots in order. A slot's outcome never changes, so each is read once. */
 export class RefundSlots implements RefundList {
   readonly refunds: SentRefund[] = [];
   readonly payer: string;
   refundedAmount = 0n;
   #slotIndex = 0;
+  /** The chain height of a read that showed a recovery key, if the slots' ids have its prefix. */
+  #recoveryKeyHeight?: bigint;
 
   constructor(
     private readonly outcomes: OutcomeReader,
@@ -63,15 +76,37 @@ export class RefundSlots implements RefundList {
     this.payer = counterparty;
   }
 
-  /** The id of the first slot that has not been read. */
+  /** The id to sign for the first slot that has not been read. */
   get nextId(): string {
+    return this.#recoveryKeyHeight === undefined ? this.#slotId : getAlternateId(this.#slotId);
+  }
+
+  get #slotId(): string {
     return computeRefundId(this.payer, this.credit.id, this.#slotIndex);
+  }
+
+  /**
+   * Call it before readSlots, to sign nextId. A wallet keeps a recovery key for good, so an id with
+   * its prefix that is unused after that read stays unused, and the alternate id can replace it.
+   */
+  async selectSignableIds(readWallet: () => Promise<HistoryPage>): Promise<void> {
+    if (!hasRecoveryPrefix(this.credit.id)) return;
+    const { keys, chainHeight } = await readWallet();
+    if (keys.recoveryKey !== undefined) this.#recoveryKeyHeight = chainHeight;
+  }
+
+  async #findNextResult(signal: AbortSignal) {
+    const id = this.#slotId;
+    const bound = this.#recoveryKeyHeight === undefined ? "current" : this.#recoveryKeyHeight + 1n;
+    const saved = await this.outcomes.findResult(id, bound, signal);
+    if (saved || !hasRecoveryPrefix(id)) return saved;
+    return this.outcomes.findResult(getAlternateId(id), "current", signal);
   }
 
   /** Stops at a slot without an outcome, or after one that is unknown or has `lastName`. */
   async readSlots(signal: AbortSignal, lastName?: string): Promise<void> {
     while (this.#slotIndex < SLOT_COUNT) {
-      const saved = await this.outcomes.findResult(this.nextId, "current", signal);
+      const saved = await this.#findNextResult(signal);
       if (!saved) return;
       this.#slotIndex++;
       const { result, outcome } = saved;

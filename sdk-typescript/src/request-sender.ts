@@ -21,6 +21,8 @@ export interface Submission {
   isNewId: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
+  /** Called once the id is proven unused. If it throws, nothing is signed. */
+  onUnused?(): Promise<void>;
   /** Whether the caller decides only after signing to send the request. onSigned implies it. */
   mayStayUnsent?: boolean;
   /** Ends the call with the status unknown when the leader answers rationed. */
@@ -55,7 +57,7 @@ export class RequestSender {
    * saved after this check is still remembered when the new one expires, so only one can apply.
    */
   async signIfUnused(
-    { id, action, isNewId, mayStayUnsent, onSigned, limitExpiry }: Submission,
+    { id, action, isNewId, mayStayUnsent, onSigned, onUnused, limitExpiry }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { clock } = this.client.chain;
@@ -72,6 +74,7 @@ export class RequestSender {
       ? undefined
       : await this.outcomes.findOutcome(id, expiry - MAX_EXPIRY_BLOCKS, signal);
     if (outcome) return outcome;
+    if (onUnused) await onUnused();
     return mayStayUnsent || onSigned
       ? this.#signer.signAlone(request)
       : this.#signer.signRequest(request);

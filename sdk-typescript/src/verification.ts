@@ -60,7 +60,7 @@ const KEY_ENTRY_TYPES = {
   remove_view_key: "view_key_removed",
 } as const;
 /** A credit carries an id that its sender chose, so it is never the outcome of a request. */
-const OUTCOME_TYPES: EntryType[] = [
+export const OUTCOME_TYPES: EntryType[] = [
   "open",
   "debit",
   "withdrawal",
@@ -136,7 +136,10 @@ export function checkContent(request: RequestContent, { proof: { result } }: Ans
       ? result.request.action.kind === "cancel" ||
         formatContent(result.request.action) === formatContent(request.action)
       : isPosting(result) && isEntryOfRequest(result, request);
-  if (!isSame) throw new ConflictError(`id=${request.id} was already used with other content`);
+  if (!isSame)
+    throw new ConflictError(
+      `id=${request.id} was already used with other content, and may have paid: check it with getStatus`,
+    );
 }
 
 export function getDebit({ result }: ResultProof): Posting & { counterparty: string } {

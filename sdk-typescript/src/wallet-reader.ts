@@ -62,6 +62,7 @@ export class WalletReader {
   protected readonly outcomes: OutcomeReader;
   readonly #history: HistoryReader;
   readonly #requestWatcher: RequestWatcher;
+  #isRefreshingHeight = false;
 
   constructor(
     protected readonly client: NetworkClient,
@@ -74,11 +75,23 @@ export class WalletReader {
     this.publicKey = getPublicKey(key);
     const { networkId } = client.network;
     const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);
-    const getCredential = (node: number) =>
-      credentials.getCredential(node, client.chain.clock.getHeight(this.ledger));
+    const getCredential = (node: number) => {
+      this.#refreshStaleHeight();
+      return credentials.getCredential(node, client.chain.clock.getHeight(this.ledger));
+    };
     this.#history = new HistoryReader(client, this.address, getCredential);
     this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);
     this.#requestWatcher = new RequestWatcher(this.#history, this.outcomes);
+  }
+
+  /** A grant from an old height has expired. The head also answers while the chain is down. */
+  async #refreshStaleHeight(): Promise<void> {
+    const { client, ledger } = this;
+    if (this.#isRefreshingHeight || client.chain.clock.estimateHeight(ledger) !== undefined) return;
+    this.#isRefreshingHeight = true;
+    // The call that needs the grant retries, and reports its own failure.
+    await client.getHead(ledger, { timeoutMs: client.network.blockIntervalMs }).catch(() => {});
+    this.#isRefreshingHeight = false;
   }
 
   async getBalance(options: CallOptions = {}): Promise<bigint> {
@@ -141,20 +154,23 @@ export class WalletReader {
   }
 
   /**
-   * Looks up the payment request with the id, which this wallet pays or was paid; or, if the id does
-   * not have that form, a request that this wallet has signed. The status is unknown if the ledger
-   * has not saved it. Throws ConflictError if the wallet has signed a payment request's id.
+   * Looks up a request that this wallet has signed, or a payment request that it pays or was paid.
+   * The status is unknown if the ledger has not saved it. Throws ConflictError if the id names both.
    */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
     if (!isPaymentRequestId(id)) return this.#getOwnStatus(id, options);
     return this.#lookUp(id, options, async (signal) => {
-      if (await this.outcomes.findOutcome(id, "current", signal)) {
+      // One in 65,536 derived ids has this form too.
+      const own = await this.outcomes.findOutcome(id, "current", signal);
+      const payment = await this.outcomes.findRequestPayment(id, "current", signal);
+      if (own) {
+        if (!payment && !(await this.outcomes.findOutcome(getAttemptId(id, 0), "current", signal)))
+          return this.outcomes.completeOutcome(id, own, signal);
         throw new ConflictError(
           `id=${id} is that of a payment request, and this wallet has signed another payment under it: use getRequestStatus or getPaymentResult`,
         );
       }
-      const payment = await this.outcomes.findRequestPayment(id, "current", signal);
       return payment
         ? this.#completeRequest(id, payment, signal)
         : this.#findLastAttempt(id, signal);
@@ -168,7 +184,7 @@ export class WalletReader {
     });
   }
 
-  /** Looks up a payment to this wallet by its id and its sender's address. */
+  /** Looks up a payment to this wallet by its id, or that of its request, and its sender's address. */
   async getIncomingStatus(
     paymentId: string,
     payer: string,
@@ -176,8 +192,10 @@ export class WalletReader {
   ): Promise<RequestResult> {
     const [id, address] = [parseId(paymentId), formatAddress(parseAddress(payer))];
     return this.#lookUp(id, options, async (signal) => {
-      const credit = await this.outcomes.findCredit(id, address, signal);
-      return credit && this.#completeCredit(credit, signal);
+      const credit =
+        (await this.outcomes.findRequestCredit(id, address, signal)) ??
+        (await this.outcomes.findCredit(id, address, signal));
+      return credit && { ...(await this.#completeCredit(credit, signal)), id };
     });
   }
 

@@ -7,9 +7,16 @@ import {
   type PaymentBatch,
 } from "./batch-payment.js";
 import { type CheckoutContext, sendRefund, sendRequestPayment } from "./checkout-payer.js";
-import { FormatError, hasProblemCode, ProblemError, UnexpectedRecoveryKeyError } from "./errors.js";
-import { createRecoveryId, createRequestId, parseId } from "./ids.js";
+import {
+  ConflictError,
+  FormatError,
+  hasProblemCode,
+  ProblemError,
+  UnexpectedRecoveryKeyError,
+} from "./errors.js";
+import { computeRecoveryId, computeViewKeyChangeId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
+import { hasBeenSigningKey, requireUnusedSigningKey, sendOrderedChange } from "./key-changes.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
@@ -23,9 +30,10 @@ import { normalizePaymentRequest, type PaymentRequest } from "./payment-request.
 import { RequestSender, type Submission } from "./request-sender.js";
 import { isSigned } from "./request-signer.js";
 import { findWorkId, WORK_BIT_COUNTS } from "./request-work.js";
-import type { Action, SignedRequest, WalletKeys } from "./schema.generated.js";
+import { refuseReservedId } from "./reserved-ids.js";
+import type { Action, Result, SignedRequest, WalletKeys } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import type { Posting } from "./verification.js";
+import { isPosting, type Posting } from "./verification.js";
 import { WalletReader } from "./wallet-reader.js";
 
 export interface Withdrawal {
@@ -69,6 +77,14 @@ function selectId(id: string | undefined): Pick<Submission, "id" | "isNewId"> {
   return id === undefined
     ? { id: createRequestId(), isNewId: true }
     : { id: parseId(id), isNewId: false };
+}
+
+function findWithdrawalAccount(result: Result): string | undefined {
+  if (result.kind === "rejection")
+    return result.request.action.kind === "withdraw" ? result.request.action.account : undefined;
+  return isPosting(result) && result.type === "withdrawal"
+    ? parseAddress(result.counterparty ?? "").key
+    : undefined;
 }
 
 function requireCompleted(result: RequestResult, operation: string): void {
@@ -124,8 +140,32 @@ export class Wallet extends WalletReader {
   }
 
   /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */
-  withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
-    return this.#submitAction(withdrawal.id, () => this.#createWithdrawal(withdrawal), options);
+  async withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
+    const { id, account, rawAccountKey } = withdrawal;
+    try {
+      return await this.#submitAction(id, () => this.#createWithdrawal(withdrawal), options);
+    } catch (error) {
+      if (!(error instanceof ConflictError) || !id || (account ?? rawAccountKey)) throw error;
+      const result = await this.#resumeFormerWithdrawal(parseId(id), withdrawal.amount, options);
+      if (!result) throw error;
+      return result;
+    }
+  }
+
+  /** The default account changes with the signing key, so a repeat may find that of a former key. */
+  #resumeFormerWithdrawal(id: string, amount: bigint, options: CallOptions) {
+    return runWithOptions(options, async (signal) => {
+      const outcome = await this.outcomes.findOutcome(id, "current", signal);
+      if (!outcome) return { id, status: "unknown" as const };
+      const account = findWithdrawalAccount(outcome.proof.result);
+      if (!account || !(await hasBeenSigningKey(this, account, { ...options, signal })))
+        return undefined;
+      const action: Action = { kind: "withdraw", account, amount };
+      return this.#sender.resumeRequest({ id, action }, outcome, signal);
+    }).catch((cause): RequestResult => {
+      if (cause instanceof ConflictError) throw cause;
+      return { id, status: "unknown", cause };
+    });
   }
 
   /** Signs a payment with a new id, for sendRequest. */
@@ -194,9 +234,15 @@ export class Wallet extends WalletReader {
     const findCredit = async (signal: AbortSignal) => {
       if (typeof payment !== "string")
         return !payerAddress || payment.counterparty === payerAddress ? payment : undefined;
-      if (payerAddress) return this.outcomes.findCredit(parseId(payment), payerAddress, signal);
-      const paid = await this.outcomes.findRequestPayment(parseId(payment), "current", signal);
-      return paid && this.outcomes.fetchRequestCredit(paid, signal);
+      const id = parseId(payment);
+      const requestCredit = await this.outcomes.findRequestCredit(id, payerAddress, signal);
+      const credit = payerAddress && (await this.outcomes.findCredit(id, payerAddress, signal));
+      if (credit && requestCredit) {
+        throw new ConflictError(
+          `id=${id} names both a request and another payment of payer=${payerAddress}, and either may have refunds: pass the history entry to listRefunds and refundPayment`,
+        );
+      }
+      return credit || requestCredit;
     };
     return this.#runCheckout({ ...options, maxFee }, async (context) => {
       const credit = await findCredit(context.signal);
@@ -206,7 +252,10 @@ export class Wallet extends WalletReader {
           : `wallet has no paid request with id=${payment}; the id of a payment needs payer`;
         throw new ProblemError("not_found", detail);
       }
-      return sendRefund(context, credit, { amount, refundId });
+      // A request's credit has the id of its attempt.
+      const mayBeAmbiguous =
+        amount === undefined && typeof payment === "string" && parseId(payment) === credit.id;
+      return sendRefund(context, credit, { amount, refundId, mayBeAmbiguous });
     });
   }
 
@@ -237,6 +286,7 @@ export class Wallet extends WalletReader {
    * Replaces the signing key, revokes every view key, and keeps the address. Called with the
    * recovery key, it replaces a lost or stolen key. Store the new key before this call. The status
    * completed means that no other key can override the new one. A repeat sends nothing, and has the nil id.
+   * Once the new key has been used, a repeat throws ConflictError, because it would revoke nothing.
    */
   async rotateKey(
     key: WalletKey | KeyInfo,
@@ -250,31 +300,39 @@ export class Wallet extends WalletReader {
       : expectedRecoveryKey && this.#parseWalletKey(expectedRecoveryKey, "recovery");
     // A replaced signing key cannot read the wallet.
     const nextReader = isRecovery ? this : "seed" in key && new WalletReader(this.client, key);
+    let reader: WalletReader = this;
     const earlierKeys = await readKeys(this, options).catch((error) => {
       if (!nextReader || isRecovery || !hasProblemCode(error, "unauthorized")) throw error;
-      return readKeys(nextReader, options);
+      reader = nextReader;
+      return readKeys(reader, options);
     });
     const isRepeat = earlierKeys.signingKey === publicKey;
     checkRecoveryKey(earlierKeys, ownRecoveryKey, isRepeat);
-    if (isRepeat) return { id: NIL, status: "completed", isRepeat };
+    if (isRepeat) {
+      await requireUnusedSigningKey(reader, publicKey, options);
+      return { id: NIL, status: "completed", isRepeat };
+    }
     // Only a recovery key can replace itself, so one that was there before is still the caller's.
-    if (earlierKeys.recoveryKey !== undefined)
-      return this.#changeKey("set_signing_key", key, "signing", options);
-    if (!nextReader) {
+    const hadRecoveryKey = earlierKeys.recoveryKey !== undefined;
+    if (!hadRecoveryKey && !nextReader) {
       throw new FormatError(
         "key has no seed, which is needed to check afterwards that nobody has set a recovery key",
       );
     }
     const result = await this.#changeKey("set_signing_key", key, "signing", options);
-    if (result.status !== "completed") return result;
+    // An earlier call may have replaced this object's key in the meantime.
+    const isReplaced = result.status === "unknown" && hasProblemCode(result.cause, "unauthorized");
+    const needsCheck = isReplaced || (result.status === "completed" && !hadRecoveryKey);
+    if (!nextReader || !needsCheck) return result;
     let laterKeys: WalletKeys;
     try {
       laterKeys = await readKeys(nextReader, options);
     } catch (cause) {
       return { id: result.id, status: "unknown", cause };
     }
+    if (isReplaced && laterKeys.signingKey !== publicKey) return result;
     checkRecoveryKey(laterKeys, ownRecoveryKey, true);
-    return result;
+    return isReplaced ? { id: NIL, status: "completed" } : result;
   }
 
   /** Returns the public key. */
@@ -320,7 +378,10 @@ export class Wallet extends WalletReader {
       const { onSigned } = options;
       const selectedId = selectId(id);
       const action = createAction(await this.#fetchFee(signal));
-      return this.#sender.submitOnce({ ...selectedId, action, onSigned }, signal);
+      const onUnused = selectedId.isNewId
+        ? undefined
+        : () => refuseReservedId(this, this.outcomes, selectedId.id, signal);
+      return this.#sender.submitOnce({ ...selectedId, action, onSigned, onUnused }, signal);
     });
   }
 
@@ -330,11 +391,10 @@ export class Wallet extends WalletReader {
   ): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
       this.#requireRole("signing");
-      const { address, outcomes } = this;
       const fee = await this.#fetchFee(signal);
       return sendPayment({
-        address,
-        outcomes,
+        reader: this,
+        outcomes: this.outcomes,
         sender: this.#sender,
         fee,
         maxFee,
@@ -365,12 +425,18 @@ export class Wallet extends WalletReader {
     options: CallOptions,
   ): Promise<RequestResult> {
     this.#requireRole("signing", expectedRole === "view" ? "signing" : "recovery");
-    // It is signed once: a second signature could be applied after a later change, and undo it.
-    const id = this.role === "recovery" ? createRecoveryId() : createRequestId();
     const action = { kind, key: this.#parseWalletKey(key, expectedRole) };
-    return runWithOptions(options, (signal) =>
-      this.#sender.submitOnce({ id, action, isNewId: true }, signal),
-    );
+    return runWithOptions(options, (signal) => {
+      // Such a change invalidates the earlier ones of its kind, and a thief cannot predict its id.
+      if (this.role === "signing" && expectedRole !== "view")
+        return this.#sender.submitOnce({ id: createRequestId(), action, isNewId: true }, signal);
+      const computeId = (slotIndex: number) =>
+        expectedRole === "view"
+          ? computeViewKeyChangeId(action.key, slotIndex)
+          : computeRecoveryId(this.publicKey, slotIndex);
+      const context = { outcomes: this.outcomes, sender: this.#sender };
+      return sendOrderedChange(context, action, computeId, signal);
+    });
   }
 
   /** A wallet opens only once, so this action alone may be signed under several ids. */

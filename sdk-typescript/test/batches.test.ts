@@ -6,7 +6,13 @@ import fc from "fast-check";
 import { BatchClaims } from "../src/batch-claims.js";
 import { BatchHistory } from "../src/batch-history.js";
 import { type BatchContext, BatchPayer } from "../src/batch-payment.js";
-import { computeBatchUuid, computeRowId } from "../src/ids.js";
+import {
+  computeBatchUuid,
+  computeRecoveryId,
+  computeRowId,
+  computeViewKeyChangeId,
+  deriveId,
+} from "../src/ids.js";
 import {
   type Answer_Outcome,
   BatchInUseError,
@@ -124,6 +130,19 @@ test("batches.json: batch ids", () => {
   for (const { text, uuid } of vectors.batch_ids) assert.equal(computeBatchUuid(text), uuid, text);
   for (const invalid of ["", " \u00a0", "M\ufffdrz", "\ud800", "May\u200b", "M\u00aday", "May\0"])
     assert.throws(() => computeBatchUuid(invalid), FormatError);
+});
+
+test("batches.json: refused batch ids", () => {
+  for (const text of vectors.refused_batch_ids)
+    assert.throws(() => computeBatchUuid(text), /clients read differently/, text);
+  // The error names the UUID that release 0.3.0 derived, with which a begun batch continues.
+  const uuid = deriveId("00000000-0000-8000-8000-000000000000", "batch:\u02c0\u03c3");
+  assert.throws(() => computeBatchUuid("\u02c0\u03a3"), new RegExp(`U\\+02C0.*${uuid}`));
+});
+
+test("batches.json: key change ids", () => {
+  for (const { role, key, slot, id } of vectors.key_change_ids)
+    assert.equal((role === "view" ? computeViewKeyChangeId : computeRecoveryId)(key, slot), id);
 });
 
 for (const run of vectors.runs) {
@@ -360,4 +379,35 @@ test("a corrected row that another batch paid needs confirmation", async () => {
   const id = computeRowId(computeBatchUuid("corrections"), otherRecipient, 0n);
   ledger.payOutsideBatch(otherRecipient, SALARY.amount, SALARY.memo, id);
   await assertNeedsConfirmation(ledger.createPayer([SALARY], otherRecipient));
+});
+
+for (const [kind, failCallback] of Object.entries({
+  throws: () => assert.fail("log is full"),
+  rejects: async () => assert.fail("log is full"),
+})) {
+  test(`an onResult that ${kind} is logged once, and the batch is paid and returned`, async (context) => {
+    const logError = context.mock.method(console, "error", () => {});
+    const ledger = new MemoryLedger();
+    await ledger.createPayer([SALARY]).sendRows();
+    const rows = [SALARY, BONUS, BONUS].map((row) => ({ ...row, to: recipient }));
+    const onResult = context.mock.fn(failCallback);
+    const payer = new BatchPayer(ledger.createContext(), { id: batchId, rows }, { onResult });
+    assert.deepEqual(
+      (await payer.sendRows()).map(({ status }) => status),
+      Array(3).fill("completed"),
+    );
+    assert.deepEqual([onResult.mock.callCount(), logError.mock.callCount()], [3, 1]);
+  });
+}
+
+test("the payment of a request, and a refund, are not taken for rows of release 0.2", async () => {
+  const ledger = new MemoryLedger();
+  const id = "a3bb189e-8bf9-8888-9912-ace4e6540001";
+  ledger.payOutsideBatch(otherRecipient, SALARY.amount, SALARY.memo, id);
+  const refund = { amount: 9n, memo: `refund ${id} item-2 #0123456789ab` };
+  ledger.payOutsideBatch(otherRecipient, refund.amount, refund.memo, `${id.slice(0, -4)}1234`);
+  await ledger.createPayer([SALARY, refund]).sendRows();
+  assert.equal(ledger.slots.size, 2);
+  ledger.payOutsideBatch(otherRecipient, BONUS.amount, BONUS.memo, `${id.slice(0, -4)}5678`);
+  await assertNeedsConfirmation(ledger.createPayer([SALARY, refund, BONUS]));
 });

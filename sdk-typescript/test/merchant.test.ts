@@ -25,6 +25,7 @@ import {
 import { createWallet, readKeyFile } from "../src/node.js";
 import { getAttemptId, getLookupId } from "../src/payment-request.js";
 import { Cluster } from "./cluster.js";
+import { sendRawTransfer } from "./raw-requests.js";
 
 const cluster = new Cluster();
 let client: NetworkClient;
@@ -111,7 +112,7 @@ test("the ledger shows a paid row's edited address, an equal payment and an unop
 });
 
 test("a request's id gives the request's status, and never that of another payment", async () => {
-  const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
+  const { wallet: payer, key } = await cluster.createWallet(client, 0, 100n);
   const [request, unpaid] = [5n, 6n].map((amount) =>
     createPaymentRequest({ to: treasury.address, amount }),
   );
@@ -119,9 +120,14 @@ test("a request's id gives the request's status, and never that of another payme
   await payer.payRequest(request);
   for (const wallet of [payer, treasury])
     assert.equal((await wallet.getStatus(request.id)).status, "completed");
-  await payer.sendPayment({ id: unpaid.id, to: treasury.address, amount: 1n });
-  await assert.rejects(payer.getStatus(unpaid.id), ConflictError);
+  const otherPayment = { id: unpaid.id, to: treasury.address, amount: 1n };
+  await assert.rejects(payer.sendPayment(otherPayment), /is that of a payment request/);
+  assert.equal((await payer.getStatus(unpaid.id)).status, "unknown");
+  await sendRawTransfer(client, key, otherPayment);
+  assert.equal((await payer.getRequestStatus(unpaid)).status, "unknown");
   assert.equal((await treasury.getStatus(unpaid.id)).status, "unknown");
+  await payer.payRequest(unpaid);
+  await assert.rejects(payer.getStatus(unpaid.id), ConflictError);
 });
 
 test("a bad row is named, and nothing is sent", async () => {
@@ -327,7 +333,7 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
       const id = /"kind":"submit".*?"id":"([^"]+)"/.exec(`${init?.body}`)?.[1];
       if (!id || submittedIds.has(id)) return fetch(url, init);
       submittedIds.add(id);
-      await thief.sendPayment({ id, to: address, amount: 1n }, { timeoutMs: 1000 });
+      await sendRawTransfer(client, thiefKey, { id, to: address, amount: 1n }, 1000);
       return Response.json({ code: "rationed", detail: "" }, { status: 429 });
     },
   });

@@ -1,0 +1,300 @@
+// Repeats across methods, key rotations and reserved ids, and delayed key changes, on one real cluster.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { computeBatchUuid, computeRowId } from "../src/ids.js";
+import {
+  ConflictError,
+  computeRefundId,
+  createKeyForWallet,
+  createPaymentRequest,
+  createRequestId,
+  FormatError,
+  formatAccountAddress,
+  getKeyInfo,
+  type NetworkClient,
+  type RequestResult,
+  type SignedRequest,
+  Wallet,
+  type WalletKey,
+  WalletReader,
+} from "../src/index.js";
+import { getAttemptId } from "../src/payment-request.js";
+import { Cluster } from "./cluster.js";
+import { sendRawTransfer } from "./raw-requests.js";
+
+const RESERVED_ID = "ffffffff-ffff-4fff-8fff-000000000001";
+
+const cluster = new Cluster();
+let client: NetworkClient;
+let treasury: Wallet;
+
+before(async () => {
+  await cluster.startCluster();
+  client = cluster.createClient();
+  treasury = (await cluster.createWallet(client, 6, 100_000n)).wallet;
+});
+
+after(() => cluster.deleteCluster());
+
+async function createFundedWallet(ledger: number, amount = 1000n) {
+  const created = await cluster.createWallet(client, ledger);
+  await treasury.sendPayment({ to: created.wallet.address, amount });
+  return created;
+}
+
+async function addRecoveryKey(wallet: Wallet): Promise<WalletKey> {
+  const recoveryKey = createKeyForWallet(wallet.address, "recovery");
+  assert.equal((await wallet.setRecoveryKey(recoveryKey)).status, "completed");
+  return recoveryKey;
+}
+
+function formatResult({ status, isRepeat }: RequestResult): string {
+  return `${status}${isRepeat ? " repeat" : ""}`;
+}
+
+/** Aborts `change` at its first submission, and returns a function that delivers that submission. */
+async function delaySubmission(
+  key: WalletKey,
+  change: (wallet: Wallet, options: { signal: AbortSignal }) => Promise<RequestResult>,
+): Promise<() => Promise<unknown>> {
+  const controller = new AbortController();
+  const delayingClient = cluster.createClient({
+    fetch(url, init) {
+      if (!`${init?.body}`.includes('"kind":"submit"')) return fetch(url, init);
+      controller.abort();
+      return Promise.reject(new Error("connection reset"));
+    },
+  });
+  const result = await change(new Wallet(delayingClient, key), { signal: controller.signal });
+  assert.ok(result.status === "unknown" && result.request);
+  return () =>
+    new Wallet(client, key).sendRequest(result.request as SignedRequest).catch((error) => {
+      if (!(error instanceof ConflictError)) throw error;
+    });
+}
+
+test("the id of a paid request pays nothing through another method, and names its credit", async () => {
+  const [{ wallet: customer }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0),
+    createFundedWallet(1, 1n),
+  ]);
+  const request = createPaymentRequest({ to: shop.address, amount: 100n, reference: "order 17" });
+  const { id } = await customer.payRequest(request);
+  const payment = { id, to: shop.address, amount: 100n, memo: "order 17" };
+  await assert.rejects(customer.sendPayment(payment), /repeat it with payRequest/);
+  await assert.rejects(customer.withdrawFunds({ id, amount: 100n }), /repeat it with payRequest/);
+  assert.equal(await shop.getBalance(), 101n);
+  const incoming = await shop.getIncomingStatus(id, customer.address);
+  assert.deepEqual([incoming.id, incoming.status], [id, "completed"]);
+  assert.equal((await shop.getIncomingStatus(id, treasury.address)).status, "unknown");
+  const refunds = [];
+  for (const payer of [customer.address, undefined])
+    refunds.push(formatResult(await shop.refundPayment({ payment: id, payer })));
+  assert.deepEqual(refunds, ["completed", "completed repeat"]);
+});
+
+test("a payment that an earlier release made under a request's id repeats, and is no ambiguous refund", async () => {
+  const [{ wallet: customer, key }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0),
+    createFundedWallet(1),
+  ]);
+  const request = createPaymentRequest({ to: shop.address, amount: 100n });
+  const payment = { id: request.id, to: shop.address, amount: 100n };
+  await customer.payRequest(request);
+  await sendRawTransfer(client, key, payment);
+  assert.equal(formatResult(await customer.sendPayment(payment)), "completed repeat");
+  await assert.rejects(customer.getStatus(request.id), ConflictError);
+  await assert.rejects(
+    shop.refundPayment({ payment: request.id, payer: customer.address }),
+    ConflictError,
+  );
+  assert.equal(await shop.getBalance(), 1200n);
+});
+
+test("sendPayment does not take the id of a request's next attempt", async () => {
+  const { wallet: customer } = await createFundedWallet(0, 10n);
+  const request = createPaymentRequest({ to: treasury.address, amount: 100n });
+  const sendPlainPayment = (attempt: number) =>
+    customer.sendPayment({ id: getAttemptId(request.id, attempt), to: request.to, amount: 100n });
+  await assert.rejects(sendPlainPayment(0), FormatError);
+  assert.equal((await customer.payRequest(request)).status, "rejected");
+  await treasury.sendPayment({ to: customer.address, amount: 1000n });
+  await assert.rejects(sendPlainPayment(1), FormatError);
+  assert.equal(formatResult(await customer.payRequest(request)), "completed");
+  assert.equal((await treasury.getRequestStatus(request)).status, "completed");
+});
+
+test("the repeat of a withdrawal to the default account completes after each key rotation", async () => {
+  let { wallet } = await createFundedWallet(2);
+  const named = { id: createRequestId(), amount: 100n };
+  const withdrawals = [{ id: createRequestId(), amount: 5000n }];
+  assert.equal((await wallet.withdrawFunds(withdrawals[0] as typeof named)).status, "rejected");
+  await wallet.withdrawFunds({ ...named, account: formatAccountAddress(treasury.publicKey) });
+  for (const _ of [1, 2]) {
+    const withdrawal = { id: createRequestId(), amount: 100n };
+    withdrawals.push(withdrawal);
+    assert.equal(formatResult(await wallet.withdrawFunds(withdrawal)), "completed");
+    const key = createKeyForWallet(wallet.address, "signing");
+    await wallet.rotateKey(key);
+    wallet = new Wallet(client, key);
+  }
+  const balance = await wallet.getBalance();
+  const repeats = await Promise.all(withdrawals.map((repeat) => wallet.withdrawFunds(repeat)));
+  assert.deepEqual(repeats.map(formatResult), [
+    "rejected repeat",
+    "completed repeat",
+    "completed repeat",
+  ]);
+  const { id } = withdrawals[1] as typeof named;
+  for (const conflicting of [
+    named,
+    { id, amount: 99n },
+    { id, amount: 100n, account: formatAccountAddress(wallet.publicKey) },
+  ])
+    await assert.rejects(wallet.withdrawFunds(conflicting), ConflictError);
+  assert.equal(await wallet.getBalance(), balance);
+});
+
+test("a batch row whose id has the form of a request's has a status", async () => {
+  const { wallet } = await createFundedWallet(0);
+  let index = 0;
+  while (!computeRowId(computeBatchUuid(`${index}`), treasury.address, 0n).endsWith("0000"))
+    index++;
+  const rows = [{ to: treasury.address, amount: 5n }];
+  const [row] = await wallet.sendBatch({ id: `${index}`, rows });
+  assert.match(row?.id ?? "", /0000$/);
+  assert.equal((await wallet.getStatus(row?.id ?? "")).status, "completed");
+});
+
+test("a payment with the recovery key's id prefix is refunded once, before and after the shop has such a key", async () => {
+  const [{ wallet: customer }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0, 101n),
+    createFundedWallet(1),
+  ]);
+  await customer.sendPayment({ id: RESERVED_ID, to: shop.address, amount: 100n });
+  const refundPart = (refundId: string, amount: bigint) =>
+    shop.refundPayment({ payment: RESERVED_ID, payer: customer.address, amount, refundId });
+  assert.equal((await refundPart("a", 60n)).id, computeRefundId(customer.address, RESERVED_ID));
+  await addRecoveryKey(shop);
+  assert.equal(formatResult(await refundPart("a", 60n)), "completed repeat");
+  const second = await refundPart("b", 30n);
+  assert.deepEqual(
+    [second.status, second.id],
+    ["completed", `fe${computeRefundId(customer.address, RESERVED_ID, 1).slice(2)}`],
+  );
+  assert.equal(formatResult(await refundPart("b", 30n)), "completed repeat");
+  await assert.rejects(refundPart("c", 11n), { remainingAmount: 10n });
+  assert.equal(await customer.getBalance(), 90n);
+});
+
+test("an unused id that only the recovery key may sign is refused, and a used one repeats", async () => {
+  const { wallet } = await createFundedWallet(0);
+  const row = { to: treasury.address, amount: 1n };
+  await wallet.sendPayment({ id: RESERVED_ID, ...row });
+  await addRecoveryKey(wallet);
+  const repeat = await wallet.sendPayment({ id: RESERVED_ID, ...row });
+  assert.equal(formatResult(repeat), "completed repeat");
+  const id = RESERVED_ID.replace(/1$/, "2");
+  await assert.rejects(wallet.sendPayment({ id, ...row }), /only the wallet's recovery key/);
+  await assert.rejects(
+    wallet.sendBatch({ id, rows: [{ ...row, amount: 2n }] }),
+    /only the wallet's recovery key/,
+  );
+});
+
+test("a refund without an amount is refused if its payer and id name credits of different amounts", async () => {
+  const [{ wallet: customer }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0, 901n),
+    createFundedWallet(1),
+  ]);
+  const { id } = await customer.sendPayment({ to: shop.address, amount: 900n });
+  // Only a dishonest leader of the payer applies an id twice, so the test appends the second credit.
+  const readStatement = shop.readStatement.bind(shop);
+  shop.readStatement = async function* (options) {
+    for await (const entry of readStatement(options))
+      yield* entry.id === id ? [entry, { ...entry, amount: 10n }] : [entry];
+  };
+  const refund = { payment: id, payer: customer.address };
+  await assert.rejects(shop.refundPayment(refund), /for several payments/);
+  assert.equal(await customer.getBalance(), 0n);
+  assert.equal(formatResult(await shop.refundPayment({ ...refund, amount: 900n })), "completed");
+  assert.equal(formatResult(await shop.refundPayment(refund)), "completed repeat");
+});
+
+for (const isRepeated of [true, false]) {
+  test(`a delayed addViewKey does not undo a revocation, with isRepeated=${isRepeated}`, async () => {
+    const { wallet, key } = await createFundedWallet(3);
+    const viewKey = createKeyForWallet(wallet.address, "view");
+    const viewer = new WalletReader(client, viewKey);
+    const deliver = await delaySubmission(key, (owner, options) =>
+      owner.addViewKey(viewKey, options),
+    );
+    if (isRepeated) assert.equal((await wallet.addViewKey(viewKey)).status, "completed");
+    assert.equal((await wallet.revokeViewKey(viewKey)).status, "completed");
+    await deliver();
+    await assert.rejects(viewer.getBalance(), { code: "unauthorized" });
+    assert.equal((await wallet.addViewKey(viewKey)).status, "completed");
+    assert.equal(await viewer.getBalance(), 1000n);
+  });
+}
+
+test("a revocation applies although a delayed addViewKey takes its id first", async () => {
+  const { wallet, key } = await createFundedWallet(3);
+  const viewKey = createKeyForWallet(wallet.address, "view");
+  const deliver = await delaySubmission(key, (owner, options) =>
+    owner.addViewKey(viewKey, options),
+  );
+  let delivery: Promise<unknown> | undefined;
+  const slowClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes("remove_view_key")) delivery ??= deliver();
+      await delivery;
+      return fetch(url, init);
+    },
+  });
+  assert.equal((await new Wallet(slowClient, key).revokeViewKey(viewKey)).status, "completed");
+  const { entries } = await wallet.getHistory({ limit: 2 });
+  assert.deepEqual(
+    entries.map(({ type }) => type),
+    ["view_key_added", "view_key_removed"],
+  );
+});
+
+test("a delayed recovery does not replace the key of a later one", async () => {
+  const { wallet } = await createFundedWallet(4);
+  const recoveryKey = await addRecoveryKey(wallet);
+  const deliver = await delaySubmission(recoveryKey, (owner, options) =>
+    owner.rotateKey(createKeyForWallet(wallet.address, "signing"), options),
+  );
+  const recovery = new Wallet(client, recoveryKey);
+  const key = createKeyForWallet(wallet.address, "signing");
+  assert.equal((await recovery.rotateKey(key)).status, "completed");
+  await deliver();
+  assert.equal((await recovery.getHistory()).keys.signingKey, getKeyInfo(key).publicKey);
+});
+
+test("a rotation to the current key is a repeat only until that key is used", async () => {
+  const { wallet, key: firstKey } = await createFundedWallet(4);
+  const recovery = new Wallet(client, await addRecoveryKey(wallet));
+  await assert.rejects(recovery.rotateKey(firstKey), ConflictError);
+  const key = createKeyForWallet(wallet.address, "signing");
+  await recovery.rotateKey(key);
+  await treasury.sendPayment({ to: wallet.address, amount: 1n });
+  assert.equal(formatResult(await recovery.rotateKey(key)), "completed repeat");
+  await new Wallet(client, key).addViewKey(createKeyForWallet(wallet.address, "view"));
+  await assert.rejects(recovery.rotateKey(key), /nothing was revoked/);
+});
+
+test("a rotation completes if an earlier call installs its key meanwhile", async () => {
+  const { wallet, key } = await createFundedWallet(4);
+  const newKey = createKeyForWallet(wallet.address, "signing");
+  let earlierCall: Promise<unknown> | undefined;
+  const slowClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes("set_signing_key")) earlierCall ??= wallet.rotateKey(newKey);
+      await earlierCall;
+      return fetch(url, init);
+    },
+  });
+  assert.equal((await new Wallet(slowClient, key).rotateKey(newKey)).status, "completed");
+});
