@@ -2,10 +2,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createKeyForWallet } from "@tarnwell/sdk";
+import { waitUntil } from "../../sdk-typescript/test/cluster.js";
 import { checkNarrowLayout, openTab, saveScreenshot } from "./browser.js";
 import {
   clickButton,
   confirmPayment,
+  readStorage,
   reviewPayment,
   submitPayment,
   unlockWallet,
@@ -96,3 +98,37 @@ test("a replaced key is refused before it signs, and then has no payment form", 
   assert.equal(await page.getByLabel("Recipient").count(), 0);
   await page.context().close();
 });
+
+for (const otherAmount of ["20", "30"]) {
+  test(`two tabs that sign refunds of 30 and ${otherAmount} under one id list exactly the one that is paid`, async () => {
+    const [{ page, wallet }, payer] = await Promise.all([openFundedWallet(10n), createSdkWallet()]);
+    await fundWallet(payer.address, 101n);
+    await payer.sendPayment({ to: wallet.address, amount: 100n, memo: "order 9" });
+    const otherTab = await openTab(page.context(), page.url(), errors);
+    await unlockWallet(otherTab);
+    for (const tab of [page, otherTab]) await blockCalls(tab, SUBMIT_CALL);
+    for (const [tab, amount] of [
+      [page, "30"],
+      [otherTab, otherAmount],
+    ] as const) {
+      const credit = tab.locator("#history li", { hasText: "order 9" });
+      await credit.locator("summary").click();
+      await clickButton(credit, "Refund");
+      await credit.getByLabel("Amount to refund").fill(amount);
+      await clickButton(credit, "Review refund");
+      const storedText = await readStorage(tab);
+      await confirmPayment(credit);
+      await waitUntil(async () => (await readStorage(tab)) !== storedText);
+    }
+    for (const tab of [page, otherTab]) {
+      await tab.unrouteAll({ behavior: "ignoreErrors" });
+      await tab.locator("#attempts .serving").first().waitFor();
+      await waitUntil(async () => (await tab.locator("#attempts .pending").count()) === 0);
+      assert.deepEqual(await tab.locator("#attempts li:has(.serving) b").allInnerTexts(), [
+        `${await payer.getBalance()}`,
+      ]);
+      assert.equal(await tab.locator("#attempts li").count(), 2);
+    }
+    await page.context().close();
+  });
+}

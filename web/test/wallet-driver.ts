@@ -18,6 +18,10 @@ export async function waitForBalance(page: Page, balance: string): Promise<void>
   await page.locator("#balance").getByText(balance, { exact: true }).waitFor();
 }
 
+export function readStorage(page: Page): Promise<string> {
+  return page.evaluate(() => Object.values(localStorage).join());
+}
+
 /** Returns the address. */
 export async function createWallet(page: Page, ledger: number): Promise<string> {
   await page.getByLabel("Ledger", { exact: true }).selectOption(`${ledger}`);

@@ -60,6 +60,11 @@ test("a new wallet hides its address until it is open, and asks to save a key an
   await checkNarrowLayout(page, "new-wallet-narrow");
   const keyFile = await saveDownload(prompt, "Save wallet key", directory);
   const recoveryFile = await saveDownload(prompt, "Save recovery key", directory);
+  for (const [role, file] of Object.entries({ wallet: keyFile, recovery: recoveryFile })) {
+    await prompt.locator("fieldset:enabled").getByLabel("Saved file").setInputFiles(file);
+    await clickButton(prompt, "Check the file");
+    await prompt.getByText(`Save ${role} key`).waitFor({ state: "detached" });
+  }
   await prompt.waitFor({ state: "detached" });
   const { ciphertext } = JSON.parse(readFileSync(recoveryFile, "utf8")).encrypted_seed;
   assert.ok(!(await page.evaluate(() => Object.values(localStorage).join())).includes(ciphertext));

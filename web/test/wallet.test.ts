@@ -21,6 +21,7 @@ import {
 import "./wallet-attempts.js";
 import "./wallet-batches.js";
 import "./wallet-history.js";
+import "./wallet-key-retention.js";
 import "./wallet-keys.js";
 import {
   chooseKeyFile,
@@ -28,6 +29,7 @@ import {
   confirmPayment,
   createWallet,
   fillNewPassphrase,
+  readStorage,
   reviewPayment,
   saveDownload,
   submitPayment,
@@ -41,10 +43,6 @@ const MARKUP_MEMO = '=<img src=x onerror="alert(1)"> & <b>text</b>';
 let payer: Page;
 let shop: Page;
 let shopWallet: Wallet;
-
-function readStorage(page: Page): Promise<string> {
-  return page.evaluate(() => Object.values(localStorage).join());
-}
 
 test("created and imported keys are stored only encrypted", async () => {
   [payer, shop] = await Promise.all([openWalletPage(), openWalletPage()]);

@@ -27,7 +27,7 @@ export interface PaymentSummary {
 }
 
 export interface Attempt extends PaymentSummary {
-  /** The request's id if the attempt is stored. */
+  /** The key of its records if the attempt is stored. */
   key: string;
   timeMs: number;
   /** Present if the attempt is stored. */
@@ -53,6 +53,12 @@ let nextUnsignedKey = 0;
 
 export function isFinished({ result, failure }: Attempt): boolean {
   return failure !== undefined || (result !== undefined && result.status !== "unknown");
+}
+
+/** Two tabs can sign different refunds under one id, and two wallets can pay one request. */
+function formatRecordKey({ request: { wallet, id, action } }: SignedRequest): string {
+  const content = action.kind === "transfer" ? [action.amount, action.memo] : [];
+  return [wallet, id, ...content].join("/");
 }
 
 function compareNewestFirst(left: Attempt, right: Attempt): number {
@@ -81,9 +87,9 @@ export function removeFinishedAttempts(storage: WalletStorage, address: string, 
     removeAttempt(storage, key);
 }
 
-function removeAttempt(storage: WalletStorage, id: string): void {
-  storage.removeRecord("payment", id);
-  storage.removeRecord("attempt", id);
+function removeAttempt(storage: WalletStorage, key: string): void {
+  storage.removeRecord("payment", key);
+  storage.removeRecord("attempt", key);
 }
 
 export function useAttempts({ wallet, storage, signal, keyFile }: Session): Attempts {
@@ -117,9 +123,10 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
   function recordResult(attempt: Attempt, result: RequestResult) {
     if (!attempt.signed || result.status === "unknown")
       return setLocalAttempt(attempt.key, { ...attempt, result });
-    const id = attempt.key;
+    const { id } = attempt.signed.request;
+    const { status, isRepeat } = result;
     saveOutcome(attempt, {
-      result: result.status === "completed" ? { id, status: "completed" } : result,
+      result: status === "completed" ? { id, status, isRepeat } : result,
     });
   }
 
@@ -131,7 +138,7 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
       : describeError(cause);
     if (!signed) setLocalAttempt(key, { ...attempt, failure });
     else if (isConflict) saveOutcome(attempt, { failure });
-    else recordResult(attempt, { id: key, status: "unknown", cause });
+    else recordResult(attempt, { id: signed.request.id, status: "unknown", cause });
   }
 
   useEffect(() => {
@@ -147,14 +154,14 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
     setLocalAttempt(attempt.key, attempt);
     // Stored first: after a reload the same bytes are sent, so the payment applies once.
     const onSigned = (signed: SignedRequest) => {
-      const { id } = signed.request;
+      const key = formatRecordKey(signed);
       storage.requireKeyFile(keyFile);
-      sentIds.add(id);
-      storage.saveRecord("attempt", id, JSON.stringify({ timeMs: attempt.timeMs }));
-      storage.saveRecord("payment", id, formatJson("SignedRequest", signed));
+      sentIds.add(key);
+      storage.saveRecord("attempt", key, JSON.stringify({ timeMs: attempt.timeMs }));
+      storage.saveRecord("payment", key, formatJson("SignedRequest", signed));
       // A refund is signed again if another one has taken its id.
       dismissAttempt(attempt);
-      attempt = { ...attempt, key: id, signed };
+      attempt = { ...attempt, key, signed };
     };
     try {
       // A replaced key cannot read the outcome of what it signs, so it is refused before signing.

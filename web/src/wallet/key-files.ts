@@ -27,26 +27,37 @@ export function abbreviateKey(publicKey: string): string {
   return publicKey.slice(0, 8);
 }
 
-/** The file's name has the start of its public key, so that no two keys' files have one name. */
-export function downloadKeyFile(storage: WalletStorage, keyFile: string, name = ""): void {
+/**
+ * The file's name has the start of its public key, so that no two keys' files have one name.
+ * A page cannot tell whether a download was saved, so the key stays unsaved until confirmSavedKey.
+ */
+export function downloadKeyFile(keyFile: string, name = ""): void {
   const { role, publicKey } = inspectKeyFile(keyFile);
   const words = [role === "signing" ? "wallet" : role, "key", name, abbreviateKey(publicKey)];
   downloadText(`${words.join(" ").replace(/[^\p{L}\p{N}]+/gu, "-")}.json`, keyFile);
-  storage.removeRecord("unsaved-key", publicKey);
 }
 
-/** The page asks the user to download the file, once the ledger names its key. */
+/** Deletes the unsaved key whose text equals `keyFile`, which the user chose. Returns whether one does. */
+export function confirmSavedKey(storage: WalletStorage, keyFile: string): boolean {
+  const { publicKey } = inspectKeyFile(keyFile);
+  const isEqual = storage.loadRecord("unsaved-key", publicKey)?.trim() === keyFile.trim();
+  if (isEqual) storage.removeRecord("unsaved-key", publicKey);
+  return isEqual;
+}
+
+/** Call it before the ledger learns of the key. The page asks the user to save its file. */
 export function storeUnsavedKey(storage: WalletStorage, keyFile: string): void {
   const { role, publicKey } = inspectKeyFile(keyFile);
   storage.saveRecord("unsaved-key", publicKey, keyFile);
   if (role === "recovery") recordOwnRecoveryKey(storage, publicKey);
 }
 
-export function listUnsavedKeys(storage: WalletStorage, address: string) {
+/** Without `address`, returns those of all wallets. */
+export function listUnsavedKeys(storage: WalletStorage, address?: string) {
   return storage
     .listRecords("unsaved-key")
     .map(([, keyFile]) => ({ ...inspectKeyFile(keyFile), keyFile }))
-    .filter((info) => info.address === address);
+    .filter((info) => address === undefined || info.address === address);
 }
 
 export function recordOwnRecoveryKey(storage: WalletStorage, publicKey: string): void {

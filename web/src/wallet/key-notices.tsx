@@ -1,15 +1,16 @@
 import type { WalletKeys } from "@tarnwell/sdk";
 import { useEffect } from "preact/hooks";
-import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
-import { PASSPHRASE_FIELD } from "./inputs.js";
+import { InputError } from "../messages.js";
+import { PASSPHRASE_FIELD, parseKeyFileInput } from "./inputs.js";
 import {
-  downloadKeyFile,
+  confirmSavedKey,
   findOwnRecoveryKey,
   listUnsavedKeys,
   type UnlockedKey,
 } from "./key-files.js";
 import { finishRotation, PENDING_ROTATION_NOTICE } from "./key-rotation.js";
+import { SaveKeyButtons } from "./save-key-buttons.js";
 import type { Session } from "./session.js";
 
 interface Props {
@@ -54,17 +55,22 @@ export function KeyNotices({ session, keys, onKey }: Props) {
           They exist only in this browser, and clearing its data would lose the wallet's money for
           good. The recovery key replaces a lost or stolen wallet key, so keep its file offline and
           apart from the other. Each file opens with the passphrase that you chose.
-          <p class="controls">
-            {unsavedKeys.map(({ role, publicKey, keyFile }) => (
-              <ActionButton
-                key={publicKey}
-                isPrimary
-                onClick={() => downloadKeyFile(storage, keyFile)}
-              >
-                Save {role === "signing" ? "wallet" : role} key
-              </ActionButton>
-            ))}
-          </p>
+          <SaveKeyButtons keys={unsavedKeys} />
+          <Form
+            fields={{
+              file: {
+                label: "Saved file",
+                hint: "A download can fail unnoticed, so choose each file here after you save it. Until then, this browser keeps its key.",
+                type: "file",
+                parse: parseKeyFileInput,
+              },
+            }}
+            submitLabel="Check the file"
+            onSubmit={({ file }) => {
+              if (!confirmSavedKey(storage, file.keyFile))
+                throw new InputError("This is not one of the files above, or it was changed.");
+            }}
+          />
         </section>
       )}
       {nextKeyFile !== undefined && (

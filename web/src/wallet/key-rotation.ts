@@ -1,6 +1,7 @@
 // A rotation is pending from the download of the new key file until the ledger names that key.
 import {
   decryptKeyFile,
+  getKeyInfo,
   type NetworkClient,
   UnexpectedRecoveryKeyError,
   Wallet,
@@ -10,6 +11,7 @@ import {
   createEncryptedKey,
   downloadKeyFile,
   findOwnRecoveryKey,
+  storeUnsavedKey,
   type UnlockedKey,
 } from "./key-files.js";
 import { FORM_TIMEOUT_MS, requireCompleted, type Session } from "./session.js";
@@ -28,7 +30,7 @@ export async function startRotation(session: Session, passphrase: string): Promi
   const nextKey = await createEncryptedKey(wallet.address, "signing", passphrase);
   storage.requireKeyFile(keyFile);
   storage.replaceKeyFile(undefined, nextKey.keyFile, "next-key");
-  downloadKeyFile(storage, nextKey.keyFile);
+  downloadKeyFile(nextKey.keyFile);
 }
 
 /** Returns the new key, and stores it in place of the old one. If it throws, the rotation stays pending. */
@@ -47,14 +49,19 @@ export async function finishRotation(
   });
   const expectedRecoveryKey = findOwnRecoveryKey(storage, wallet.address, keys.recoveryKey);
   try {
-    requireCompleted(
-      await wallet.rotateKey(nextKey, { expectedRecoveryKey, timeoutMs: FORM_TIMEOUT_MS }),
-    );
+    // The SDK refuses a repeat if the new key's file has been used elsewhere since.
+    if (keys.signingKey !== getKeyInfo(nextKey).publicKey) {
+      requireCompleted(
+        await wallet.rotateKey(nextKey, { expectedRecoveryKey, timeoutMs: FORM_TIMEOUT_MS }),
+      );
+    }
   } catch (error) {
     // The owner needs the new key to move the money. The wallet warns of the recovery key.
     if (!(error instanceof UnexpectedRecoveryKeyError && error.isRotated)) throw error;
   }
+  storeUnsavedKey(storage, nextKeyFile);
   storage.replaceKeyFile(keyFile, nextKeyFile);
+  storage.removeRecord("unsaved-key", wallet.publicKey);
   storage.replaceKeyFile(nextKeyFile, undefined, "next-key");
   return { key: nextKey, keyFile: nextKeyFile };
 }

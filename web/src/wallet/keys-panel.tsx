@@ -105,7 +105,7 @@ function ViewKeys({ session, keys: { viewKeys } }: Omit<Props, "onKey">) {
     storage.requireKeyFile(keyFile);
     storage.saveRecord("key-name", publicKey, `${name} (its file was never saved)`);
     requireCompleted(await wallet.addViewKey(newKey.key, options));
-    downloadKeyFile(storage, newKey.keyFile, name);
+    downloadKeyFile(newKey.keyFile, name);
     storage.saveRecord("key-name", publicKey, name);
   }
 

@@ -42,6 +42,10 @@ export function WalletPage({ overview, client, parameters }: Props) {
   if (unlocked && unlocked.keyFile !== keyFile) setUnlocked(undefined);
   const controller = useMemo(() => new AbortController(), [unlocked]);
   useEffect(() => () => controller.abort(), [controller]);
+  useEffect(() => {
+    // Otherwise a browser may evict the keys. A page without TLS has no navigator.storage.
+    if (unlocked) navigator.storage?.persist?.();
+  }, [unlocked]);
   const session = useMemo<Session | undefined>(
     () =>
       unlocked && {
@@ -71,7 +75,8 @@ export function WalletPage({ overview, client, parameters }: Props) {
       describeUnfinishedWork(storage, address),
       nextKeyFile && PENDING_ROTATION_NOTICE,
       ...unsavedKeys.map(
-        ({ role }) => `You have not saved the ${role === "signing" ? "wallet" : role} key.`,
+        ({ role }) =>
+          `You have not checked a saved file of the ${role === "signing" ? "wallet" : role} key.`,
       ),
       "Without its key file or a recovery key, this wallet's money is lost for good. Remove the key?",
     ];
@@ -85,12 +90,12 @@ export function WalletPage({ overview, client, parameters }: Props) {
   const keyControls = (
     <>
       {info && (
-        <ActionButton onClick={() => downloadKeyFile(storage, keyFile)}>
+        <ActionButton onClick={() => downloadKeyFile(keyFile)}>
           Download {nextKeyFile && "old "}key file
         </ActionButton>
       )}
       {nextKeyFile && (
-        <ActionButton onClick={() => downloadKeyFile(storage, nextKeyFile)}>
+        <ActionButton onClick={() => downloadKeyFile(nextKeyFile)}>
           Download new key file
         </ActionButton>
       )}

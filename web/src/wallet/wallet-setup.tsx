@@ -13,12 +13,15 @@ import type { LedgerSummary } from "../overview.js";
 import { Term } from "../terms.js";
 import { NEW_PASSPHRASE_FIELDS, PASSPHRASE_FIELD, parseKeyFileInput } from "./inputs.js";
 import {
+  confirmSavedKey,
   createEncryptedKey,
   encryptKey,
+  listUnsavedKeys,
   recordOwnRecoveryKey,
   storeUnsavedKey,
   type UnlockedKey,
 } from "./key-files.js";
+import { SaveKeyButtons } from "./save-key-buttons.js";
 import { FORM_TIMEOUT_MS, requireCompleted } from "./session.js";
 import { describeUnfinishedWork } from "./unfinished-work.js";
 import type { WalletStorage } from "./wallet-storage.js";
@@ -59,10 +62,14 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
           onSubmit={async ({ passphrase = "", newPassphrase }) => {
             const recoveryKey = await decryptExistingKey(client, keyFile, passphrase);
             const newKey = await createEncryptedKey(address, "signing", newPassphrase);
-            // The recovery key can repeat this, so an interruption before the key is stored loses nothing.
-            requireCompleted(await new Wallet(client, recoveryKey).rotateKey(newKey.key));
+            storage.requireKeyFile(undefined);
+            const earlierKeys = listUnsavedKeys(storage, address);
             recordOwnRecoveryKey(storage, publicKey);
             storeUnsavedKey(storage, newKey.keyFile);
+            requireCompleted(await new Wallet(client, recoveryKey).rotateKey(newKey.key));
+            for (const earlierKey of earlierKeys)
+              if (earlierKey.role === "signing")
+                storage.removeRecord("unsaved-key", earlierKey.publicKey);
             onKey(newKey);
           }}
         />
@@ -73,9 +80,10 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
     <Form
       fields={{ passphrase: passphraseField }}
       submitLabel="Import wallet"
-      onSubmit={async ({ passphrase }) =>
-        onKey({ key: await decryptExistingKey(client, keyFile, passphrase), keyFile })
-      }
+      onSubmit={async ({ passphrase }) => {
+        onKey({ key: await decryptExistingKey(client, keyFile, passphrase), keyFile });
+        confirmSavedKey(storage, keyFile);
+      }}
     />
   ) : (
     <Form
@@ -108,8 +116,17 @@ export function WalletSetup({ client, storage, ledgers, onKey }: Props) {
     `${id}`,
     `Ledger ${id}: fee ${formatExact(fee)}, ${health}`,
   ]);
+  const unsavedKeys = listUnsavedKeys(storage);
   return (
     <div class="wallet">
+      {unsavedKeys.length > 0 && (
+        <section id="stored-keys" class="wide notice">
+          <h2>A recovery has not finished</h2>
+          Its new key may already be the wallet's. If the recovery was interrupted, repeat it, or
+          save that key and import it.
+          <SaveKeyButtons keys={unsavedKeys} />
+        </section>
+      )}
       <section id="create">
         <h2>Create a wallet</h2>
         <p class="muted">

@@ -5,7 +5,7 @@ import { InputError } from "../messages.js";
  * payment: a signed request. attempt: its time and final status.
  * request: the URI of a payment request that the wallet has issued.
  * batch: the rows of a batch that is being paid.
- * unsaved-key: by public key, an encrypted key file that the user has not downloaded.
+ * unsaved-key: by public key, an encrypted key file of which the user has shown no saved copy.
  * key-name: by public key, the name of a view key.
  * own-recovery-key: the public key of a recovery key that the user holds.
  */
