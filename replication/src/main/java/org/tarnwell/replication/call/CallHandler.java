@@ -299,12 +299,11 @@ public final class CallHandler {
       return answer;
     }
 
+    // The missing history may hold the id. Members that have it still forward escalations.
+    if (location == null && !log.hasHistory()) {
+      return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
+    }
     if (location == null && !leadership.isLeading()) {
-      // Without the whole history a member cannot tell whether the operator rightly omits the id.
-      if (log.getStorage().getState().backfillHeight() > 0) {
-        return createUnavailable(
-            "this member is fetching the history of ledger=" + log.getLedgerId());
-      }
       Admission admission = checkRequest(signed);
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);

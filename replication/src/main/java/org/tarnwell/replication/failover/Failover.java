@@ -104,6 +104,12 @@ public final class Failover {
       yieldLead(policy.chooseNextView(false, detector.isWorkOverdue()), "isolated");
       return;
     }
+    // Members grant no yield while work is overdue, and a yielding leader would not serve it.
+    Integer complete = detector.isWorkOverdue() ? null : policy.findSuccessorWithHistory();
+    if (complete != null) {
+      yieldLead(policy.getNextViewOf(complete), "backfilling");
+      return;
+    }
     Integer successor = isStopping ? policy.findSuccessor() : policy.pollSuccessor();
     if (successor != null) {
       yieldLead(policy.getNextViewOf(successor), isStopping ? "stopping" : "slow");

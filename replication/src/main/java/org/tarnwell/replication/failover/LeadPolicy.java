@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.Deadline;
@@ -150,7 +151,8 @@ public final class LeadPolicy {
   }
 
   /**
-   * Returns whether participant would lead slowly: it has just started or paused, or is far away.
+   * Returns whether participant would lead slowly: it has just started or paused, is far away, or
+   * lacks history and so admits only escalated requests.
    */
   private boolean isImpaired(int participant) {
     long roundTripMicros =
@@ -158,6 +160,7 @@ public final class LeadPolicy {
             ? peers.getMaxRoundTripMicros()
             : getStatus(participant).timing().roundTripMicros();
     return !getCapacity(participant).isWarm()
+        || !(participant == context.self() ? log.hasHistory() : getStatus(participant).hasHistory())
         || isHighLatency(roundTripMicros, peers.getPeersRoundTripMicros());
   }
 
@@ -201,14 +204,26 @@ public final class LeadPolicy {
 
   /** Returns the best peer to yield to, or null. */
   @Nullable Integer findSuccessor() {
+    return findSuccessor(_ -> true);
+  }
+
+  private @Nullable Integer findSuccessor(Predicate<Integer> filter) {
     Capacity own = measureCapacity();
     return rules.listParticipants().stream()
         .filter(this::isCandidate)
+        .filter(filter)
         .min(
             Comparator.comparing(this::isImpaired)
                 .thenComparing(id -> !getStatus(id).hasHistory())
                 .thenComparingDouble(id -> -LoadPolicy.computeSpareCores(getCapacity(id), own)))
         .orElse(null);
+  }
+
+  /** Returns a peer that holds the whole history if this leader lacks some, or null. */
+  @Nullable Integer findSuccessorWithHistory() {
+    return log.hasHistory() || isLeadDue()
+        ? null
+        : findSuccessor(id -> getStatus(id).hasHistory() && !hasLedRecently(id));
   }
 
   /** Returns a peer that would serve clearly better than this leader. Called once per poll. */

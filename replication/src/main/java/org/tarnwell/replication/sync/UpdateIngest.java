@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -31,6 +32,8 @@ import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+import org.tarnwell.replication.storage.Location;
 
 /** Verifies updates from peers, several at a time, and executes them in order. */
 public final class UpdateIngest {
@@ -50,7 +53,9 @@ public final class UpdateIngest {
     COMMITTED,
     BAD_SIGNATURE,
     /** Only a delivery has an invalid signature, which other members may accept by its tag. */
-    BAD_DELIVERY
+    BAD_DELIVERY,
+    /** It applies an id that the log holds and the state has forgotten. It needs a certificate. */
+    REPEATED_ID
   }
 
   /** An update that a participant signed, whose body matches its header. */
@@ -337,9 +342,15 @@ public final class UpdateIngest {
     EpochRecord epoch = getEpoch(candidate);
     if (candidate.stage == Stage.UNCHECKED
         || candidate.stage == Stage.VERIFYING
+        || candidate.stage == Stage.REPEATED_ID
         || header.chainHeight() > context.chain().getHeight()
         || !log.isNextIn(epoch)
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
+      return false;
+    }
+    if (candidate.stage == Stage.VERIFIED && repeatsForgottenId(candidate.update)) {
+      candidate.stage = Stage.REPEATED_ID;
+      context.host().logEvent("repeated_id", log.getLedgerId(), "height=" + header.height());
       return false;
     }
     byParent.remove(header.parent());
@@ -378,6 +389,23 @@ public final class UpdateIngest {
         candidate.proposal,
         context.getTimeMicros() - startMicros);
     return true;
+  }
+
+  /**
+   * Execution finds only recent repeats, which are fraud. An older one is no evidence against its
+   * signers, who may lack that part of the history, and stored updates may hold one.
+   */
+  private boolean repeatsForgottenId(Update update) {
+    long minRememberedHeight = update.header().chainHeight() - Limits.MAX_EXPIRY_BLOCKS;
+    for (SignedRequest signed : UncheckedSignatures.listRequests(update)) {
+      Location first =
+          log.getStorage().getIndex().findRequest(RequestKey.createKey(signed.request()));
+      Header applied = first == null ? null : log.findHeader(first.height());
+      if (applied != null && applied.chainHeight() < minRememberedHeight) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasValidHandover(Header header) {

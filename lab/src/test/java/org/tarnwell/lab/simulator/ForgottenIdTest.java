@@ -1,0 +1,188 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.coalition.Audience;
+import org.tarnwell.lab.simulator.coalition.Branch;
+import org.tarnwell.lab.simulator.coalition.Coalition;
+import org.tarnwell.lab.simulator.coalition.Strategy;
+import org.tarnwell.lab.simulator.coalition.VotingPolicy;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** A client signs a paid id again, without asking the members, after the state has forgotten it. */
+class ForgottenIdTest {
+  private static final int BLOCKS_PAST_REPLAY_WINDOW = 66;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void membersCommitNoRepeatOfADishonestLeader(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    SignedRequest first = payAndForget(scenario);
+    long balance = scenario.getBalance(0);
+
+    proposeRepeat(scenario, first);
+    scenario.simulation.runBlocks(8);
+
+    assertThat(scenario.getBalance(0)).isEqualTo(balance);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 8))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  /** With the two dishonest members, the two that lack the history reach the vote threshold. */
+  @Test
+  void backfillingMembersCommitNoRepeatOfADishonestLeader() {
+    Scenario scenario = new Scenario(5, 1);
+    SignedRequest first = payAndForget(scenario);
+    wipeWithoutBackfill(scenario, List.of(4));
+    awaitNextEpoch(scenario);
+    scenario.faults.wipeDisks(List.of(5), 0.1);
+    awaitNextEpoch(scenario);
+    assertThat(List.of(4, 5)).allMatch(node -> scenario.getReplica(node).backfillHeight() > 0);
+    long balance = readBalance(scenario, 3);
+    proposeRepeat(scenario, first);
+    scenario.simulation.runBlocks(3);
+    long finalBalance = readBalance(scenario, 3);
+
+    expectFailure("j5-repeated-id", () -> assertThat(finalBalance).isEqualTo(balance));
+  }
+
+  @Test
+  void backfillingOperatorRefusesARepeatAndPassesTheLead() {
+    Scenario scenario = new Scenario(5, 1);
+    SignedRequest first = payAndForget(scenario);
+    long balance = scenario.getBalance(0);
+    SimulatedNetwork.MessageFilter filter = wipeWithoutBackfill(scenario, List.of(0));
+
+    // The operator leads each new epoch at first, and again whenever its silence would depose it.
+    List<Answer> answers = new ArrayList<>();
+    for (int step = 0; step < 800; step++) {
+      Call call = new Call.Submit(signAgain(scenario, first));
+      scenario.world.getNode(0).receiveCall(new LedgerCall(0, false, call), answers::add);
+      scenario.simulation.runBlocks(0.05);
+    }
+
+    assertThat(scenario.getReplica(0).backfillHeight()).isPositive();
+    assertThat(scenario.getBalance(0)).isEqualTo(balance);
+    assertThat(answers)
+        .isNotEmpty()
+        .allSatisfy(
+            answer ->
+                assertThat(((Answer.Problem) answer).code())
+                    .isIn(ProblemCode.UNAVAILABLE, ProblemCode.NOT_OPERATOR));
+    for (int index = 0; index < 30; index++) {
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 2))
+          .isEqualTo(SimulatedRequest.State.COMPLETED);
+      scenario.simulation.runBlocks(1);
+    }
+    assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
+
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    scenario.simulation.runUntil(
+        "the lead of an operator that holds the history",
+        10,
+        () ->
+            scenario.getReplica(0).backfillHeight() == 0 && scenario.simulation.findLeader(0) == 0);
+    scenario.finishScenario();
+  }
+
+  @Test
+  void backfillingOperatorDoesNotKeepTheLead() {
+    Scenario scenario = new Scenario(5, 1);
+    payAndForget(scenario);
+    wipeWithoutBackfill(scenario, List.of(0));
+    awaitNextEpoch(scenario);
+
+    assertThat(scenario.getReplica(0).backfillHeight()).isPositive();
+    assertThat(scenario.simulation.findLeader(0)).isPositive();
+  }
+
+  /** The invariants exempt a ledger on which dishonest and wiped members are a majority. */
+  private static long readBalance(Scenario scenario, int node) {
+    return scenario
+        .world
+        .getNode(node)
+        .copyLedger(0)
+        .findWallet(scenario.getWallet(0).key())
+        .balance();
+  }
+
+  private static void awaitNextEpoch(Scenario scenario) {
+    int epoch = scenario.getEpoch().epoch();
+    scenario.simulation.runUntil("the next epoch", 10, () -> scenario.getEpoch().epoch() > epoch);
+    scenario.simulation.runBlocks(3);
+  }
+
+  private static SignedRequest signPayment(Scenario scenario) {
+    return scenario.wallets.signRequest(
+        scenario.getWallet(0),
+        new Action.Transfer(scenario.wallets.getAddress(0, 1), 3000, 10, ""),
+        30);
+  }
+
+  /** Corrupts the operator and the largest minority of the members, who sign every proposal. */
+  private static void proposeRepeat(Scenario scenario, SignedRequest first) {
+    assertThat(scenario.simulation.findLeader(0)).isZero();
+    List<VotingPolicy.Schedule> schedules =
+        Stream.of(Attestation.Kind.PREVOTE, Attestation.Kind.VOTE, Attestation.Kind.COSIGN)
+            .map(
+                kind ->
+                    new VotingPolicy.Schedule(
+                        kind, VotingPolicy.Recipients.EVERYONE, Audience.EVERYONE, 0))
+            .toList();
+    Coalition coalition =
+        scenario.simulation.startCoalition(
+            IntStream.rangeClosed(0, scenario.listMembers().size() / 2).boxed().toList(),
+            ledger -> ledger == 0,
+            new Strategy(true, false, 0, new VotingPolicy(schedules, false), null, List.of()));
+    Branch branch = Objects.requireNonNull(coalition.startBranch(0, 0));
+    branch.requestLock();
+    branch.proposeUpdate(List.of(new Entry.Submission(signAgain(scenario, first))));
+  }
+
+  private static SignedRequest payAndForget(Scenario scenario) {
+    SignedRequest first = signPayment(scenario);
+    assertThat(scenario.awaitOutcome(scenario.wallets.submitRequest(first), 1))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    return first;
+  }
+
+  private static SimulatedNetwork.MessageFilter wipeWithoutBackfill(
+      Scenario scenario, List<Integer> nodes) {
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    scenario.faults.wipeDisks(nodes, 0.1);
+    return filter;
+  }
+
+  private static SignedRequest signAgain(Scenario scenario, SignedRequest first) {
+    Request request = first.request();
+    return SignedRequest.signRequest(
+        scenario.world.createWalletSigner(0, 0),
+        new Request(
+            request.wallet(),
+            request.id(),
+            scenario.world.getChain().getHeight() + 30,
+            request.action()));
+  }
+}
