@@ -2,14 +2,17 @@ package org.tarnwell.server;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DurableFiles;
 
 /** The genesis updates that a node reads from {@code DATA/genesis} on its first start. */
@@ -35,7 +38,7 @@ public final class GenesisFiles {
     }
   }
 
-  /** Returns all updates, ordered by ledger and height. */
+  /** Returns all updates, ordered by ledger and height, or throws {@link CorruptStoreException}. */
   public static List<Update> readUpdates(Path dataDirectory) throws IOException {
     List<Update> updates = new ArrayList<>();
     for (Path file : listFiles(dataDirectory)) {
@@ -47,8 +50,7 @@ public final class GenesisFiles {
         }
         updates.addAll(content.updates());
       } catch (MalformedException exception) {
-        throw new IOException(
-            "invalid genesis file=" + file + ": " + exception.getMessage(), exception);
+        throw new CorruptStoreException(file, String.valueOf(exception.getMessage()), exception);
       }
     }
     return updates;
@@ -62,16 +64,37 @@ public final class GenesisFiles {
     for (Path file : listFiles(dataDirectory)) {
       Files.delete(file);
     }
-    DurableFiles.deletePath(dataDirectory.resolve(DIRECTORY));
+    Path directory = dataDirectory.resolve(DIRECTORY);
+    if (Files.isDirectory(directory)) {
+      try {
+        DurableFiles.deletePath(directory);
+      } catch (DirectoryNotEmptyException _) {
+        // A data directory that is also the operator's may hold foreign files.
+        DurableFiles.syncPath(directory);
+      }
+    }
   }
 
-  private static List<Path> listFiles(Path dataDirectory) throws IOException {
+  /** As {@link #deleteFiles}, but keeps the files in targetDirectory. */
+  static void moveFiles(Path dataDirectory, Path targetDirectory) throws IOException {
+    for (Path file : listFiles(dataDirectory)) {
+      Files.move(
+          file, targetDirectory.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    }
+    deleteFiles(dataDirectory);
+  }
+
+  /** Returns the files, ordered by ledger. */
+  public static List<Path> listFiles(Path dataDirectory) throws IOException {
     Path directory = dataDirectory.resolve(DIRECTORY);
     if (!Files.isDirectory(directory)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(directory)) {
-      return files.sorted().toList();
+      return files
+          .filter(file -> String.valueOf(file.getFileName()).matches("ledger-[0-9]+\\.bin"))
+          .sorted()
+          .toList();
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
@@ -42,7 +43,7 @@ public final class NodeServer {
   /** If true, the node runs {@link JvmWarmUp}. */
   public static final String WARM_UP_PROPERTY = "tarnwell.warmUp";
 
-  private static final String STORE_DIRECTORY = "store";
+  private static final String STORE_DIRECTORY = DirectoryLock.STORE_DIRECTORY;
   private static final String RESTORED_FILE = "restored";
   private static final int WAKES_PER_UPDATE_PERIOD = 16;
 
@@ -134,7 +135,15 @@ public final class NodeServer {
       List<Update> genesis =
           store.isEmpty() && !restored ? GenesisFiles.readUpdates(dataDirectory) : List.of();
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
-      runtime.startNode(genesis);
+      try {
+        runtime.startNode(genesis);
+      } catch (InvalidUpdateException exception) {
+        if (genesis.isEmpty()) {
+          throw exception;
+        }
+        throw new CorruptStoreException(
+            dataDirectory, "a genesis update is invalid: " + exception.getMessage(), exception);
+      }
       // Nothing is sent before the loop runs, so these deletions precede the node's first
       // signature.
       GenesisFiles.deleteFiles(dataDirectory);
@@ -164,7 +173,7 @@ public final class NodeServer {
 
   private void quarantineStore(CorruptStoreException exception) throws IOException {
     Path target = dataDirectory.resolve(STORE_DIRECTORY + "-corrupt-" + UUID.randomUUID());
-    GenesisFiles.deleteFiles(dataDirectory);
+    GenesisFiles.moveFiles(dataDirectory, dataDirectory.resolve(STORE_DIRECTORY));
     Files.move(dataDirectory.resolve(STORE_DIRECTORY), target);
     DurableFiles.syncParent(target);
     Log.logWarning(

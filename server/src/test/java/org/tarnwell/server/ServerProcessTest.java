@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.server.runtime.ProcessLifecycle;
@@ -194,7 +197,22 @@ class ServerProcessTest {
       assertThat(chain.errorReader().lines().filter(line -> !line.startsWith("WARNING")))
           .anyMatch(line -> line.contains("needs free space"))
           .noneMatch(line -> line.startsWith("\tat "));
-      assertThat(waitForExit(chain)).isEqualTo(1);
+      assertThat(waitForExit(chain)).isEqualTo(ProcessLifecycle.FAILURE_EXIT_CODE);
+    }
+  }
+
+  /** A directory in place of a file makes the write fail, also for root. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lock", "store/SYNCED.tmp", "store/LOCK", "admin.json.tmp"})
+  void failedWriteAtStartHaltsAndALaterStartIsNormal(String name) throws Exception {
+    try (ServerFixture _ = new ServerFixture(directory, 20)) {
+      Path obstacle = directory.resolve("chain-data").resolve(name);
+      Files.createDirectories(obstacle.resolve("content"));
+      Process chain = startChain();
+      assertThat(readLineContaining(chain, "process_halted")).contains("chain-data");
+      assertThat(waitForExit(chain)).isEqualTo(ProcessLifecycle.FAILURE_EXIT_CODE);
+      Files.move(obstacle, directory.resolve("removed"));
+      readLineContaining(startChain(), "chain_started");
     }
   }
 }

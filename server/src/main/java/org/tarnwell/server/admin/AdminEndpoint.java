@@ -1,6 +1,7 @@
 package org.tarnwell.server.admin;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -37,17 +38,22 @@ public record AdminEndpoint(String url, String token) {
     return dataDirectory.resolve(name);
   }
 
-  void writeFile(Path dataDirectory) throws IOException {
+  void writeFile(Path dataDirectory) {
     Path temporary = dataDirectory.resolve(DirectoryLock.ENDPOINT_FILE + ".tmp");
-    Files.deleteIfExists(temporary);
-    Files.createFile(
-        temporary,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(temporary, Json.writeValue(this));
-    Files.move(
-        temporary,
-        dataDirectory.resolve(DirectoryLock.ENDPOINT_FILE),
-        StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.deleteIfExists(temporary);
+      Files.createFile(
+          temporary,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.write(temporary, Json.writeValue(this));
+      Files.move(
+          temporary,
+          dataDirectory.resolve(DirectoryLock.ENDPOINT_FILE),
+          StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot write file=" + temporary + ": " + exception, exception);
+    }
   }
 
   @Override

@@ -21,28 +21,24 @@ public final class ProcessLifecycle implements AutoCloseable {
     void serveLoops(Function<CoreLoop, @Nullable Throwable> runLoop) throws IOException;
   }
 
-  /** A fault of the configuration or the machine, for which a stack trace explains nothing. */
-  private static final class StartException extends IOException {
-    StartException(@Nullable String message) {
-      super(message);
-      setStackTrace(new StackTraceElement[0]);
-    }
-  }
-
-  /** Runs server until SIGTERM, or throws an exception that says why it cannot start. */
+  /**
+   * Runs server until SIGTERM. Throws if its configuration prevents the start. A disk failure,
+   * which is an {@link UncheckedIOException}, halts the process during the start as it does later.
+   */
   public static void runProcess(Server server) throws IOException {
     try (ProcessLifecycle lifecycle = new ProcessLifecycle()) {
       server.serveLoops(lifecycle::runLoop);
     } catch (UncheckedIOException exception) {
-      throw new StartException(String.valueOf(exception.getMessage()));
+      haltProcess(exception);
     } catch (LinkageError error) {
       Throwable cause = error;
       while (cause.getCause() != null) {
         cause = cause.getCause();
       }
-      throw new StartException(
+      String message =
           "cannot load a library: %s; native libraries are unpacked into directory=%s, which needs free space and must allow execution"
-              .formatted(cause, System.getProperty("java.io.tmpdir")));
+              .formatted(cause, System.getProperty("java.io.tmpdir"));
+      haltProcess(new UncheckedIOException(message, new IOException(error)));
     }
   }
 

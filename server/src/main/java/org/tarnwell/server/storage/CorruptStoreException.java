@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store has lost or damaged data that was synced. */
 public final class CorruptStoreException extends RuntimeException {
-  CorruptStoreException(Path directory, String detail, @Nullable Throwable cause) {
+  public CorruptStoreException(Path directory, String detail, @Nullable Throwable cause) {
     super("store=" + directory + " is corrupt: " + detail, cause);
   }
 }

@@ -1,6 +1,7 @@
 package org.tarnwell.server.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -25,10 +26,15 @@ public final class DirectoryLock implements AutoCloseable {
 
   /** Creates the directory if it is absent. Throws if another instance holds the lock. */
   public DirectoryLock(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory);
-    channel =
-        FileChannel.open(
-            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      this.directory = Files.createDirectories(directory);
+      channel =
+          FileChannel.open(
+              directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot lock data_directory=" + directory + ": " + exception, exception);
+    }
     requireLock(channel, directory);
     if (isStoreOpen(directory)) {
       channel.close();
@@ -46,7 +52,7 @@ public final class DirectoryLock implements AutoCloseable {
   }
 
   private static IOException createInUseException(Path directory) {
-    return new IOException(
+    return new StoreRefusedException(
         "data_directory="
             + directory
             + " is in use by another process; stop that process or configure a different directory");

@@ -1,6 +1,7 @@
 package org.tarnwell.server.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,7 +62,13 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
     this.loop = loop;
-    engine = new StorageEngine(directory, limits, loop::reportFailure);
+    try {
+      engine = new StorageEngine(directory, limits, loop::reportFailure);
+    } catch (StoreRefusedException refusal) {
+      throw refusal;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("store=" + directory + " failed: " + exception, exception);
+    }
   }
 
   private static NavigableMap<byte[], byte[]> createWriteMap() {

@@ -64,7 +64,7 @@ final class SyncMarker implements AutoCloseable {
           directory, "file=" + FILE_NAME + " has a damaged version", null);
     }
     if (version != FORMAT_VERSION && version != OLD_VERSION) {
-      throw new IOException(
+      throw new StoreRefusedException(
           "file="
               + file
               + " has format version="
