@@ -41,7 +41,8 @@ class BackupTest {
   @BeforeEach
   void createBackup() throws IOException {
     operator = initOperator("operator");
-    storeFile = Files.createDirectories(operator.resolve("data/store")).resolve("000001.sst");
+    TestStores.createStore(operator.resolve("data/store"), 0);
+    storeFile = operator.resolve("data/store/000001.sst");
     archive = directory.resolve("backup.zip");
     Files.writeString(storeFile, "old content");
     runMain("operator", "backup", "--dir", operator, "--output", archive).requireSuccess();
@@ -174,7 +175,8 @@ class BackupTest {
     try (FileSystem zip = FileSystems.newFileSystem(encrypted)) {
       for (Path file : FileTrees.listTree(zip.getPath("/"))) {
         if (Files.isRegularFile(file)) {
-          assertThat(Files.readString(file)).doesNotContain("\"seed\"");
+          assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+              .doesNotContain("\"seed\"");
         }
       }
     }

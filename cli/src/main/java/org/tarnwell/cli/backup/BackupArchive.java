@@ -2,7 +2,7 @@ package org.tarnwell.cli.backup;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -45,40 +45,28 @@ final class BackupArchive {
   /**
    * Writes a new archive with mode 0600. It appears complete and durable, or not at all.
    *
-   * @param sources files or directories, by their name in the archive
+   * @param sources files, by their name in the archive
    */
-  static void writeArchive(Path archive, Manifest manifest, Map<String, Path> sources)
+  static void writeArchive(
+      Path archive, TemporaryFiles.LockedFile partial, Manifest manifest, Map<String, Path> sources)
       throws IOException {
-    if (Files.exists(archive)) {
-      throw new FileAlreadyExistsException(archive.toString());
-    }
-    Path partial =
-        Files.createTempFile(
-            Objects.requireNonNull(archive.toAbsolutePath().getParent()), "backup", ".partial");
-    try {
-      try (ZipOutputStream zip =
-          new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partial), 1 << 16))) {
-        // Keys, hashes and signatures do not compress.
-        zip.setLevel(Deflater.NO_COMPRESSION);
-        zip.putNextEntry(new ZipEntry(MANIFEST_FILE));
-        zip.write(Json.writeValue(manifest));
-        for (Map.Entry<String, Path> source : sources.entrySet()) {
-          Path root = source.getValue().toRealPath();
-          for (Path file : FileTrees.listTree(root)) {
-            if (Files.isRegularFile(file)) {
-              zip.putNextEntry(
-                  new ZipEntry(Path.of(source.getKey()).resolve(root.relativize(file)).toString()));
-              Files.copy(file, zip);
-            }
-          }
-        }
+    try (ZipOutputStream zip =
+        new ZipOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(partial.channel()), 1 << 16))) {
+      // Keys, hashes and signatures do not compress.
+      zip.setLevel(Deflater.NO_COMPRESSION);
+      zip.putNextEntry(new ZipEntry(MANIFEST_FILE));
+      zip.write(Json.writeValue(manifest));
+      for (Map.Entry<String, Path> source : sources.entrySet()) {
+        zip.putNextEntry(new ZipEntry(source.getKey()));
+        Files.copy(source.getValue(), zip);
       }
-      DurableFiles.syncPath(partial);
-      Files.move(partial, archive);
-      DurableFiles.syncParent(archive);
-    } finally {
-      Files.deleteIfExists(partial);
+      zip.finish();
+      zip.flush();
+      partial.channel().force(true);
+      Files.move(partial.path(), archive);
     }
+    DurableFiles.syncParent(archive);
   }
 
   /** Extracts into an empty directory, checks every checksum, and syncs the files. */

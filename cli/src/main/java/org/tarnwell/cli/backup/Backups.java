@@ -5,12 +5,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.AdminClient;
@@ -18,13 +15,18 @@ import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.JsonNumber;
-import org.tarnwell.server.config.TlsConfig;
+import org.tarnwell.server.GenesisFiles;
+import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.StoreFiles;
 
 /** Writes the backup of a process that may be running. */
 public final class Backups {
-  static final String STORE_DIRECTORY = "store";
+  /** The directory of a backup that holds a new node's {@link GenesisFiles}. */
+  static final String GENESIS_DATA_DIRECTORY = "new-data";
 
   /**
    * What a backup holds. The maps give each file's name in the archive; absent files are skipped.
@@ -32,6 +34,8 @@ public final class Backups {
    * @param keyFiles the process's own key is named {@link ProcessFiles#KEY_FILE}
    */
   public record Content(
+      Restoration.Kind kind,
+      Path configFile,
       Hash networkId,
       Map<String, Path> keyFiles,
       Map<String, Path> otherFiles,
@@ -70,8 +74,18 @@ public final class Backups {
     Map<String, Path> sources = new TreeMap<>(content.otherFiles());
     sources.putAll(content.keyFiles());
     sources.values().removeIf(Files::notExists);
-    Path staging = Files.createTempDirectory("tarnwell-backup-");
-    try {
+    Path outputDirectory = archive.toAbsolutePath().resolveSibling(".");
+    TemporaryFiles.deleteAbandoned(outputDirectory, content.dataDirectory());
+    try (TemporaryFiles temporary = new TemporaryFiles()) {
+      Path staging = temporary.createDirectory();
+      SavedConfig config = new SavedConfig(content.kind().getConfigType(), content.configFile());
+      sources.putAll(
+          config.exportTlsFiles(content.configFile().toAbsolutePath().resolveSibling(".")));
+      sources.put(
+          ProcessFiles.CONFIG_FILE,
+          Files.writeString(
+              staging.resolve(ProcessFiles.CONFIG_FILE),
+              Json.writeIndented(config.getProperties())));
       for (String name : content.keyFiles().keySet()) {
         Path keyFile = sources.get(name);
         if (passphrase != null
@@ -81,48 +95,54 @@ public final class Backups {
           sources.put(name, staging.resolve(name));
         }
       }
-      writeWithStore(archive, manifest, sources, content.dataDirectory());
-    } finally {
-      FileTrees.deleteTree(staging);
+      AdminClient admin = AdminClient.findClient(content.dataDirectory());
+      // The lock proves that the process is stopped, and keeps it stopped during the copy.
+      try (DirectoryLock _ = admin == null ? new DirectoryLock(content.dataDirectory()) : null) {
+        sources.putAll(
+            admin == null
+                ? listStoppedData(content)
+                : listStore(temporary.createCheckpoint(admin, content.dataDirectory())));
+        BackupArchive.writeArchive(
+            archive, temporary.createPartialFile(outputDirectory), manifest, sources);
+      }
+    } catch (CorruptStoreException damage) {
+      throw new CommandException(
+          damage.getMessage()
+              + ". No backup was written. Stop the process and restore an earlier backup"
+              + (content.kind() == Restoration.Kind.NODE ? ", or move the store aside." : "."),
+          damage);
     }
     return new Written(archive.toString(), new JsonNumber(Files.size(archive)), passphrase != null);
   }
 
-  /**
-   * Returns the TLS files that lie beside configFile, as those that genesis issues do: nothing can
-   * replace them. Files elsewhere belong to a tool that renews them.
-   */
-  public static Map<String, Path> listTlsFiles(
-      Path configFile, @Nullable TlsConfig tls, @Nullable String authorityFile) {
-    Map<String, Path> files = new HashMap<>();
-    Stream.concat(
-            Stream.ofNullable(authorityFile),
-            tls == null ? Stream.empty() : Stream.of(tls.certificateFile(), tls.privateKeyFile()))
-        .filter(name -> !name.contains("/"))
-        .forEach(name -> files.put(name, configFile.resolveSibling(name)));
+  /** Only the process of a new network, before its first start, has no store to back up. */
+  private static Map<String, Path> listStoppedData(Content content) throws IOException {
+    Path dataDirectory = content.dataDirectory();
+    Path store = dataDirectory.resolve(DirectoryLock.STORE_DIRECTORY);
+    Map<String, Path> files = new TreeMap<>();
+    for (Path file : GenesisFiles.listFiles(dataDirectory)) {
+      files.put(GENESIS_DATA_DIRECTORY + "/" + dataDirectory.relativize(file), file);
+    }
+    if (Files.exists(store)) {
+      files.putAll(listStore(store));
+    } else if (files.isEmpty() && Files.notExists(dataDirectory.resolve(ChainRuntime.SKIP_FILE))) {
+      throw new CommandException(
+          "data_directory=%s has no store, so no backup was written. Check that its disk is mounted, or start the process first."
+              .formatted(dataDirectory));
+    }
     return files;
   }
 
-  private static void writeWithStore(
-      Path archive, BackupArchive.Manifest manifest, Map<String, Path> sources, Path dataDirectory)
-      throws IOException, InterruptedException {
-    AdminClient admin = AdminClient.findClient(dataDirectory);
-    if (admin != null) {
-      Path checkpoint = admin.createCheckpoint(dataDirectory);
-      try {
-        sources.put(STORE_DIRECTORY, checkpoint);
-        BackupArchive.writeArchive(archive, manifest, sources);
-      } finally {
-        FileTrees.deleteTree(checkpoint);
+  /** Verifies a store, and returns its files by their name in the archive. */
+  private static Map<String, Path> listStore(Path store) throws IOException {
+    StoreFiles.verifyStore(store);
+    Map<String, Path> files = new TreeMap<>();
+    Path root = store.toRealPath();
+    for (Path file : FileTrees.listTree(root)) {
+      if (!Files.isDirectory(file) && !file.endsWith(TemporaryFiles.CHECKPOINT_LOCK_FILE)) {
+        files.put(DirectoryLock.STORE_DIRECTORY + "/" + root.relativize(file), file);
       }
-      return;
     }
-    // The lock proves that the process is stopped, and keeps it stopped during the copy.
-    try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
-      if (Files.exists(dataDirectory.resolve(STORE_DIRECTORY))) {
-        sources.put(STORE_DIRECTORY, dataDirectory.resolve(STORE_DIRECTORY));
-      }
-      BackupArchive.writeArchive(archive, manifest, sources);
-    }
+    return files;
   }
 }

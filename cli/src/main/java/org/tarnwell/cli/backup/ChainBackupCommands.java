@@ -58,17 +58,16 @@ public final class ChainBackupCommands {
     public Integer call() throws IOException, InterruptedException {
       Restoration.Owner owner = readOwner();
       ChainConfig config = readConfig();
-      Map<String, Path> files =
-          Backups.listTlsFiles(configFile, config.tls(), config.certificateAuthorityFile());
-      files.put(ProcessFiles.CONFIG_FILE, configFile);
-      files.put(ClusterBuilder.GENESIS_FILE, configFile.resolveSibling(config.genesisFile()));
       Backups.Written written =
           Backups.writeBackup(
               archive,
               new Backups.Content(
+                  Restoration.Kind.CHAIN,
+                  configFile,
                   owner.networkId(),
                   Map.of(ProcessFiles.KEY_FILE, owner.keyFile()),
-                  files,
+                  Map.of(
+                      ClusterBuilder.GENESIS_FILE, configFile.resolveSibling(config.genesisFile())),
                   owner.dataDirectory()));
       return printResult(written, written.formatText());
     }

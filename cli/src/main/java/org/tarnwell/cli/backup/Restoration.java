@@ -3,13 +3,15 @@ package org.tarnwell.cli.backup;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ClusterBuilder;
@@ -17,34 +19,49 @@ import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.CommandException;
-import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.GenesisFiles;
+import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.DurableFiles;
+import org.tarnwell.server.storage.StoreFiles;
 
-/** Restores a backup for a stopped process. Existing data is moved aside, never deleted. */
+/** Restores a backup for a stopped process. Its store is moved aside, and no key is touched. */
 public final class Restoration {
   private static final String RESTORED_MARKER = "restored";
   private static final String PREVIOUS_PREFIX = "before-restore-";
+  private static final String STAGING_PREFIX = "partial-restore-";
+  private static final String STAGING_PATTERN = STAGING_PREFIX + "[0-9]+";
+
+  /** The files of a backup that hold no secret. */
+  private static final Set<String> REPLACEABLE_FILES =
+      Set.of(LocalCluster.NETWORK_FILE, ClusterBuilder.GENESIS_FILE, "registration.json");
 
   /** The files of a process that exists already, to which the backup must belong. */
   public record Owner(Hash networkId, Path keyFile, Path dataDirectory) {}
 
   /** The result of a restore command. */
-  public record Restored(String createdAt, @Nullable String previousData) {
+  public record Restored(
+      String createdAt, @Nullable String previousData, List<String> missingFiles) {
     public String formatText(String startCommand) {
       return "Restored the backup of %s. Start it with: %s".formatted(createdAt, startCommand)
           + (previousData == null
               ? ""
               : "\nThe previous data is in "
                   + previousData
-                  + ". Delete it once the process serves again.");
+                  + ". Delete it once the process serves again.")
+          + (missingFiles.isEmpty()
+              ? ""
+              : "\nThe backup lacks "
+                  + String.join(" and ", missingFiles)
+                  + ". The process cannot start until you provide them.");
     }
   }
 
@@ -64,6 +81,10 @@ public final class Restoration {
       this.configType = configType;
       this.property = property;
       this.fileName = fileName;
+    }
+
+    Class<?> getConfigType() {
+      return configType;
     }
   }
 
@@ -87,7 +108,13 @@ public final class Restoration {
             ? configFile.resolveSibling(ProcessFiles.DATA_DIRECTORY)
             : owner.dataDirectory();
     try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
-      Path staging = Files.createTempDirectory(dataDirectory, "restore");
+      // Under the lock, any other staging directory belongs to a restore that was interrupted.
+      for (Path entry : listDirectory(dataDirectory)) {
+        if (String.valueOf(entry.getFileName()).matches(STAGING_PATTERN)) {
+          FileTrees.deleteTree(entry);
+        }
+      }
+      Path staging = Files.createTempDirectory(dataDirectory, STAGING_PREFIX).toRealPath();
       try {
         BackupArchive.Manifest manifest = BackupArchive.extractArchive(archive, staging);
         if (!Files.exists(staging.resolve(kind.fileName))) {
@@ -99,15 +126,18 @@ public final class Restoration {
         }
         if (owner != null) {
           requireSameOwner(owner, manifest);
-        } else {
-          prepareKeys(staging);
         }
+        requireUsableStore(staging);
+        SavedConfig config = owner == null ? prepareFiles(staging) : null;
         Path previous = replaceData(dataDirectory, staging);
         // The configuration goes last: without it no process can start on a partial restore.
-        if (owner == null) {
-          installFiles(staging);
+        if (config != null) {
+          installFiles(staging, config);
         }
-        return new Restored(manifest.createdAt(), previous == null ? null : previous.toString());
+        return new Restored(
+            manifest.createdAt(),
+            previous == null ? null : previous.toString(),
+            config == null ? List.of() : config.listMissingTlsFiles(getDirectory()));
       } finally {
         FileTrees.deleteTree(staging);
       }
@@ -129,71 +159,123 @@ public final class Restoration {
     }
   }
 
-  /** Decrypts the process's own key, which it must read unattended. Other keys stay encrypted. */
-  private void prepareKeys(Path staging) throws IOException {
-    for (String name : List.of(ProcessFiles.KEY_FILE, ProcessFiles.ACCOUNT_KEY_FILE)) {
-      if (Files.exists(staging.resolve(name)) && Files.exists(configFile.resolveSibling(name))) {
-        throw new FileAlreadyExistsException(configFile.resolveSibling(name).toString());
-      }
-    }
-    Path keyFile = staging.resolve(ProcessFiles.KEY_FILE);
-    KeyFiles.replaceKeyFile(keyFile, Passphrases.readKeyFile(keyFile, archive), null);
+  private Path getDirectory() {
+    return configFile.toAbsolutePath().resolveSibling(".");
   }
 
-  /** Returns the directory to which the previous data moved, or null if there was none. */
+  /** A node replaces a damaged store from its peers, but the chain cannot start with one. */
+  private void requireUsableStore(Path staging) throws IOException {
+    Path store = staging.resolve(DirectoryLock.STORE_DIRECTORY);
+    try {
+      if (kind == Kind.CHAIN && Files.exists(store)) {
+        StoreFiles.verifyStore(store);
+      }
+    } catch (CorruptStoreException damage) {
+      throw new CommandException(
+          archive + " is not an intact backup (" + damage.getMessage() + "). Nothing was changed.",
+          damage);
+    }
+  }
+
+  /**
+   * Leaves in staging the files that the directory lacks, and throws if one would replace a key.
+   * Decrypts the process's own key, which it must read unattended. Other keys stay encrypted.
+   */
+  private SavedConfig prepareFiles(Path staging) throws IOException {
+    SavedConfig config =
+        new SavedConfig(kind.configType, staging.resolve(ProcessFiles.CONFIG_FILE));
+    config.importTlsFiles(staging, getDirectory());
+    Files.delete(staging.resolve(ProcessFiles.CONFIG_FILE));
+    Files.delete(staging.resolve(BackupArchive.MANIFEST_FILE));
+    Path keyFile = staging.resolve(ProcessFiles.KEY_FILE);
+    KeyFiles.replaceKeyFile(keyFile, Passphrases.readKeyFile(keyFile, archive), null);
+    for (Path name : listInstalledFiles(staging)) {
+      Path target = configFile.resolveSibling(name);
+      if (!REPLACEABLE_FILES.contains(name.toString()) && Files.exists(target)) {
+        if (!isEquivalent(staging.resolve(name), target)) {
+          throw new FileAlreadyExistsException(target.toString());
+        }
+        Files.delete(staging.resolve(name));
+      }
+    }
+    return config;
+  }
+
+  private static boolean isEquivalent(Path saved, Path existing) throws IOException {
+    return Files.mismatch(saved, existing) < 0
+        || (saved.endsWith(ProcessFiles.KEY_FILE)
+            && KeyFiles.readPublicPart(saved).equals(KeyFiles.readPublicPart(existing)));
+  }
+
+  /** Returns the relative paths of the staged files that belong beside the configuration. */
+  private static List<Path> listInstalledFiles(Path staging) throws IOException {
+    return FileTrees.listTree(staging).stream()
+        .filter(Files::isRegularFile)
+        .map(staging::relativize)
+        .filter(name -> !name.startsWith(DirectoryLock.STORE_DIRECTORY))
+        .filter(name -> !name.startsWith(Backups.GENESIS_DATA_DIRECTORY))
+        .toList();
+  }
+
+  /**
+   * Returns the directory to which the previous store moved, or null if there was none. Other
+   * entries stay, because the data directory may also hold the keys.
+   */
   private @Nullable Path replaceData(Path dataDirectory, Path staging) throws IOException {
     if (kind == Kind.NODE) {
       // The marker must be durable before the old store is. A node that started on old data
       // without it could sign a second update at a position, which is fraud.
       DurableFiles.syncPath(Files.write(dataDirectory.resolve(RESTORED_MARKER), new byte[0]));
       DurableFiles.syncPath(dataDirectory);
+    } else {
+      // Likewise, a chain on old data must wait for the nodes.
+      DurableFiles.deletePath(dataDirectory.resolve(ChainRuntime.SKIP_FILE));
     }
+    Path store = dataDirectory.resolve(DirectoryLock.STORE_DIRECTORY);
     Path previous = null;
-    for (Path entry : listDirectory(dataDirectory)) {
-      String name = String.valueOf(entry.getFileName());
-      if (!entry.equals(staging)
-          && !name.equals(RESTORED_MARKER)
-          && !name.equals("lock")
-          && !name.equals("lost+found")
-          && !name.startsWith(PREVIOUS_PREFIX)
-          && !Files.isSameFile(entry, archive)) {
-        previous =
-            previous != null ? previous : Files.createTempDirectory(dataDirectory, PREVIOUS_PREFIX);
-        Files.move(entry, previous.resolve(name));
-      }
+    if (Files.exists(store, LinkOption.NOFOLLOW_LINKS)) {
+      previous = Files.createTempDirectory(dataDirectory, PREVIOUS_PREFIX);
+      Files.move(store, previous.resolve(DirectoryLock.STORE_DIRECTORY));
+      DurableFiles.syncPath(previous);
+      DurableFiles.syncPath(dataDirectory);
     }
-    DurableFiles.syncPath(dataDirectory);
-    if (Files.exists(staging.resolve(Backups.STORE_DIRECTORY))) {
-      Files.move(
-          staging.resolve(Backups.STORE_DIRECTORY), dataDirectory.resolve(Backups.STORE_DIRECTORY));
+    Path genesisData = staging.resolve(Backups.GENESIS_DATA_DIRECTORY);
+    for (Path file : GenesisFiles.listFiles(genesisData)) {
+      moveFile(file, dataDirectory.resolve(genesisData.relativize(file)));
+    }
+    if (Files.exists(staging.resolve(DirectoryLock.STORE_DIRECTORY))) {
+      Files.move(staging.resolve(DirectoryLock.STORE_DIRECTORY), store);
     }
     DurableFiles.syncPath(dataDirectory);
     return previous;
   }
 
-  private void installFiles(Path staging) throws IOException {
-    Map<String, Object> config = new LinkedHashMap<>();
-    Object saved =
-        JsonFiles.readFile(
-            kind.configType, staging.resolve(ProcessFiles.CONFIG_FILE), "a configuration");
-    ((Map<?, ?>) Json.readValue(Object.class, Json.writeValue(saved)))
-        .forEach((name, value) -> config.put(name.toString(), value));
+  private void installFiles(Path staging, SavedConfig saved) throws IOException {
+    Map<String, Object> config = saved.getProperties();
     config.put(kind.property, kind.fileName);
     config.put("key_file", ProcessFiles.KEY_FILE);
     config.put("data_directory", ProcessFiles.DATA_DIRECTORY);
-    ProcessFiles files = new ProcessFiles(configFile.toAbsolutePath().resolveSibling("."));
+    ProcessFiles files = new ProcessFiles(getDirectory());
     if (config.replace("admin_token_file", ProcessFiles.ADMIN_TOKEN_FILE) != null) {
       Files.deleteIfExists(files.getAdminTokenFile());
       files.createAdminToken();
+      DurableFiles.syncPath(files.getAdminTokenFile());
     }
-    Files.delete(staging.resolve(ProcessFiles.CONFIG_FILE));
-    Files.delete(staging.resolve(BackupArchive.MANIFEST_FILE));
-    for (Path file : listDirectory(staging)) {
-      Files.move(
-          file, configFile.resolveSibling(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    for (Path name : listInstalledFiles(staging)) {
+      moveFile(staging.resolve(name), getDirectory().resolve(name));
     }
-    DurableFiles.syncPath(Files.writeString(configFile, Json.writeIndented(config)));
-    DurableFiles.syncParent(configFile);
+    DurableFiles.syncPath(getDirectory());
+    Path stagedConfig = staging.resolve(ProcessFiles.CONFIG_FILE);
+    DurableFiles.syncPath(Files.writeString(stagedConfig, Json.writeIndented(config)));
+    moveFile(stagedConfig, configFile.toAbsolutePath());
+    DurableFiles.syncParent(getDirectory().toRealPath());
+  }
+
+  /** The data directory may be another file system, from which a move is a copy. */
+  private static void moveFile(Path source, Path target) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(target.getParent()));
+    DurableFiles.syncPath(Files.move(source, target, StandardCopyOption.REPLACE_EXISTING));
+    DurableFiles.syncParent(target);
   }
 
   private static List<Path> listDirectory(Path directory) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.tarnwell.cli.backup.Backups;
+import org.tarnwell.cli.backup.Restoration;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import picocli.CommandLine.Command;
@@ -24,16 +25,17 @@ final class BackupCommand extends OperatorSubcommand {
   public Integer call() throws IOException, InterruptedException {
     OperatorDirectory operator = OperatorDirectory.openDirectory(directory);
     Map<String, Path> files =
-        Backups.listTlsFiles(operator.files().getConfigFile(), operator.config().apiTls(), null);
-    files.put(ProcessFiles.CONFIG_FILE, operator.files().getConfigFile());
-    files.put(LocalCluster.NETWORK_FILE, operator.getNetworkFile());
-    files.put(
-        OperatorDirectory.REGISTRATION_FILE,
-        operator.resolvePath(OperatorDirectory.REGISTRATION_FILE));
+        Map.of(
+            LocalCluster.NETWORK_FILE,
+            operator.getNetworkFile(),
+            OperatorDirectory.REGISTRATION_FILE,
+            operator.resolvePath(OperatorDirectory.REGISTRATION_FILE));
     Backups.Written written =
         Backups.writeBackup(
             archive,
             new Backups.Content(
+                Restoration.Kind.NODE,
+                operator.files().getConfigFile(),
                 operator.readNetwork().networkId(),
                 Map.of(
                     ProcessFiles.KEY_FILE,
