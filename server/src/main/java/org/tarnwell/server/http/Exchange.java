@@ -215,6 +215,7 @@ public final class Exchange {
 
   private void writeFullResponse(int status, byte[] content) {
     finished = true;
+    connection.chargeOutput(content.length);
     responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
     connection.writeHead(
         new DefaultFullHttpResponse(
@@ -265,6 +266,7 @@ public final class Exchange {
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders),
           keepAlive);
     }
+    connection.chargeOutput(streamBytes);
     if (connection.isOpen()) {
       connection.getSocket().writeChunk(new HttpSocket.Chunk(streamParts, streamBytes, finished));
     }

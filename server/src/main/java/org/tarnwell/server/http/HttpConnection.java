@@ -62,7 +62,7 @@ final class HttpConnection {
 
   void openConnection(ClientQuota clientQuota) {
     quota = clientQuota;
-    quota.connectionCount++;
+    quota.connections.add(this);
     channel
         .closeFuture()
         .addListener(_ -> getLoop().runOnLoop(() -> getLoop().deferEvent(this::handleClose)));
@@ -94,6 +94,11 @@ final class HttpConnection {
 
   void chargeCalls(int count) {
     quota.chargeCalls(count);
+  }
+
+  /** May close this connection or others of its address, if they have too much output unread. */
+  void chargeOutput(int byteCount) {
+    quota.chargeOutput(byteCount);
   }
 
   /** Runs event, unless the connection takes no more input. */
@@ -240,7 +245,7 @@ final class HttpConnection {
   }
 
   long getUnsentBytes() {
-    return Sockets.getUnsentBytes(channel);
+    return isOpen() ? Sockets.getUnsentBytes(channel) + socket.getUnencodedBytes() : 0;
   }
 
   /** Closes the connection if it is idle, or slow to send a request or to read a response. */
@@ -275,7 +280,7 @@ final class HttpConnection {
     pipelined.forEach(
         exchange -> listener.releaseRequestBytes(quota.address, exchange.releaseRequest()));
     pipelined.clear();
-    quota.connectionCount--;
+    quota.connections.remove(this);
     listener.removeConnection(this);
     if (closeHandler != null) {
       getLoop().runEvent(closeHandler);

@@ -16,8 +16,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +39,7 @@ import org.tarnwell.server.runtime.Sockets;
 /** An HTTP server on the core loop, for the node and the chain. Handlers run as background work. */
 public final class HttpListener implements CoreLoop.BackgroundWork {
   private static final int MAX_BUFFERED_REQUEST_BYTES = 32 << 20;
-  private static final int MAX_UNSENT_BYTES = 64 << 20;
+  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(14);
   private static final long SLICE_NANOS = 500_000;
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
@@ -66,7 +66,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final int port;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Map<InetAddress, ClientQuota> quotas = new HashMap<>();
-  private final ArrayDeque<Exchange> queue = new ArrayDeque<>();
+  private final ExchangeQueue queue = new ExchangeQueue();
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
   private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
 
@@ -121,6 +121,11 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     }
   }
 
+  /** Returns whether a certificate that is valid until expiry is due for renewal. */
+  public static boolean isExpiryNear(@Nullable Instant expiry) {
+    return expiry != null && Instant.now().plus(CERTIFICATE_NOTICE).isAfter(expiry);
+  }
+
   public int getPort() {
     return port;
   }
@@ -145,7 +150,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     long maxCount = Math.round(Math.ceil(scale * limits.getMaxConnections()));
     long maxCountPerAddress = Math.round(Math.ceil(scale * limits.getMaxConnectionsPerAddress()));
     long excess =
-        Math.max(connections.size() - maxCount, quota.connectionCount - maxCountPerAddress);
+        Math.max(connections.size() - maxCount, quota.connections.size() - maxCountPerAddress);
     connections.add(connection);
     connection.openConnection(quota);
     if (excess >= scale * MAX_REFUSED_CONNECTIONS) {
@@ -194,15 +199,11 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private void sweepConnections() {
     long nowNanos = System.nanoTime();
     int idleTimeoutMs = settings.limits().getIdleTimeoutMs();
-    long unsentBytes = connections.stream().mapToLong(HttpConnection::getUnsentBytes).sum();
-    long fairShareBytes = MAX_UNSENT_BYTES / Math.max(1, connections.size());
+    ClientQuota.shareUnsentLimit(quotas.values());
     for (HttpConnection connection : List.copyOf(connections)) {
-      if (unsentBytes > MAX_UNSENT_BYTES && connection.getUnsentBytes() > fairShareBytes) {
-        connection.abortConnection();
-      } else {
-        connection.enforceTimeouts(nowNanos, TimeUnit.MILLISECONDS.toNanos(idleTimeoutMs));
-      }
+      connection.enforceTimeouts(nowNanos, TimeUnit.MILLISECONDS.toNanos(idleTimeoutMs));
     }
+    queue.removeIdleClients();
     quotas.values().removeIf(ClientQuota::isUnused);
     loop.runAfter(Math.min(1000, idleTimeoutMs), TimeUnit.MILLISECONDS, this::sweepConnections);
   }
@@ -216,11 +217,13 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   public void runSlice() {
     long startNanos = System.nanoTime();
     do {
-      Exchange exchange = queue.remove();
-      if (exchange.isOpen()) {
-        loop.runEvent(() -> handleExchange(exchange));
-      }
-      releaseRequestBytes(exchange.getClientAddress(), exchange.releaseRequest());
+      queue.runNext(
+          exchange -> {
+            if (exchange.isOpen()) {
+              loop.runEvent(() -> handleExchange(exchange));
+            }
+            releaseRequestBytes(exchange.getClientAddress(), exchange.releaseRequest());
+          });
     } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
   }
 
@@ -268,7 +271,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   }
 
   void enqueueExchange(Exchange exchange) {
-    queue.add(exchange);
+    queue.addExchange(exchange);
   }
 
   void removeConnection(HttpConnection connection) {
