@@ -107,7 +107,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The data disk of {{ $labels.instance }} is nearly full; a failed write stops the node"
+          summary: "The data disk of {{ $labels.instance }} is nearly full; a failed write stops the process"
 
       - alert: TarnwellChainUnreachable
         expr: tarnwell_chain_connected == 0

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.chain.OperatorAdmission;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.ConfigFiles;
@@ -30,7 +31,16 @@ public final class ChainServer {
         runLoop -> serveChain(configFile, runLoop, ProcessLifecycle::haltProcess));
   }
 
-  /** Lets the chain of a newly written genesis start before all of its nodes do. */
+  /** Lets anybody register as an operator. */
+  public static void openRegistration(Path dataDirectory) throws IOException {
+    Path directory = Files.createDirectories(dataDirectory.resolve(OperatorAdmission.DIRECTORY));
+    Files.write(directory.resolve(OperatorAdmission.ANY_KEY_FILE), new byte[0]);
+  }
+
+  /**
+   * Lets the chain of a newly written genesis start before all of its nodes do. Only for a
+   * directory that starts at once: a copy of it would sign block 1 again.
+   */
   public static void markNewNetwork(Path dataDirectory) throws IOException {
     Files.write(
         Files.createDirectories(dataDirectory).resolve(ChainRuntime.SKIP_FILE), new byte[0]);
@@ -53,10 +63,7 @@ public final class ChainServer {
         onFailure.accept(failure);
       }
     } catch (CorruptStoreException exception) {
-      throw new IOException(
-          exception.getMessage()
-              + "; move the data directory aside and run `tarnwell chain restore`",
-          exception);
+      throw new IOException(exception.getMessage() + "; run `tarnwell chain restore`", exception);
     }
   }
 }

@@ -11,10 +11,12 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class ChainRecoveryTest {
   private Path data;
   private Path copy;
   private List<SignedBlock> blocks;
+  private LoopThread nodeThread;
   private HttpServer lastNode;
 
   /** Leaves the chain stopped, and a checkpoint of its store that is at least 20 blocks old. */
@@ -45,7 +48,7 @@ class ChainRecoveryTest {
   void runChain() throws Exception {
     fixture = new ServerFixture(directory, 5);
     data = directory.resolve("chain-data");
-    fixture.startNode();
+    nodeThread = fixture.startNode();
     blocks = fixture.node.blocks;
     LoopThread chain = fixture.startChain();
     waitUntil("blocks arrive", () -> blocks.size() > 3);
@@ -178,12 +181,71 @@ class ChainRecoveryTest {
     requireOneGrowingHistory();
   }
 
-  @Test
-  void copyOverTheOriginalFilesIsDetected() throws Exception {
-    Path identity = data.resolve("store/IDENTITY");
-    Files.write(identity, Files.readAllBytes(identity));
+  /** A rollback of the whole disk keeps the inodes, and the change time of an unchanged file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void olderContentInTheOriginalFilesWaitsForEveryNode(boolean keepsIdentityFile) throws Exception {
+    Path store = data.resolve("store");
+    Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
+    for (Path file : listFiles(store)) {
+      Files.copy(file, snapshot.resolve(file.getFileName()));
+    }
+    LoopThread chain = fixture.startChain();
+    requireOneGrowingHistory();
+    fixture.stopServer(chain);
+    for (Path file : listFiles(store)) {
+      if (Files.notExists(snapshot.resolve(file.getFileName()))) {
+        Files.delete(file);
+      }
+    }
+    for (Path file : listFiles(snapshot)) {
+      if (!(keepsIdentityFile && file.endsWith("IDENTITY"))) {
+        Files.write(store.resolve(file.getFileName()), Files.readAllBytes(file));
+      }
+    }
+
     fixture.launchChain();
     waitForOperators("operators=[3]");
+    startLastNode(0);
+    requireOneGrowingHistory();
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.toList();
+    }
+  }
+
+  @Test
+  void changedFileModesDoNotMakeTheChainWaitForAnAbsentNode() throws Exception {
+    for (Path file : listFiles(data.resolve("store"))) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    }
+    fixture.startChain();
+    requireOneGrowingHistory();
+  }
+
+  /** The chain may have run on another host since this one last published a block. */
+  @Test
+  void currentDirectoryWaitsForHalfOfTheNodes() throws Exception {
+    fixture.stopServer(nodeThread);
+    startLastNode(0);
+    fixture.launchChain();
+    waitForOperators("operators=[0, 1, 2]");
+    fixture.startNode();
+    waitUntil(
+        "the chain is ready",
+        () -> ServerFixture.readPath(fixture.chainPort, "/ready").contains(" 200 "));
+  }
+
+  @Test
+  void skipFileLiftsTheWaitOfARunningChain() throws Exception {
+    replaceDirectory(true);
+    fixture.launchChain();
+    waitForOperators("operators=[3]");
+    Path skipFile = Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    requireOneGrowingHistory();
+    assertThat(skipFile).doesNotExist();
   }
 
   @ParameterizedTest

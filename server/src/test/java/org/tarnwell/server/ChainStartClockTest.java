@@ -27,7 +27,7 @@ import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.Genesis;
 
-/** The chain's host is 400 days ahead of its newest block. */
+/** The chain starts on a host whose clock is wrong. */
 class ChainStartClockTest {
   private static final long STEP_MS = Duration.ofDays(400).toMillis();
 
@@ -74,6 +74,26 @@ class ChainStartClockTest {
     } else {
       majorityOffsetMs = 0;
     }
+    waitUntilReadinessContains(" 200 ");
+  }
+
+  /** The newest block is recent by the host's clock, as after a boot without a hardware clock. */
+  @ParameterizedTest
+  @ValueSource(ints = {-30, 30, 240})
+  void signsNothingWhileMostNodesShowAnotherTime(int offsetMinutes) throws Exception {
+    fixture = new ServerFixture(directory, 5);
+    fixture.stopServer(fixture.startChain());
+    majorityOffsetMs = Duration.ofMinutes(offsetMinutes).toMillis();
+    BlockPage page = new BlockPage(0, List.of());
+    startNode(
+        fixture.apiPort,
+        page,
+        () -> new Liveness(0, System.currentTimeMillis() + majorityOffsetMs));
+    startNode(fixture.lastApiPort, page, () -> new Liveness(0));
+
+    fixture.launchChain();
+    waitUntilReadinessContains("clocks of operators=[0, 1, 2]");
+    majorityOffsetMs = 0;
     waitUntilReadinessContains(" 200 ");
   }
 

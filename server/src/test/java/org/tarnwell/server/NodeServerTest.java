@@ -41,6 +41,7 @@ import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Overview;
+import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.storage.RocksStore;
@@ -279,6 +280,27 @@ class NodeServerTest {
               .build();
       assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
           .contains("renew it");
+
+      fixture.writeJson(
+          "chain.json",
+          new ChainConfig(
+              1,
+              "genesis.json",
+              "chain.key",
+              "chain-data",
+              "" + fixture.chainPort,
+              new TlsConfig("tls.crt", "tls.key"),
+              null,
+              null));
+      fixture.launchChain();
+      for (int port : new int[] {fixture.apiPort, fixture.chainPort}) {
+        HttpRequest scrape =
+            HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + port + "/metrics")).build();
+        assertThat(client.send(scrape, HttpResponse.BodyHandlers.ofString()).body())
+            .contains("tarnwell_node_problem{kind=\"certificate_expiry\"} 1")
+            .containsPattern("tarnwell_disk_free_bytes [1-9]")
+            .containsPattern("tarnwell_disk_size_bytes [1-9]");
+      }
     }
   }
 

@@ -108,6 +108,9 @@ public final class ClusterBuilder {
   private static void writeChain(
       ProcessFiles files, ClusterGenesis genesis, ClusterAddresses assigned) throws IOException {
     ChainServer.markNewNetwork(files.getDataDirectory());
+    if (assigned.chain().startsWith(ClusterAddresses.LOOPBACK_HOST + ":")) {
+      ChainServer.openRegistration(files.getDataDirectory());
+    }
     KeyFiles.writeKeyFile(files.getKeyFile(), genesis.keys().chainSeed().getArray(), null);
     Files.write(files.directory().resolve(GENESIS_FILE), Json.writeValue(genesis.genesis()));
     Files.writeString(

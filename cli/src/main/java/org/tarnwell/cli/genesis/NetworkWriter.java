@@ -20,7 +20,6 @@ import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Json;
-import org.tarnwell.server.ChainServer;
 import org.tarnwell.server.GenesisFiles;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.NodeConfig;
@@ -101,7 +100,6 @@ final class NetworkWriter {
     Files.writeString(
         files.directory().resolve(ClusterBuilder.GENESIS_FILE),
         Json.writeIndented(genesis.genesis()));
-    ChainServer.markNewNetwork(files.getDataDirectory());
     Files.writeString(
         files.getConfigFile(),
         Json.writeIndented(

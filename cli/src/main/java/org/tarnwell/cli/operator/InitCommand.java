@@ -90,7 +90,7 @@ final class InitCommand extends OperatorSubcommand {
     }
   }
 
-  record Created(String account, String configFile) {}
+  record Created(String account, String configFile, String nodeKey) {}
 
   @Override
   public Integer call() throws IOException {
@@ -110,7 +110,7 @@ final class InitCommand extends OperatorSubcommand {
     OperatorDirectory operator = new OperatorDirectory(files, config);
     Path accountKeyFile = directory.resolve(ProcessFiles.ACCOUNT_KEY_FILE);
     Passphrases.writeKeyFile(accountKeyFile, accountKey);
-    KeyFiles.createKeyFile(files.getKeyFile(), null);
+    String nodeKey = KeyFiles.createKeyFile(files.getKeyFile(), null).getPublicKey().toString();
     if (adminListen != null) {
       files.createAdminToken();
       DurableFiles.syncPath(files.getAdminTokenFile());
@@ -126,17 +126,23 @@ final class InitCommand extends OperatorSubcommand {
 
     String account = new AccountAddress(accountKey.getPublicKey()).toString();
     return printResult(
-        new Created(account, files.getConfigFile().toString()),
+        new Created(account, files.getConfigFile().toString(), nodeKey),
         """
         Created the operator with account %s.
         %s holds its money: keep that key off this host. Copy it and %s to offline storage.
         Next:
           1. Fund the account with the stake, the fees and your liquidity.
-          2. tarnwell node --config %s
-          3. tarnwell operator join --dir %s --account-key FILE --liquidity AMOUNT\
+          2. Ask whoever runs the chain to admit node key %s.
+          3. tarnwell node --config %s
+          4. tarnwell operator join --dir %s --account-key FILE --liquidity AMOUNT\
         """
             .formatted(
-                account, accountKeyFile, files.getKeyFile(), files.getConfigFile(), directory));
+                account,
+                accountKeyFile,
+                files.getKeyFile(),
+                nodeKey,
+                files.getConfigFile(),
+                directory));
   }
 
   private static String getPortSuffix(String address) {

@@ -7,9 +7,6 @@ package org.tarnwell.server.chain;
 final class BlockClock {
   private static final int SLEW_DIVISOR = 10;
 
-  /** The largest unconfirmed step at a start. Slewing undoes it in ten times as long. */
-  static final long MAX_STEP_MILLIS = 3_600_000;
-
   private long lastMillis;
   private long lastMonotonicMillis;
   private boolean hasStamped;

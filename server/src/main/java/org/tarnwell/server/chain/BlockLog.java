@@ -10,12 +10,14 @@ import java.util.stream.IntStream;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
@@ -33,7 +35,6 @@ public final class BlockLog {
   private static final byte[] GENESIS_KEY = {'g'};
   private static final byte[] SNAPSHOT_KEY = {'s'};
   private static final byte[] OVERVIEW_KEY = {'o'};
-  private static final byte[] FILES_KEY = {'f'};
 
   private final RocksStore store;
   private final Chain chain;
@@ -42,6 +43,9 @@ public final class BlockLog {
   private final PublicKey chainKey;
   private final Verifier verifier;
   private final OverviewIndex overviewIndex = new OverviewIndex();
+  private final ParameterEdits parameterEdits;
+  private final TipMarker tipMarker;
+  private boolean isCurrent;
 
   /** Restores the chain from store, or creates it at height 0. */
   public BlockLog(RocksStore store, Genesis genesis, Signer signer) throws IOException {
@@ -49,18 +53,19 @@ public final class BlockLog {
     this.genesis = genesis;
     this.chainKey = signer.getPublicKey();
     this.verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
-    byte[] identity =
+    this.parameterEdits = new ParameterEdits(store, genesis.getEffectiveParameters());
+    Hash identity =
         Hashing.combineHashes(
-                genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()))
-            .getArray();
+            genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()));
     byte[] snapshot = store.getValue(SNAPSHOT_KEY);
     if (snapshot == null) {
       chain = Chain.createChain(genesis, signer, verifier);
-      store.putValue(GENESIS_KEY, identity);
-      store.putValue(FILES_KEY, new byte[0]);
+      store.putValue(GENESIS_KEY, identity.getArray());
+      tipMarker = new TipMarker(identity);
+      markOutdated();
       return;
     }
-    if (!Arrays.equals(identity, store.getValue(GENESIS_KEY))) {
+    if (!Arrays.equals(identity.getArray(), store.getValue(GENESIS_KEY))) {
       throw new IOException(
           "the data directory belongs to another network or chain key than network_id="
               + genesis.networkId()
@@ -75,28 +80,35 @@ public final class BlockLog {
       chain.replayBlock(signed);
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
-    byte[] tip = store.getValue(createBlockKey(getHeight()));
-    if (tip != null) {
-      clock.recordTimestamp(Encoding.decodeValue(SignedBlock.class, tip).block().timestampMs());
-    }
-    chain.configureParameters(genesis.getEffectiveParameters());
+    Block tip = readTip();
+    clock.recordTimestamp(tip.timestampMs());
     // A crash can leave a block that is readable but not durable.
     store.syncBlocking();
+    tipMarker = new TipMarker(identity);
+    Hash published = tipMarker.readHash();
+    // The marker names the parent after a crash between storing a block and publishing it.
+    isCurrent =
+        !published.equals(Hash.ZERO)
+            && (published.equals(Hashing.hashRecord(tip)) || published.equals(tip.parent()));
+    if (!isCurrent) {
+      markOutdated();
+    }
   }
 
-  /**
-   * Returns whether the store's files are those in which the chain last ran, and not a copy. A
-   * store of format 1 does not record that, and is presumed to be the original.
-   */
-  boolean isOriginalStore() throws IOException {
-    byte[] recorded = store.getValue(FILES_KEY);
-    return recorded == null || Arrays.equals(recorded, store.describeFiles());
+  private Block readTip() {
+    byte[] tip = Objects.requireNonNull(store.getValue(createBlockKey(getHeight())));
+    return Encoding.decodeValue(SignedBlock.class, tip).block();
   }
 
-  /** Records that these files hold the newest block. */
-  void markOriginalStore() throws IOException {
-    store.putValue(FILES_KEY, store.describeFiles());
-    store.syncBlocking();
+  /** Returns whether the log ends with the last block that this host published since its boot. */
+  boolean isCurrent() {
+    return isCurrent;
+  }
+
+  /** Records, also for the next start, that the log may lack published blocks. */
+  void markOutdated() {
+    isCurrent = false;
+    tipMarker.writeHash(Hash.ZERO);
   }
 
   boolean isSignedByChain(SignedBlock signed) {
@@ -110,6 +122,11 @@ public final class BlockLog {
     } catch (IllegalArgumentException _) {
       return false;
     }
+    markOutdated();
+    if (signed.block().parameters() != null) {
+      // The genesis file may be as old as the store, and must not revert this block.
+      parameterEdits.markProcessed();
+    }
     storeBlock(signed);
     return true;
   }
@@ -122,9 +139,23 @@ public final class BlockLog {
         .toList();
   }
 
-  /** Adopts the wall clock, from which later timestamps deviate only by slewing. */
-  void startClock() {
+  /**
+   * Ends the recovery. Adopts the wall clock, from which later timestamps deviate only by slewing,
+   * and the edits of the genesis file.
+   */
+  void startSigning() {
     clock.createTimestamp(System.currentTimeMillis(), System.nanoTime() / 1_000_000);
+    if (!isCurrent && parameterEdits.isEarlierVersion()) {
+      parameterEdits.markProcessed();
+    }
+    chain.configureParameters(
+        parameterEdits.applyEdits(Objects.requireNonNull(chain.getSummary().parameters())));
+    if (getHeight() == 0) {
+      appendBlock();
+    } else {
+      store.syncBlocking();
+      tipMarker.writeHash(Hashing.hashRecord(readTip()));
+    }
   }
 
   /** Returns how far the wall clock is ahead of the newest block. */
@@ -149,7 +180,9 @@ public final class BlockLog {
         chain.createBlock(
             clock.createTimestamp(System.currentTimeMillis(), System.nanoTime() / 1_000_000));
     storeBlock(signed);
+    parameterEdits.markProcessed();
     store.syncBlocking();
+    tipMarker.writeHash(Hashing.hashRecord(signed.block()));
     return signed;
   }
 

@@ -2,12 +2,14 @@ package org.tarnwell.server.chain;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +36,21 @@ final class BlockRecovery {
    */
   private static final long TURN_NS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final int MAX_CLOCK_SKEW_MINUTES = 5;
   private static final int RETRY_DELAY_MS = 250;
   private static final int MAX_HEIGHT_BYTES = 1024;
 
   private final CoreLoop loop;
   private final HttpConnector connector;
   private final BlockLog log;
-  private final boolean requiresAllNodes;
-  private final boolean trustsClock;
+  private final Path skipFile;
   private final Runnable onRecovered;
 
   /** The height that each operator last reported. */
   private final Map<Integer, Long> heights = new HashMap<>();
 
-  /** The operators whose clocks last agreed with this host's. */
-  private final Set<Integer> agreeingClocks = new HashSet<>();
+  /** The operators among those whose clocks differ from this host's. */
+  private final Set<Integer> differingClocks = new TreeSet<>();
 
   private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
   private long provenHeight;
@@ -56,19 +58,13 @@ final class BlockRecovery {
   private int pendingCount;
   private String status = "the chain is asking the nodes for newer blocks";
 
-  /** skipsNodes waits for no node, even if the log is a copy or the clock has made a large step. */
+  /** While skipFile exists, the recovery waits for no node. */
   BlockRecovery(
-      CoreLoop loop,
-      HttpConnector connector,
-      BlockLog log,
-      boolean skipsNodes,
-      Runnable onRecovered)
-      throws IOException {
+      CoreLoop loop, HttpConnector connector, BlockLog log, Path skipFile, Runnable onRecovered) {
     this.loop = loop;
     this.connector = connector;
     this.log = log;
-    this.requiresAllNodes = !skipsNodes && !log.isOriginalStore();
-    this.trustsClock = skipsNodes;
+    this.skipFile = skipFile;
     this.onRecovered = onRecovered;
   }
 
@@ -83,6 +79,7 @@ final class BlockRecovery {
     pendingCount = queried.size() + 1;
     for (OperatorRecord operator : queried) {
       heights.remove(operator.id());
+      differingClocks.remove(operator.id());
       requestValue(
           operator,
           "/health",
@@ -114,19 +111,15 @@ final class BlockRecovery {
 
   private void recordClock(int operator, long timeMs) {
     long nowMs = System.currentTimeMillis();
-    if (timeMs >= nowMs - BlockClock.MAX_STEP_MILLIS
-        && timeMs <= nowMs + BlockClock.MAX_STEP_MILLIS) {
-      agreeingClocks.add(operator);
-    } else {
-      agreeingClocks.remove(operator);
+    long maxSkewMs = TimeUnit.MINUTES.toMillis(MAX_CLOCK_SKEW_MINUTES);
+    if (timeMs < nowMs - maxSkewMs || timeMs > nowMs + maxSkewMs) {
+      differingClocks.add(operator);
     }
   }
 
-  /** Only other hosts can tell a long outage from a clock that is ahead. */
+  /** Only other hosts can tell a long outage from a clock that is ahead, or the reverse. */
   private boolean isClockConfirmed() {
-    return trustsClock
-        || log.getClockStepMillis() <= BlockClock.MAX_STEP_MILLIS
-        || 2 * agreeingClocks.size() > listWitnesses().size();
+    return differingClocks.isEmpty() || 2 * differingClocks.size() < heights.size();
   }
 
   private void finishQuery() {
@@ -169,7 +162,8 @@ final class BlockRecovery {
   private void applyBlocks(List<SignedBlock> blocks) {
     for (SignedBlock signed : blocks) {
       if (!log.recoverBlock(signed)) {
-        if (log.isSignedByChain(signed)) {
+        if (signed.block().height() > log.getHeight() && log.isSignedByChain(signed)) {
+          log.markOutdated();
           provenHeight = Math.max(provenHeight, signed.block().height());
         }
         return;
@@ -187,34 +181,49 @@ final class BlockRecovery {
     }
     List<Integer> unsettled = listUnsettled().stream().map(OperatorRecord::id).toList();
     boolean hasGap = provenHeight > log.getHeight();
-    if (hasGap && (!requiresAllNodes || heights.keySet().containsAll(unsettled))) {
+    boolean skipsNodes = Files.exists(skipFile);
+    if (hasGap && (skipsNodes || heights.keySet().containsAll(unsettled))) {
       String reason =
           ("the data directory ends at height=%d, but a node holds the signed block of"
                   + " height=%d and none supplied the child of this directory's last block;"
                   + " restore a newer backup with `tarnwell chain restore`")
               .formatted(log.getHeight(), provenHeight);
       loop.reportFailure(new UncheckedIOException(reason, new IOException(reason)));
-    } else if (requiresAllNodes && !unsettled.isEmpty()) {
-      waitForNodes(describeMissingNodes(unsettled));
+    } else if (skipsNodes) {
+      onRecovered.run();
+    } else if (!log.isCurrent() && !unsettled.isEmpty()) {
+      waitForNodes(
+          describeMissingNodes(
+              "the host has rebooted, or the data directory is empty or older than the last block"
+                  + " that this host published",
+              "all",
+              unsettled));
+    } else if (2 * heights.size() < listWitnesses().size()) {
+      waitForNodes(
+          describeMissingNodes(
+              "under half of the participants have answered", "enough", unsettled));
     } else if (!isClockConfirmed()) {
       waitForNodes(
-          ("this host's clock is %d hours ahead of the newest block, and block time never decreases,"
-                  + " so the chain signs nothing until most nodes show the same time; correct the"
-                  + " clock or start the nodes, or, if the clock is right, create the file %s in the"
-                  + " data directory and restart the chain")
+          ("the clocks of operators=%s differ from this host's by over %d minutes, and this host's"
+                  + " clock is %d hours ahead of the newest block; every ledger takes its time from"
+                  + " the blocks, so the chain signs nothing until most nodes show the same time;"
+                  + " correct the clocks, or, if this host's is right, create the file %s in the data"
+                  + " directory")
               .formatted(
-                  TimeUnit.MILLISECONDS.toHours(log.getClockStepMillis()), ChainRuntime.SKIP_FILE));
+                  differingClocks,
+                  MAX_CLOCK_SKEW_MINUTES,
+                  TimeUnit.MILLISECONDS.toHours(log.getClockStepMillis()),
+                  ChainRuntime.SKIP_FILE));
     } else {
       onRecovered.run();
     }
   }
 
-  private String describeMissingNodes(List<Integer> operators) {
-    return ("the data directory is empty or a copy, so the chain signs nothing above height=%d until"
-            + " the nodes of operators=%s have shown their newest blocks; start them, or, if"
-            + " they are gone for good or the network is new, create the file %s in the data"
-            + " directory and restart the chain")
-        .formatted(log.getHeight(), operators, ChainRuntime.SKIP_FILE);
+  private String describeMissingNodes(String cause, String quantity, List<Integer> operators) {
+    return ("%s, so the chain signs nothing above height=%d until %s nodes of operators=%s have shown"
+            + " their newest blocks; start them, or, if they are gone for good or no block after that"
+            + " height was signed, create the file %s in the data directory")
+        .formatted(cause, log.getHeight(), quantity, operators, ChainRuntime.SKIP_FILE);
   }
 
   private void waitForNodes(String next) {

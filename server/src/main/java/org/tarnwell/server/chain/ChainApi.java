@@ -43,13 +43,20 @@ public final class ChainApi {
   private final CoreLoop loop;
   private final BlockLog log;
   private final NodeMonitor monitor;
+  private final OperatorAdmission admission;
   private final Signer signer;
   private final Map<CacheKey, byte[]> cache = new HashMap<>();
   private final Map<Exchange, LongPoll> longPolls = new LinkedHashMap<>();
   private long cacheBytes;
   private long overviewNanos = System.nanoTime();
 
-  ChainApi(CoreLoop loop, BlockLog log, NodeMonitor monitor, Signer signer) {
+  ChainApi(
+      CoreLoop loop,
+      BlockLog log,
+      NodeMonitor monitor,
+      OperatorAdmission admission,
+      Signer signer) {
+    this.admission = admission;
     this.monitor = monitor;
     this.loop = loop;
     this.log = log;
@@ -156,8 +163,9 @@ public final class ChainApi {
   }
 
   private void handleTransaction(Exchange exchange) {
-    Answer.Problem problem =
-        log.getChain().submitTransaction(exchange.parseBody(Transaction.class));
+    Transaction transaction = exchange.parseBody(Transaction.class);
+    admission.checkTransaction(transaction);
+    Answer.Problem problem = log.getChain().submitTransaction(transaction);
     if (problem == null) {
       exchange.respondEmpty(202);
     } else {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +53,9 @@ public final class ChainRuntime {
   private final HttpListener listener;
   private final long intervalNanos;
   private final Router adminRouter;
+  private final Path dataDirectory;
   private final Path skipFile;
+  private final @Nullable Instant certificateExpiry;
   private @Nullable BlockRecovery recovery;
   private long deadlineNanos;
   private long transactionCount;
@@ -79,7 +82,15 @@ public final class ChainRuntime {
                     .findFirst()
                     .orElse("http://127.0.0.1")));
     this.monitor = new NodeMonitor(loop, connector);
-    this.api = new ChainApi(loop, log, monitor, signer);
+    this.dataDirectory = configFile.resolveSibling(config.dataDirectory());
+    this.certificateExpiry = HttpListener.readCertificateExpiry(configFile, config.tls());
+    this.api =
+        new ChainApi(
+            loop,
+            log,
+            monitor,
+            new OperatorAdmission(log.getChain(), genesis.operators().size(), dataDirectory),
+            signer);
     this.listener =
         new HttpListener(
             loop,
@@ -98,11 +109,9 @@ public final class ChainRuntime {
     router.addRoute("GET", "/ready", this::handleHealth);
     router.addRoute("GET", "/metrics", this::handleMetrics);
     router.setFallback(StaticFiles::serveFile);
-    Path dataDirectory = configFile.resolveSibling(config.dataDirectory());
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     this.skipFile = dataDirectory.resolve(SKIP_FILE);
-    this.recovery =
-        new BlockRecovery(loop, connector, log, Files.exists(skipFile), this::startProducing);
+    this.recovery = new BlockRecovery(loop, connector, log, skipFile, this::startProducing);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
   }
@@ -116,12 +125,8 @@ public final class ChainRuntime {
   }
 
   private void startProducing() {
-    log.startClock();
-    if (log.getHeight() == 0) {
-      log.appendBlock();
-    }
+    log.startSigning();
     try {
-      log.markOriginalStore();
       DurableFiles.deletePath(skipFile);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -164,7 +169,8 @@ public final class ChainRuntime {
 
   private void handleMetrics(Exchange exchange) {
     ChainFact.Summary summary = log.getChain().getSummary();
-    MetricsPage page = new MetricsPage(listener, store);
+    MetricsPage page = new MetricsPage(listener, store, dataDirectory);
+    page.addProblem("certificate_expiry", HttpListener.isExpiryNear(certificateExpiry));
     page.addGauge("chain_height", "Newest block", summary.chainHeight());
     page.addGauge(
         "chain_mempool_transactions", "Transactions waiting for a block", summary.mempoolSize());

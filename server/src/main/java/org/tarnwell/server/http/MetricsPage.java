@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.snapshots.*;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class MetricsPage {
   private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
 
   /** Starts with the samples that the node and the chain have in common. */
-  public MetricsPage(HttpListener listener, RocksStore store) {
+  public MetricsPage(HttpListener listener, RocksStore store, Path dataDirectory) {
     Runtime runtime = Runtime.getRuntime();
     addGauge("heap_used_bytes", "Java heap in use", runtime.totalMemory() - runtime.freeMemory());
     addGauge(
@@ -42,6 +43,23 @@ public final class MetricsPage {
         store.getMemoryBytes());
     addHistogram(
         "sync_duration_seconds", "Time to write and sync one batch", store.getSyncLatency());
+    addGauge(
+        "disk_free_bytes",
+        "Usable space of the data directory's file system",
+        dataDirectory.toFile().getUsableSpace());
+    addGauge(
+        "disk_size_bytes",
+        "Size of the data directory's file system",
+        dataDirectory.toFile().getTotalSpace());
+  }
+
+  public void addProblem(String kind, boolean isPresent) {
+    addGauge(
+        "node_problem",
+        "1 while the process has a problem of this kind",
+        isPresent ? 1 : 0,
+        "kind",
+        kind);
   }
 
   public void addGauge(String name, String help, long value, String... labels) {

@@ -1,6 +1,5 @@
 package org.tarnwell.server.node;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,13 +11,12 @@ import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Reachability;
+import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.JvmWarmUp;
 
 /** Turns a node's status and its host's observations into readiness and problems. */
 final class NodeCondition {
-  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(14);
-
   /** The label values of the metric tarnwell_node_problem. */
   enum Problem {
     CHAIN_FORK,
@@ -80,8 +78,7 @@ final class NodeCondition {
     if (isolation != null) {
       problems.put(Problem.ISOLATED, isolation);
     }
-    if (certificateExpiry != null
-        && Instant.now().plus(CERTIFICATE_NOTICE).isAfter(certificateExpiry)) {
+    if (HttpListener.isExpiryNear(certificateExpiry)) {
       problems.put(
           Problem.CERTIFICATE_EXPIRY,
           "the certificate of api_tls is valid until %s; renew it and restart the node"

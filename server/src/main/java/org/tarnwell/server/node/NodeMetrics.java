@@ -88,12 +88,7 @@ final class NodeMetrics {
 
   static void addProblems(MetricsPage page, Set<NodeCondition.Problem> problems) {
     for (NodeCondition.Problem problem : NodeCondition.Problem.values()) {
-      page.addGauge(
-          "node_problem",
-          "1 while /v1/status lists a problem of this kind",
-          problems.contains(problem) ? 1 : 0,
-          "kind",
-          formatConstant(problem));
+      page.addProblem(formatConstant(problem), problems.contains(problem));
     }
   }
 

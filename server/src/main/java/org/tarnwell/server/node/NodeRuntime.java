@@ -242,7 +242,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   private void handleMetrics(Exchange exchange) {
-    MetricsPage page = new MetricsPage(api, store);
+    MetricsPage page = new MetricsPage(api, store, dataDirectory);
     NodeMetrics.addStatus(page, node.getStatus(), leaderChanges);
     NodeMetrics.addProblems(page, condition.listProblems().keySet());
     page.addGauge(
@@ -251,14 +251,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         getLoadPercent());
     NodeMetrics.addCalls(page, calls);
     NodeMetrics.addPeers(page, transport.getStatistics());
-    page.addGauge(
-        "disk_free_bytes",
-        "Usable space of the data directory's file system",
-        dataDirectory.toFile().getUsableSpace());
-    page.addGauge(
-        "disk_size_bytes",
-        "Size of the data directory's file system",
-        dataDirectory.toFile().getTotalSpace());
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);
     page.addCounter(
         "signature_checks", "Signatures checked in batches", verifier.getCompletedChecks());

@@ -1,0 +1,89 @@
+package org.tarnwell.server.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.storage.RocksStore;
+
+/**
+ * The edits of the genesis file's parameters. After a restore the file can be older than the
+ * blocks, so only the difference from its previous version is an edit.
+ */
+final class ParameterEdits {
+  private static final byte[] VERSIONS_KEY = {'p'};
+
+  /** The versions of the file that a block has published or superseded, oldest first. */
+  public record FileVersions(List<NetworkParameters> versions) {}
+
+  private final RocksStore store;
+  private final NetworkParameters configured;
+  private final List<NetworkParameters> versions = new ArrayList<>();
+
+  ParameterEdits(RocksStore store, NetworkParameters configured) {
+    this.store = store;
+    this.configured = configured;
+    byte[] stored = store.getValue(VERSIONS_KEY);
+    if (stored != null) {
+      versions.addAll(Encoding.decodeValue(FileVersions.class, stored).versions());
+    }
+  }
+
+  /** Returns whether the file has had its present values before. */
+  boolean isEarlierVersion() {
+    return versions.contains(configured);
+  }
+
+  /** From now on the file's present values are no edit. */
+  void markProcessed() {
+    if (versions.isEmpty() || !versions.getLast().equals(configured)) {
+      versions.add(configured);
+      store.putValue(
+          VERSIONS_KEY,
+          Encoding.encodeValue(FileVersions.class, new FileVersions(List.copyOf(versions))));
+    }
+  }
+
+  /** Returns the three-way merge of published and the file. */
+  NetworkParameters applyEdits(NetworkParameters published) {
+    if (versions.isEmpty() || versions.getLast().equals(published)) {
+      return configured;
+    }
+    NetworkParameters merged =
+        new NetworkParameters(
+            selectValue(published, NetworkParameters::silenceBlocks),
+            selectValue(published, NetworkParameters::disputeBlocks),
+            selectValue(published, NetworkParameters::registrationFee),
+            selectValue(published, NetworkParameters::openingFee),
+            mergeAuditors(published.auditors()));
+    if (!merged.equals(configured)) {
+      Log.logWarning(
+          "genesis_parameters_outdated",
+          "the parameters of the genesis file are older than the blocks; the chain keeps "
+              + Json.writeString(merged)
+              + "; copy these values into the file and restart the chain");
+    }
+    return merged;
+  }
+
+  private <T> T selectValue(NetworkParameters published, Function<NetworkParameters, T> field) {
+    T value = field.apply(configured);
+    return value.equals(field.apply(versions.getLast())) ? field.apply(published) : value;
+  }
+
+  private List<PublicKey> mergeAuditors(List<PublicKey> published) {
+    List<PublicKey> previous = versions.getLast().auditors();
+    List<PublicKey> merged = new ArrayList<>(published);
+    merged.removeIf(key -> previous.contains(key) && !configured.auditors().contains(key));
+    for (PublicKey key : configured.auditors()) {
+      if (!previous.contains(key) && !merged.contains(key)) {
+        merged.add(key);
+      }
+    }
+    return merged;
+  }
+}

@@ -1,0 +1,77 @@
+package org.tarnwell.server.chain;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.server.runtime.Log;
+
+/**
+ * The hash of the last block that the chain published from this host, in shared memory. It outlives
+ * the process but not a reboot, so no backup or disk snapshot holds an older one
+ * (journal/bug-j10-chain-rollback.md).
+ */
+final class TipMarker {
+  private static final Path DIRECTORY = Path.of("/dev/shm");
+  private static final int HASH_BYTES = Hash.ZERO.getArray().length;
+
+  /** Mapped, so that a write needs no descriptor and cannot fail. */
+  private final ByteBuffer content;
+
+  /** identity stands for the network and the chain's key. */
+  TipMarker(Hash identity) {
+    Path file = DIRECTORY.resolve("tarnwell-chain-" + identity);
+    ByteBuffer mapped;
+    try {
+      mapped = mapFile(file);
+    } catch (IOException exception) {
+      Log.logWarning(
+          "tip_marker_unavailable",
+          "cannot use file=%s (%s), so each start waits for every participant"
+              .formatted(file, exception));
+      mapped = ByteBuffer.allocate(HASH_BYTES);
+    }
+    content = mapped;
+  }
+
+  private static ByteBuffer mapFile(Path file) throws IOException {
+    if (!Files.getFileStore(DIRECTORY).type().equals("tmpfs")) {
+      throw new IOException(DIRECTORY + " is not a tmpfs");
+    }
+    try (FileChannel channel =
+        FileChannel.open(
+            file,
+            Set.of(
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+      if (!Files.getOwner(file).equals(Files.getOwner(Path.of("/proc/self")))) {
+        throw new IOException("another user owns it");
+      }
+      if (channel.size() < HASH_BYTES) {
+        // Allocates the page, so that a full file system cannot fault a later access.
+        channel.write(ByteBuffer.allocate(HASH_BYTES), 0);
+      }
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, HASH_BYTES);
+    }
+  }
+
+  /** Returns {@link Hash#ZERO} if there is none. */
+  Hash readHash() {
+    byte[] bytes = new byte[HASH_BYTES];
+    content.get(0, bytes);
+    return Hash.wrapArray(bytes);
+  }
+
+  void writeHash(Hash hash) {
+    content.put(0, hash.getArray());
+  }
+}

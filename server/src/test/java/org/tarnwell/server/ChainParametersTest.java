@@ -1,0 +1,133 @@
+package org.tarnwell.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.chain.NetworkParameters;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.settlement.Genesis;
+
+/** A backup holds the genesis file of its time, and the nodes hold the blocks that changed it. */
+class ChainParametersTest {
+  @TempDir Path directory;
+  private ServerFixture fixture;
+  private NetworkParameters original;
+  private NetworkParameters changed;
+
+  @BeforeEach
+  void revokeAuditorAfterBackup() throws Exception {
+    fixture = new ServerFixture(directory, 5);
+    fixture.startNode();
+    original = new NetworkParameters(30, 30, 1, 10, List.of(fixture.accountSigner.getPublicKey()));
+    changed = new NetworkParameters(300, 30, 1, 10, List.of());
+    runChain(original);
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    try (Stream<Path> files = Files.list(directory.resolve("chain-data/store"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, backup.resolve(file.getFileName()));
+      }
+    }
+    runChain(changed);
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    fixture.close();
+  }
+
+  /** Runs the chain until the node has a new block. */
+  private void runChain(NetworkParameters parameters) throws Exception {
+    Genesis genesis =
+        Json.readValue(Genesis.class, Files.readAllBytes(directory.resolve("genesis.json")));
+    fixture.writeJson(
+        "genesis.json",
+        new Genesis(
+            genesis.version(),
+            genesis.networkId(),
+            genesis.blockIntervalMs(),
+            genesis.blockCapacity(),
+            genesis.stakeAmount(),
+            genesis.operators(),
+            genesis.accounts(),
+            genesis.ledgers(),
+            parameters));
+    // Operator 3 has no node.
+    ChainServer.markNewNetwork(directory.resolve("chain-data"));
+    LoopThread chain = fixture.startChain();
+    String health = ServerFixture.readPath(fixture.chainPort, "/health");
+    long height = Long.parseLong(health.replaceAll("(?s).*\"chain_height\":\"(\\d+)\".*", "$1"));
+    waitUntil("the node has a new block", () -> fixture.node.blocks.size() > height);
+    fixture.stopServer(chain);
+  }
+
+  private void replaceStore(boolean hasBackup) throws IOException {
+    Path store = directory.resolve("chain-data/store");
+    Files.move(store, directory.resolve("lost"));
+    if (hasBackup) {
+      Files.move(directory.resolve("backup"), store);
+    }
+  }
+
+  private List<NetworkParameters> listPublishedParameters() {
+    return fixture.node.blocks.stream()
+        .map(signed -> signed.block().parameters())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredFileRevertsNothingAtAnyLaterStart(boolean hasBackup) throws Exception {
+    replaceStore(hasBackup);
+    runChain(original);
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+  }
+
+  @Test
+  void editOfARestoredFileChangesOnlyTheEditedValues() throws Exception {
+    replaceStore(true);
+    runChain(original);
+    PublicKey auditor = fixture.chainSigner.getPublicKey();
+    runChain(
+        new NetworkParameters(30, 30, 2, 10, List.of(original.auditors().getFirst(), auditor)));
+    assertThat(listPublishedParameters())
+        .containsExactly(
+            original, changed, new NetworkParameters(300, 30, 2, 10, List.of(auditor)));
+  }
+
+  /** A restore into the directory of a standby host keeps that host's genesis file. */
+  @Test
+  void newerStoreBesideAnOlderFileRevertsNothing() throws Exception {
+    Path store = directory.resolve("chain-data/store");
+    Path newer = Files.move(store, directory.resolve("newer"));
+    // A start on an empty store signs nothing, and erases the host's tip marker.
+    fixture.stopServer(fixture.launchChain());
+    Files.move(store, directory.resolve("lost"));
+    Files.move(newer, store);
+
+    runChain(original);
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+  }
+
+  @Test
+  void editWithoutARestoreMayReturnToEarlierValues() throws Exception {
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed, original);
+  }
+}
