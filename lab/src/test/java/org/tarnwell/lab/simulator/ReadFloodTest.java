@@ -15,6 +15,31 @@ import org.tarnwell.protocol.api.LedgerCall;
 
 class ReadFloodTest {
   @Test
+  void smallPagesOfOneWalletDoNotStarveALargerPageOfAnother() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    int floodCount = 2000;
+    List<Answer.WalletPage> pages = new ArrayList<>();
+    Call small = new Call.Read(scenario.getWallet(0).key(), new UUID(1, 1), 0, 1);
+    Call large = new Call.Read(scenario.wallets.getAddress(0, 1).key(), new UUID(1, 1), 0, 2);
+    scenario
+        .world
+        .getNode(0)
+        .postInput(
+            node -> {
+              for (int index = 0; index <= floodCount; index++) {
+                node.onCall(
+                    new LedgerCall(0, false, index < floodCount ? small : large),
+                    answer -> pages.add((Answer.WalletPage) answer));
+              }
+            });
+    scenario.simulation.runUntil("every read is answered", 1, () -> pages.size() > floodCount);
+
+    assertThat(pages.subList(0, 3)).map(page -> page.entries().size()).contains(2);
+  }
+
+  @Test
   void oneCertificateReleasesItsReadsInSlicesCheapestFirst() {
     Scenario scenario = new Scenario(3, 1);
     scenario.awaitOutcome(scenario.payLocally(), 2);

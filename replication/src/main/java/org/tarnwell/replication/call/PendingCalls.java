@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +86,8 @@ public final class PendingCalls {
   private final List<Waiters<?, ?>> tables =
       List.of(requests, credits, nonces, watches, captured, denials);
 
-  /** Cheapest first, so that a flood of full pages delays no balance. */
-  private final PriorityQueue<DuePage> duePages =
-      new PriorityQueue<>(
-          Comparator.comparingLong(DuePage::getCost).thenComparingLong(DuePage::height));
+  /** Shared between wallets, so that a flood of one wallet's pages delays no other's. */
+  private final FairQueue<PublicKey, DuePage> duePages = new FairQueue<>();
 
   private boolean sliceScheduled;
 
@@ -108,7 +105,7 @@ public final class PendingCalls {
   }
 
   public int getCount() {
-    int count = duePages.size();
+    int count = duePages.getCount();
     for (Waiters<?, ?> table : tables) {
       count += table.getCount();
     }
@@ -204,11 +201,15 @@ public final class PendingCalls {
             .forEach(waiter -> waiter.reply().accept(createWalletNotFound()));
       }
     }
+    List<DuePage> released = new ArrayList<>();
     for (long height : captured.listKeys()) {
       if (height <= log.getCertifiedHeight()) {
-        captured.takeWaiters(height).forEach(waiter -> duePages.add(new DuePage(height, waiter)));
+        captured.takeWaiters(height).forEach(waiter -> released.add(new DuePage(height, waiter)));
       }
     }
+    released.sort(Comparator.comparingLong(DuePage::getCost));
+    released.forEach(
+        page -> duePages.addValue(page.waiter().value().read().wallet(), page, page.getCost()));
     answerDuePages();
   }
 
@@ -217,12 +218,12 @@ public final class PendingCalls {
    * building them at once would silence the node for long enough to be deposed.
    */
   private void answerDuePages() {
-    for (long cost = 0; cost < PAGE_SLICE_COST && !duePages.isEmpty(); ) {
-      DuePage page = duePages.remove();
+    for (long cost = 0; cost < PAGE_SLICE_COST && duePages.getCount() > 0; ) {
+      DuePage page = duePages.removeNext();
       cost += page.getCost();
       page.waiter().reply().accept(createPage(page.height(), page.waiter().value()));
     }
-    if (!duePages.isEmpty() && !sliceScheduled) {
+    if (duePages.getCount() > 0 && !sliceScheduled) {
       sliceScheduled = true;
       context
           .host()
@@ -237,9 +238,9 @@ public final class PendingCalls {
 
   private void failCalls(long timeMicros, Answer.Problem problem) {
     tables.forEach(table -> table.failWaiters(timeMicros, problem));
-    List<DuePage> expired = new ArrayList<>();
-    duePages.removeIf(page -> page.waiter().deadlineMicros() <= timeMicros && expired.add(page));
-    expired.forEach(page -> page.waiter().reply().accept(problem));
+    duePages
+        .removeMatching(page -> page.waiter().deadlineMicros() <= timeMicros)
+        .forEach(page -> page.waiter().reply().accept(problem));
   }
 
   private void answerOutcomes(Execution execution) {
