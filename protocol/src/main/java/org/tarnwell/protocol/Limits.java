@@ -35,6 +35,12 @@ public final class Limits {
   public static final int MAX_TRANSACTION_BYTES = 32 * 1024;
   public static final int MAX_PEER_FRAME_BYTES = 32 * 1024 * 1024;
 
+  /**
+   * The items of all lists in a peer frame. Decoding takes time and heap per item. No valid message
+   * has a frame's worth of items that are smaller than a hash.
+   */
+  public static final int MAX_PEER_FRAME_ITEMS = MAX_PEER_FRAME_BYTES / 32;
+
   /** How long the chain accepts the certificates and verdicts of an epoch after its end. */
   public static final int ENDED_EPOCH_BLOCKS = 30;
 

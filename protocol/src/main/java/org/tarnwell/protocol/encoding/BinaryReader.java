@@ -13,10 +13,18 @@ public final class BinaryReader {
 
   private final byte[] array;
   private final int limit;
+  private final int maxItemCount;
   private int position;
+  private long itemCount;
   private int depth;
 
   public BinaryReader(byte[] array, int offset, int length) {
+    this(array, offset, length, Integer.MAX_VALUE);
+  }
+
+  /** maxItemCount bounds the items of all lists together. */
+  BinaryReader(byte[] array, int offset, int length, int maxItemCount) {
+    this.maxItemCount = maxItemCount;
     this.array = array;
     this.position = Objects.checkFromIndexSize(offset, length, array.length);
     this.limit = offset + length;
@@ -56,6 +64,17 @@ public final class BinaryReader {
               + Integer.toUnsignedString(count)
               + " exceeds remainingBytes="
               + getRemainingBytes());
+    }
+    return count;
+  }
+
+  /** Reads the number of a list's items. */
+  int readItemCount() {
+    int count = readCount();
+    itemCount += count;
+    if (itemCount > maxItemCount) {
+      throw new MalformedException(
+          "itemCount=" + itemCount + " exceeds maxItemCount=" + maxItemCount);
     }
     return count;
   }

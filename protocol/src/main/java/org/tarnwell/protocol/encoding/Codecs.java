@@ -115,7 +115,7 @@ final class Codecs {
 
     @Override
     public Object readValue(BinaryReader reader) {
-      int count = reader.readCount();
+      int count = reader.readItemCount();
       // Grows with the items actually read, so nested false counts cannot multiply memory use.
       Object[] items = new Object[Math.min(count, MAX_PREALLOCATED_ITEMS)];
       for (int index = 0; index < count; index++) {

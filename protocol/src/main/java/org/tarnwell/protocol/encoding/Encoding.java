@@ -46,7 +46,15 @@ public final class Encoding {
 
   /** Decodes exactly {@code length} bytes. The result never shares memory with {@code bytes}. */
   public static <T> T decodeValue(Class<T> type, byte[] bytes, int offset, int length) {
-    BinaryReader reader = new BinaryReader(bytes, offset, length);
+    return decodeAll(type, new BinaryReader(bytes, offset, length));
+  }
+
+  /** Also throws if the value's lists together have more than {@code maxItemCount} items. */
+  public static <T> T decodeBoundedValue(Class<T> type, byte[] bytes, int maxItemCount) {
+    return decodeAll(type, new BinaryReader(bytes, 0, bytes.length, maxItemCount));
+  }
+
+  private static <T> T decodeAll(Class<T> type, BinaryReader reader) {
     T value = decodeNext(type, reader);
     if (reader.getRemainingBytes() != 0) {
       throw new MalformedException(

@@ -121,7 +121,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private Runnable decodeEstablishedFrame(byte type, byte[] payload) {
     return switch (type) {
       case PeerConnection.MESSAGE -> {
-        PeerMessage message = Encoding.decodeValue(PeerMessage.class, payload);
+        PeerMessage message =
+            Encoding.decodeBoundedValue(PeerMessage.class, payload, Limits.MAX_PEER_FRAME_ITEMS);
         yield () -> connection.handleMessage(message);
       }
       case PeerConnection.PING -> connection::handlePing;

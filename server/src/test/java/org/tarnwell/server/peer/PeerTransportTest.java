@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,12 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.ChannelTags;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.Suspicion;
 import org.tarnwell.replication.message.ViewCertificate;
@@ -384,6 +390,30 @@ class PeerTransportTest {
     waitUntil("the faulty peer is reset", () -> faulty.resets.get() == 1);
     assertThat(hub.getRejections()).isEqualTo(1);
     assertThat(honest.resets.get()).isZero();
+  }
+
+  @Test
+  void frameWithMoreItemsThanAnyValidMessageResetsItsSender() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer faulty = new TestPeer(1);
+    introducePeers(hub, faulty);
+    hub.setParticipants(0, 1);
+    Attestation vote = new Attestation(Attestation.Kind.VOTE, UpdateId.createOrigin(0));
+    IntFunction<PeerMessage> createAttest =
+        tagCount ->
+            new PeerMessage.Attest(
+                0,
+                new SignedAttestation(vote, 1, createSigner(1).signRecord(vote)),
+                Collections.nCopies(tagCount, new ChannelTags(1, Bytes.EMPTY)));
+    faulty.sendMessage(0, createAttest.apply(1 << 20));
+    waitUntil("the message at the limit arrives", () -> hub.received.size() == 1);
+
+    faulty.sendMessage(0, createAttest.apply((1 << 20) + 1));
+    waitUntil(
+        "the message arrives or is refused", () -> hub.received.size() + faulty.resets.get() > 1);
+
+    assertThat(hub.received.size()).isEqualTo(1);
+    assertThat(hub.getRejections()).isEqualTo(1);
   }
 
   @Test
