@@ -35,11 +35,10 @@ public final class CsvTable {
   private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
   private static final Pattern PADDING = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
   private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{40,}");
-  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
 
   /** A number with a thousands separator or a decimal comma. */
   private static final Pattern NUMBER_WITH_COMMA =
-      Pattern.compile("[0-9]{1,3},[0-9]{3}(\\.[0-9]+)?|[0-9]+,[0-9]{2}");
+      Pattern.compile("([0-9]{1,3},[0-9]{3}(\\.[0-9]+)?|[0-9]+,[0-9]{1,2})( ?\\p{Sc})?");
 
   /** A column, which the header may call by any one of names. */
   public record Column(List<String> names) {
@@ -113,24 +112,23 @@ public final class CsvTable {
       return Arguments.parseAmount(getText(layout.amount()), minimum);
     }
 
-    private String getCellAfterAmount() {
-      return getCell(record, amountIndex + 1);
+    /**
+     * Returns the amount and the next cell, if together they read as one unquoted number. Other
+     * rows cannot decide that, because any row may omit its last cells.
+     *
+     * @param end the index in the text at which the next row starts
+     */
+    private @Nullable String findSplitNumber(int end) {
+      String number = getCell(record, amountIndex) + "," + getCell(record, amountIndex + 1);
+      return header.delimiter() == ','
+              && NUMBER_WITH_COMMA.matcher(number).matches()
+              && text.indexOf(number, getStart(), end) >= 0
+          ? number
+          : null;
     }
 
-    /** Returns the amount and the next cell, if together they read as one unquoted number. */
-    private @Nullable String findSplitNumber() {
-      String number = getCell(record, amountIndex) + "," + getCellAfterAmount();
-      if (header.delimiter() != ',' || !NUMBER_WITH_COMMA.matcher(number).matches()) {
-        return null;
-      }
-      int start = (int) record.getCharacterPosition();
-      int index = text.indexOf(number, start, Math.min(text.length(), start + measureRow()));
-      return index < 0 ? null : number;
-    }
-
-    /** Returns a lower bound on the row's length, plus the quotes that its cells may have. */
-    private int measureRow() {
-      return record.stream().mapToInt(cell -> cell.length() + 3).sum();
+    private int getStart() {
+      return (int) record.getCharacterPosition();
     }
   }
 
@@ -195,12 +193,13 @@ public final class CsvTable {
    */
   public <T> List<T> parseRows(Function<Row, T> parser) throws IOException {
     List<Row> rows = listRows();
-    boolean numbersFollowAmounts = hasNumericColumnAfterAmount(rows);
     List<T> values = new ArrayList<>();
     List<String> errors = new ArrayList<>();
-    for (Row row : rows) {
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index);
       try {
-        requireIntactRow(row, numbersFollowAmounts);
+        requireIntactRow(
+            row, index + 1 < rows.size() ? rows.get(index + 1).getStart() : text.length());
         values.add(parser.apply(row));
       } catch (IllegalArgumentException invalid) {
         errors.add(describeError(row.line, invalid));
@@ -248,21 +247,11 @@ public final class CsvTable {
     return cell.contains("\n") && DESTINATION.matcher(cell).find();
   }
 
-  /**
-   * Every row has digits after its amount, and either they are a reference or in some row they
-   * cannot be part of that amount.
-   */
-  private boolean hasNumericColumnAfterAmount(List<Row> rows) {
-    return rows.stream().allMatch(row -> DIGITS.matcher(row.getCellAfterAmount()).matches())
-        && (header.positions().containsValue(new Position(amountIndex + 1, "reference"))
-            || rows.stream().anyMatch(row -> row.findSplitNumber() == null));
-  }
-
-  private void requireIntactRow(Row row, boolean numbersFollowAmounts) {
-    String splitNumber = numbersFollowAmounts ? null : row.findSplitNumber();
+  private void requireIntactRow(Row row, int end) {
+    String splitNumber = row.findSplitNumber(end);
     if (splitNumber != null) {
       throw new IllegalArgumentException(
-          "'%s' may be one number or two cells. Write %s in minor units without a comma, or put the next cell in quotes."
+          "'%s' may be one number or two cells. Write %s in minor units without a comma, or put the next cell in quotes, or separate the columns by semicolons."
               .formatted(splitNumber, getColumnName(layout.amount())));
     }
     if (countUsedColumns(row.record) > header.names().size()) {
