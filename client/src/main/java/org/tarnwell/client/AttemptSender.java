@@ -25,12 +25,14 @@ final class AttemptSender {
 
   private static final int MAX_REFUND_SLOTS = 256;
 
+  private final NetworkClient client;
   private final RequestTracker tracker;
   private final RequestSender sender;
   private final WalletReader wallet;
 
-  AttemptSender(RequestTracker tracker, RequestSender sender, WalletReader wallet) {
-    this.tracker = tracker;
+  AttemptSender(NetworkClient client, RequestSender sender, WalletReader wallet) {
+    this.client = client;
+    this.tracker = client.getRequestTracker();
     this.sender = sender;
     this.wallet = wallet;
   }
@@ -57,17 +59,25 @@ final class AttemptSender {
         "all %d attempts to pay id=%s have failed".formatted(RequestIds.MAX_ATTEMPTS, requestId));
   }
 
-  /** Returns the status of a payment request that this wallet was paid, or else pays. */
+  /**
+   * Returns the status of a payment request that this wallet was paid, or else pays, or of its own
+   * request whose derived id has the same form.
+   */
   RequestResult getRequestStatus(UUID requestId, IncomingPayments incoming, long deadlineNs)
       throws InterruptedException {
     Optional<Answer.Outcome> own = tracker.findCurrentOutcome(wallet, requestId, deadlineNs);
+    Result.Posting credit = incoming.findRequestCredit(requestId, 0, deadlineNs);
     if (own.isPresent()) {
+      UUID attemptId = RequestIds.deriveAttemptId(requestId, 0);
+      if (credit == null && tracker.findCurrentOutcome(wallet, attemptId, deadlineNs).isEmpty()) {
+        return Scheduler.awaitResult(
+            tracker.finishOutcome(wallet, requestId, own.get(), deadlineNs));
+      }
       throw new ConflictException(
           "id=%s is ambiguous: it is that of a payment request, and this wallet has signed another payment under it; look up the request by its URI, and the payment in the history"
               .formatted(requestId),
           own.get().proof());
     }
-    Result.Posting credit = incoming.findRequestCredit(requestId, 0, deadlineNs);
     return credit != null
         ? incoming.proveCredit(requestId, credit, deadlineNs)
         : getPayerStatus(requestId, deadlineNs);
@@ -104,8 +114,13 @@ final class AttemptSender {
         && result.getReason() != Reason.ALREADY_PAID;
   }
 
-  /** Sends transfer, the payment of refund, unless a slot holds that refund already. */
-  RequestResult refundCredit(Refund refund, Action.Transfer transfer, long deadlineNs)
+  /**
+   * Sends transfer, the payment of refund, unless a slot holds that refund already.
+   *
+   * @param requiresUniqueAmount whether the caller has named only the credit's payer and id
+   */
+  RequestResult refundCredit(
+      Refund refund, boolean requiresUniqueAmount, Action.Transfer transfer, long deadlineNs)
       throws InterruptedException {
     Result.Posting credit = refund.credit();
     Address payer = transfer.recipient();
@@ -114,7 +129,21 @@ final class AttemptSender {
     while (slot < MAX_REFUND_SLOTS) {
       UUID id = RequestIds.deriveRefundId(credit.id(), payer, slot);
       RequestResult earlier = findResult(id, deadlineNs);
+      if (earlier == null && RequestIds.hasRecoveryPrefix(id)) {
+        WalletView view = sender.readState(deadlineNs);
+        if (view.state().getKeys().recoveryKey() != null) {
+          // A recovery key is never removed, so id cannot apply after this read.
+          long minChainHeight = view.header().chainHeight() + 1;
+          if (tracker.findCurrentOutcome(wallet, id, minChainHeight, deadlineNs).isEmpty()) {
+            id = RequestIds.deriveAlternateId(id);
+          }
+          earlier = findResult(id, deadlineNs);
+        }
+      }
       if (earlier == null) {
+        if (requiresUniqueAmount) {
+          requireUniqueAmount(credit);
+        }
         if (refund.amount() > remainingAmount) {
           throw new ClientException(
               ProblemCode.CONFLICT,
@@ -153,6 +182,26 @@ final class AttemptSender {
         ProblemCode.CONFLICT,
         "payment id=%s has reached the limit of %d refunds, counting failed ones"
             .formatted(credit.id(), MAX_REFUND_SLOTS));
+  }
+
+  /** A payer with a dishonest leader can apply an id twice. Reads the whole history. */
+  private void requireUniqueAmount(Result.Posting credit) throws InterruptedException {
+    client.readHistory(
+        wallet,
+        null,
+        null,
+        entry -> {
+          if (entry.type() == EntryType.CREDIT
+              && entry.id().equals(credit.id())
+              && Objects.equals(entry.counterparty(), credit.counterparty())
+              && entry.amount() != credit.amount()) {
+            throw new ClientException(
+                ProblemCode.CONFLICT,
+                "payer=%s used id=%s for several payments, of %d and %d; nothing was sent. Give the amount or the history entry"
+                    .formatted(
+                        credit.counterparty(), credit.id(), credit.amount(), entry.amount()));
+          }
+        });
   }
 
   private static RequestResult describeRepeat(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.BatchReview.SimilarPayment;
@@ -24,6 +25,12 @@ import org.tarnwell.protocol.wallet.EntryType;
 final class BatchHistory {
   /** Below the period of a weekly payroll. */
   private static final long LOOKBACK_MILLIS = Duration.ofDays(5).toMillis();
+
+  /** Each recognized attempt number also hides 1 in 65,536 rows of release 0.2. */
+  private static final int MAX_RECOGNIZED_ATTEMPTS = 8;
+
+  private static final Pattern REFUND_MEMO =
+      Pattern.compile("refund [0-9a-f-]{36}( \\S+)? #[0-9a-f]{12}");
 
   /** Two of a payment's three fields, so that a row with one edited cell still shares a key. */
   private record Key(@Nullable Address recipient, @Nullable Long amount, @Nullable String memo) {}
@@ -108,11 +115,19 @@ final class BatchHistory {
         debit.predatesFormatThree()
             || (BatchIds.isNamed(batchUuid)
                 && debit.id().version() == 8
-                && !BatchIds.isNamed(debit.id()));
+                && !BatchIds.isNamed(debit.id())
+                && !isRequestPaymentOrRefund(debit));
     boolean mayReplaceRow =
         row.recipient().equals(debit.counterparty()) && row.amount() == debit.amount();
     boolean isRecent = debit.timeMillis() >= startTimeMillis - LOOKBACK_MILLIS;
     return mayBeOfEarlierRelease || (mayReplaceRow && isRecent);
+  }
+
+  /** Their ids may have version 8, as those of the rows of release 0.2 do. */
+  private static boolean isRequestPaymentOrRefund(WalletEntry debit) {
+    int attemptNumber = RequestIds.getAttemptNumber(debit.id());
+    return (attemptNumber >= 1 && attemptNumber <= MAX_RECOGNIZED_ATTEMPTS)
+        || REFUND_MEMO.matcher(debit.memo()).matches();
   }
 
   private static Payment createPayment(WalletEntry debit) {

@@ -31,6 +31,13 @@ public final class BatchIds {
                   "[\\p{IsLowercase}\\p{IsUppercase}\\p{Lt}]",
                   "[\\p{Mn}\\p{Me}\\p{Cf}\\p{Lm}\\p{Sk}'.:·՟״‘’‧]"));
 
+  private static final Pattern UNASSIGNED_CHARACTER = Pattern.compile("\\p{Cn}");
+
+  /** Outside these ranges, runtimes disagree on whether a character makes a sigma final. */
+  private static final Pattern UNSAFE_BESIDE_SIGMA =
+      Pattern.compile(
+          "[^\\u0021-\\u024f\\u0300-\\u0344\\u0386-\\u03ce\\u0400-\\u045f\\u1f00-\\u1ffc\\u2010-\\u2027\\u20ac]");
+
   private BatchIds() {}
 
   /**
@@ -52,9 +59,25 @@ public final class BatchIds {
     }
     String name =
         FINAL_SIGMA.matcher(spaced).replaceAll("$1ς").replace('Σ', 'σ').toLowerCase(Locale.ROOT);
-    return name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
-        ? UUID.fromString(name)
-        : RequestIds.deriveId(BATCH_NAMESPACE, "batch:" + name);
+    UUID uuid =
+        name.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+            ? UUID.fromString(name)
+            : RequestIds.deriveId(BATCH_NAMESPACE, "batch:" + name);
+    refuseAmbiguousCharacter(UNASSIGNED_CHARACTER.matcher(trimmed), uuid);
+    for (String word : spaced.split(" ", -1)) {
+      if (word.contains("Σ")) {
+        refuseAmbiguousCharacter(UNSAFE_BESIDE_SIGMA.matcher(word), uuid);
+      }
+    }
+    return uuid;
+  }
+
+  private static void refuseAmbiguousCharacter(Matcher character, UUID uuid) {
+    if (character.find()) {
+      throw new IllegalArgumentException(
+          "the batch id has U+%04X, which clients read differently. Name a new batch without it. Continue a batch that was begun under this id only in the client that began it; in this client its id is %s"
+              .formatted(character.group().codePointAt(0), uuid));
+    }
   }
 
   /** Returns whether id starts as the id of every row of the batch does. */

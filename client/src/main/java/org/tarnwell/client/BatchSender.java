@@ -70,6 +70,11 @@ final class BatchSender {
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   private long minReadHeight;
 
+  private boolean hasSubmittedRows;
+
+  /** What ended the run after it had submitted a row. */
+  private @Nullable ClientException stopCause;
+
   private record Submission(Slot slot, CompletableFuture<RequestResult> result) {}
 
   BatchSender(
@@ -136,6 +141,9 @@ final class BatchSender {
     if (!hasOpenRows()) {
       return createReview(view.getBalance());
     }
+    if (RequestIds.hasRecoveryPrefix(batchUuid) && view.state().getKeys().recoveryKey() != null) {
+      throw new ReservedIdException(batchUuid, ReservedIdException.OF_RECOVERY_KEY);
+    }
     client.readHistory(wallet, null, null, history::addEntry);
     history
         .getDebitCounts()
@@ -184,12 +192,24 @@ final class BatchSender {
           "the unpaid rows need %d with their fees, which exceeds the balance of %d; nothing was sent"
               .formatted(review.requiredAmount(), review.balance()));
     }
-    List<Slot> attempts;
-    do {
-      attempts = collectSlots(SlotTree::planAttempts);
+    while (stopCause == null) {
+      List<Slot> attempts = collectSlots(SlotTree::planAttempts);
       reportRows(onResult);
+      if (attempts.isEmpty()) {
+        break;
+      }
       sendAttempts(attempts, onResult);
-    } while (!attempts.isEmpty());
+    }
+    if (stopCause != null) {
+      if (stopCause.getCode() == ProblemCode.CONFLICT) {
+        // A repeat of these rows would be refused, so they are not merely unknown.
+        throw stopCause;
+      }
+      for (SlotTree tree : trees.values()) {
+        tree.finishOpenRows("" + stopCause.getMessage());
+      }
+      reportRows(onResult);
+    }
     List<RequestResult> rowResults = Arrays.stream(results).map(Objects::requireNonNull).toList();
     if (rowResults.stream().noneMatch(result -> result.status() == Status.UNKNOWN)) {
       claims.releaseClaim();
@@ -407,13 +427,24 @@ final class BatchSender {
 
   private void sendAttempts(List<Slot> attempts, BiConsumer<Integer, RequestResult> onResult)
       throws InterruptedException {
-    List<Slot> slots = proveAbsence(attempts, chooseExpiry());
+    List<Slot> slots = List.of();
+    try {
+      slots = proveAbsence(attempts, chooseExpiry());
+    } catch (ClientException exception) {
+      stopRun(exception);
+    }
     BlockingQueue<Submission> finished = new LinkedBlockingQueue<>();
     int openCount = 0;
-    for (int start = 0; start < slots.size() || openCount > 0; ) {
-      if (start < slots.size() && openCount + ROWS_PER_SIGNATURE <= MAX_OPEN_CALLS) {
+    for (int start = 0; (stopCause == null && start < slots.size()) || openCount > 0; ) {
+      if (stopCause == null
+          && start < slots.size()
+          && openCount + ROWS_PER_SIGNATURE <= MAX_OPEN_CALLS) {
         int end = Math.min(slots.size(), start + ROWS_PER_SIGNATURE);
-        openCount += submitSlots(slots.subList(start, end), finished);
+        try {
+          openCount += submitSlots(slots.subList(start, end), finished);
+        } catch (ClientException exception) {
+          stopRun(exception);
+        }
         start = end;
       } else {
         recordSubmission(finished.take());
@@ -421,6 +452,14 @@ final class BatchSender {
         reportRows(onResult);
       }
     }
+  }
+
+  /** Once a row is submitted, the caller needs the results, which an exception would discard. */
+  private void stopRun(ClientException cause) {
+    if (!hasSubmittedRows) {
+      throw cause;
+    }
+    stopCause = cause;
   }
 
   /** Returns the number of submissions. A signature discloses all its requests, so all are sent. */
@@ -434,6 +473,7 @@ final class BatchSender {
     long deadlineNs = client.computeDeadlineNs();
     for (int index = 0; index < slots.size(); index++) {
       Slot slot = slots.get(index);
+      hasSubmittedRows = true;
       slot.deadlineNs = Objects.requireNonNullElse(slot.deadlineNs, deadlineNs);
       CompletableFuture<RequestResult> result =
           client.getRequestTracker().sendRequest(wallet, signed.get(index), false, slot.deadlineNs);
@@ -453,6 +493,12 @@ final class BatchSender {
       }
     } catch (ConflictException _) {
       slot.deadlineNs = null;
+    } catch (ClientException exception) {
+      stopRun(exception);
+      slot.tree.recordResult(
+          slot,
+          slot.content,
+          new RequestResult(slot.id, Status.UNKNOWN, null, null, "" + exception.getMessage()));
     }
   }
 

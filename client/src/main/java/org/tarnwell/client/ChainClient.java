@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Answer;
@@ -18,6 +19,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
@@ -35,6 +37,9 @@ import org.tarnwell.protocol.verification.VerificationException;
  * attempt and fails with {@link ClientException}. Thread-safe.
  */
 public final class ChainClient {
+  /** Per route query. The next ones fetch older epochs. */
+  private static final int MAX_EPOCH_QUERIES = 16;
+
   private final NetworkDescriptor network;
   private final Transport transport;
   private final WireFormat format;
@@ -71,7 +76,45 @@ public final class ChainClient {
 
   public CompletableFuture<ChainFact.Route> getRoute(int ledger) {
     return getFact(
-        "/v1/ledgers/" + ledger, ChainFact.Route.class, fact -> fact.ledger().id() == ledger);
+            "/v1/ledgers/" + ledger, ChainFact.Route.class, fact -> fact.ledger().id() == ledger)
+        .thenCompose(route -> storeClosedEpochs(route).handle((_, _) -> route));
+  }
+
+  /**
+   * A route lists only open epochs, and an old entry's proof needs the closed one that certified
+   * it. Fetches the newest of those that are not stored yet.
+   */
+  private CompletableFuture<?> storeClosedEpochs(ChainFact.Route route) {
+    RouteFiles files = routeFiles;
+    int ledger = route.ledger().id();
+    // Without the stored route, the directory cannot be written.
+    if (files == null || route.ledger().nextEpoch() <= 2 || files.findRoute(ledger) == null) {
+      return CompletableFuture.completedFuture(route);
+    }
+    return CompletableFuture.allOf(
+        IntStream.iterate(route.ledger().nextEpoch() - 1, epoch -> epoch > 0, epoch -> epoch - 1)
+            .filter(epoch -> route.epochs().stream().noneMatch(open -> open.epoch() == epoch))
+            .filter(epoch -> !files.hasEpoch(ledger, epoch))
+            .limit(MAX_EPOCH_QUERIES)
+            .mapToObj(epoch -> getEpoch(ledger, epoch))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /** Returns the stored record of a closed epoch, which is final, if its signature is valid. */
+  ChainFact.@Nullable Epoch findStoredEpoch(int ledger, int epoch) {
+    SignedFact signed = routeFiles == null ? null : routeFiles.findEpoch(ledger, epoch);
+    return signed != null
+            && signed.fact() instanceof ChainFact.Epoch fact
+            && fact.epoch().ledger() == ledger
+            && fact.epoch().epoch() == epoch
+            && isClosed(fact.epoch())
+            && verifier.verifySignature(network.chainKey(), fact, signed.signature())
+        ? fact
+        : null;
+  }
+
+  static boolean isClosed(EpochRecord epoch) {
+    return epoch.state() == EpochRecord.State.ENDED || epoch.state() == EpochRecord.State.CANCELLED;
   }
 
   /** Returns the stored route if its signature is valid. Its height is too old for the clock. */
@@ -204,7 +247,8 @@ public final class ChainClient {
         if (!instruction.equals(status.instruction())) {
           throw new ClientException(
               ProblemCode.CONFLICT,
-              "id=" + id + " was already used for a different order; choose a new id");
+              "id=%s was already used for a different order, which block %d applied: %s"
+                  .formatted(id, status.appliedAt(), status.instruction()));
         }
         return status.appliedAt();
       }
@@ -296,6 +340,11 @@ public final class ChainClient {
           clock.observeFact(fact.chainHeight());
           if (routeFiles != null && fact instanceof ChainFact.Route route) {
             routeFiles.storeRoute(route.ledger().id(), signed);
+          }
+          if (routeFiles != null
+              && fact instanceof ChainFact.Epoch(_, EpochRecord epoch)
+              && isClosed(epoch)) {
+            routeFiles.storeEpoch(epoch.ledger(), epoch.epoch(), signed);
           }
           return fact;
         });

@@ -1,7 +1,9 @@
 package org.tarnwell.client;
 
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,20 +19,22 @@ final class ChainClock {
   private static final int FACT_AGE_BLOCKS = 3;
 
   private final long blockNs;
+  private final InstantSource wallClock;
   private final Map<Integer, Observation> newestHeaders = new ConcurrentHashMap<>();
   private volatile @Nullable Observation newestFact;
 
-  private record Observation(long height, long timeNs) {}
+  private record Observation(long height, long timeNs, long wallTimeMillis) {}
 
-  ChainClock(Timing timing) {
+  ChainClock(Timing timing, InstantSource wallClock) {
     blockNs = timing.blockNs();
+    this.wallClock = wallClock;
   }
 
   /** Records the height of a fact that the chain has signed. */
   synchronized void observeFact(long height) {
     long nowNs = System.nanoTime();
     if (isNewInformation(newestFact, height, nowNs)) {
-      newestFact = new Observation(height, nowNs);
+      newestFact = new Observation(height, nowNs, wallClock.millis());
     }
   }
 
@@ -40,7 +44,7 @@ final class ChainClock {
     if (isNewInformation(findNewest(ledger, false), height, nowNs)) {
       synchronized (this) {
         if (isNewInformation(findNewest(ledger, false), height, nowNs)) {
-          newestHeaders.put(ledger, new Observation(height, nowNs));
+          newestHeaders.put(ledger, new Observation(height, nowNs, wallClock.millis()));
         }
       }
     }
@@ -76,7 +80,23 @@ final class ChainClock {
   boolean isFresh(int ledger) {
     Observation observation = findNewest(ledger, true);
     return observation != null
-        && System.nanoTime() - observation.timeNs < MAX_FRESH_BLOCKS * blockNs;
+        && System.nanoTime() - observation.timeNs < MAX_FRESH_BLOCKS * blockNs
+        && !precedesSuspend(observation);
+  }
+
+  /** Returns whether the host was suspended since the observation behind the estimate. */
+  boolean wasSuspended(int ledger) {
+    Observation observation = findNewest(ledger, true);
+    return observation != null && precedesSuspend(observation);
+  }
+
+  /**
+   * Monotonic time stops while the host is suspended. The wall clock only makes an observation
+   * stale, and never raises an estimate.
+   */
+  private boolean precedesSuspend(Observation observation) {
+    long wallAgeNs = TimeUnit.MILLISECONDS.toNanos(wallClock.millis() - observation.wallTimeMillis);
+    return wallAgeNs - (System.nanoTime() - observation.timeNs) > MAX_FRESH_BLOCKS * blockNs;
   }
 
   /** Unless isStrict, only a later fact refutes a header. */
@@ -103,6 +123,7 @@ final class ChainClock {
   private boolean isNewInformation(@Nullable Observation known, long height, long timeNs) {
     return known == null
         || height > known.height
-        || (height == known.height && timeNs - known.timeNs > blockNs / 10);
+        || (height == known.height
+            && (timeNs - known.timeNs > blockNs / 10 || precedesSuspend(known)));
   }
 }

@@ -67,7 +67,13 @@ final class CoarseTimers {
     for (Timer timer : due) {
       Runnable task = timer.task;
       if (task != null) {
-        task.run();
+        try {
+          task.run();
+        } catch (RuntimeException failure) {
+          // The remaining timers hold the deadlines of other calls.
+          Thread thread = Thread.currentThread();
+          thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+        }
       }
     }
   }

@@ -9,7 +9,10 @@ public final class ConflictException extends ClientException {
   private final transient ResultProof proof;
 
   ConflictException(UUID id, ResultProof proof) {
-    this("id=" + id + " was already used for different content; choose a new id", proof);
+    this(
+        "id=%s was already used for different content, and may have paid; get its status before you pay under another id"
+            .formatted(id),
+        proof);
   }
 
   ConflictException(String message, ResultProof proof) {

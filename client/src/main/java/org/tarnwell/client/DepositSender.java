@@ -2,31 +2,54 @@ package org.tarnwell.client;
 
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.EntryType;
 
 /** Implements {@link Wallet#depositFunds(UUID, Signer, long)}. Blocks a virtual thread. */
 record DepositSender(NetworkClient client, WalletReader wallet) {
-  Result.WalletEntry sendDeposit(UUID id, Signer account, long amount, long deadlineNs)
+  /** Allows for a ledger whose chain height is behind the chain's. */
+  private static final int LEDGER_LAG_BLOCKS = 3;
+
+  private record AppliedOrder(PublicKey account, long height) {}
+
+  /**
+   * Returns the DEPOSIT entry of id.
+   *
+   * @param isNewId whether id was never signed before
+   */
+  Result.WalletEntry sendDeposit(
+      UUID id, boolean isNewId, Signer account, long amount, long deadlineNs)
       throws InterruptedException {
     HistoryReader history = client.getHistoryReader();
     try {
       WalletView latest = history.readLatest(wallet, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
-      long height = client.getChain().applyOrder(id, account, deposit, deadlineNs);
+      PublicKey key = account.getPublicKey();
+      boolean isRotatedAccount =
+          key.equals(latest.state().getKeys().signingKey()) && !key.equals(wallet.address().key());
+      AppliedOrder earlier =
+          isRotatedAccount && !isNewId ? findFormerOrder(id, key, deposit, deadlineNs) : null;
+      AppliedOrder order =
+          earlier != null
+              ? earlier
+              : new AppliedOrder(
+                  key, client.getChain().applyOrder(id, account, deposit, deadlineNs));
       return history.followUntil(
           wallet,
-          history.findCursor(wallet, latest, deadlineNs, entry -> entry.chainHeight() >= height),
+          history.findCursor(
+              wallet, latest, deadlineNs, entry -> entry.chainHeight() >= order.height),
           deadlineNs,
           entry ->
               entry.type() == EntryType.DEPOSIT
                   && entry.id().equals(id)
-                  && Objects.requireNonNull(entry.counterparty())
-                      .key()
-                      .equals(account.getPublicKey()));
+                  && Objects.requireNonNull(entry.counterparty()).key().equals(order.account));
     } catch (ClientException exception) {
       throw exception.getCode() == ProblemCode.TIMEOUT
           ? new ClientException(
@@ -35,5 +58,49 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
                   .formatted(id, exception.getMessage()))
           : exception;
     }
+  }
+
+  /**
+   * The chain applies an id once per account, and a rotation changes the wallet's own account.
+   * Returns the deposit with id from the account of a replaced key, or null once none can apply.
+   */
+  private @Nullable AppliedOrder findFormerOrder(
+      UUID id, PublicKey currentKey, AccountOrder.Deposit deposit, long deadlineNs)
+      throws InterruptedException {
+    ChainClient chain = client.getChain();
+    if (chain.retryQuery(() -> chain.getOrderStatus(currentKey, id), deadlineNs).appliedAt() > 0) {
+      return null;
+    }
+    for (var former : FormerKeys.readReplacementHeights(client, wallet).entrySet()) {
+      PublicKey key = former.getKey();
+      long lastExpiry = former.getValue() + LEDGER_LAG_BLOCKS + Limits.MAX_EXPIRY_BLOCKS;
+      while (true) {
+        // Read first: an order that applies between the two queries then shows in the second.
+        long balance = chain.retryQuery(() -> chain.getAccount(key), deadlineNs).balance();
+        ChainFact.OrderStatus status =
+            chain.retryQuery(() -> chain.getOrderStatus(key, id), deadlineNs);
+        if (status.appliedAt() > 0
+            && status.instruction() instanceof AccountOrder.Deposit applied
+            && applied.wallet().equals(deposit.wallet())) {
+          if (!applied.equals(deposit)) {
+            throw new ClientException(
+                ProblemCode.CONFLICT,
+                "id=%s has already deposited amount=%d from the account of a replaced key"
+                    .formatted(id, applied.amount()));
+          }
+          return new AppliedOrder(key, status.appliedAt());
+        }
+        if (status.appliedAt() > 0
+            || balance < deposit.amount()
+            || status.chainHeight() > lastExpiry) {
+          break;
+        }
+        chain.sleepBeforeRetry(
+            deadlineNs,
+            "an order with this id from the account of the replaced key %s can apply until height=%d"
+                .formatted(key, lastExpiry));
+      }
+    }
+    return null;
   }
 }

@@ -137,6 +137,27 @@ final class HistoryReader {
     return low;
   }
 
+  /** Returns the newest entry of latest's history that isMatch accepts, or null. */
+  Result.@Nullable WalletEntry findNewestEntry(
+      WalletReader wallet,
+      WalletView latest,
+      LongSupplier deadlinesNs,
+      Predicate<Result.WalletEntry> isMatch)
+      throws InterruptedException {
+    long end = latest.state().sequence();
+    for (int limit = LATEST_PAGE_ENTRIES; end > 0; limit = Limits.MAX_HISTORY_PAGE_ENTRIES) {
+      int count = (int) Math.min(limit, end);
+      end -= count;
+      for (Result.WalletEntry entry :
+          readEntries(wallet, latest, end, count, deadlinesNs.getAsLong()).reversed()) {
+        if (isMatch.test(entry)) {
+          return entry;
+        }
+      }
+    }
+    return null;
+  }
+
   /** Returns the next entries past after, up to limit and to the end of latest's history. */
   private List<Result.WalletEntry> readEntries(
       WalletReader wallet, WalletView latest, long after, int limit, long deadlineNs)

@@ -44,6 +44,12 @@ final class IncomingPayments {
     if (payer == null || (credit != null && payer.equals(credit.counterparty()))) {
       return credit;
     }
+    return findPlainCredit(id, payer, deadlineNs);
+  }
+
+  /** Returns payer's earliest CREDIT with id, or null if a majority of the members knows none. */
+  Result.@Nullable Posting findPlainCredit(UUID id, Address payer, long deadlineNs)
+      throws InterruptedException {
     return Scheduler.awaitResult(
             RequestTracker.mapNotFound(
                 fetchCredit(

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
@@ -40,14 +43,25 @@ record KeyChanger(
     RequestResult result = UNCHANGED;
     try {
       WalletKeys keys = readKeys(reader, newReader);
-      requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
       if (keys.signingKey().equals(publicKey)) {
-        return result;
+        return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
       }
-      result = sendChange(new Action.SetSigningKey(publicKey));
+      requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
+      try {
+        result = sendChange(new Action.SetSigningKey(publicKey));
+      } catch (ClientException exception) {
+        if (exception.getCode() != ProblemCode.UNAUTHORIZED) {
+          throw exception;
+        }
+        // If no earlier call's request has installed the new key, this read fails in the same way.
+        return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
+      }
       if (result.status() == Status.COMPLETED) {
         // A thief may have named a recovery key since the first read.
         requireRecoveryKey(readKeys(newReader), publicKey, expectedRecoveryKey);
+      } else if (result.status() != Status.UNKNOWN
+          && readKeys(reader, newReader).signingKey().equals(publicKey)) {
+        return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
       }
       return result;
     } catch (ClientException exception) {
@@ -56,6 +70,30 @@ record KeyChanger(
       }
       return RequestTracker.createUnknown(result.id(), null, exception);
     }
+  }
+
+  /**
+   * Returns the result of the rotation to newKey, if that is the wallet's newest applied request. A
+   * key that has signed since may have been stolen, and may have added view keys.
+   */
+  private RequestResult confirmEarlierRotation(
+      WalletReader newReader, PublicKey newKey, @Nullable PublicKey expectedRecoveryKey)
+      throws InterruptedException {
+    HistoryReader history = client.getHistoryReader();
+    WalletView latest = history.readLatest(newReader, client.computeDeadlineNs());
+    requireRecoveryKey(latest.state().getKeys(), newKey, expectedRecoveryKey);
+    Result.WalletEntry newest =
+        history.findNewestEntry(
+            newReader, latest, client::computeDeadlineNs, entry -> entry.type().isRequestOutcome());
+    if (newest == null
+        || newest.type() != EntryType.SIGNING_KEY_SET
+        || !new Address(reader.address().ledger(), newKey).equals(newest.counterparty())) {
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "no key was revoked: key %s is the signing key already, and has been in use. To replace it, rotate to a new key"
+              .formatted(newKey));
+    }
+    return UNCHANGED.withId(newest.id()).markAsRepeat();
   }
 
   private void requireRecoveryKey(WalletKeys keys, PublicKey newKey, @Nullable PublicKey expected) {

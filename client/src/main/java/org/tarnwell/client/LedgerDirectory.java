@@ -244,6 +244,10 @@ final class LedgerDirectory {
    * are queried, so a node cannot direct unlimited queries at the chain.
    */
   CompletableFuture<?> resolveEpoch(int epoch) {
+    ChainFact.Epoch stored = chain.findStoredEpoch(ledger, epoch);
+    if (stored != null) {
+      return CompletableFuture.completedFuture(storeEpoch(stored));
+    }
     CompletableFuture<?> routeReady =
         isIssued(epoch) ? CompletableFuture.completedFuture(true) : refreshRoute();
     return routeReady.thenCompose(
@@ -385,9 +389,7 @@ final class LedgerDirectory {
         .values()
         .removeIf(
             cached ->
-                cached.chainHeight() < fact.chainHeight()
-                    && cached.epoch().state() != EpochRecord.State.ENDED
-                    && cached.epoch().state() != EpochRecord.State.CANCELLED);
+                cached.chainHeight() < fact.chainHeight() && !ChainClient.isClosed(cached.epoch()));
     LedgerRoute newRoute = LedgerRoute.createRoute(fact);
     // A call that finds a route must also find a leader.
     leaderTracker.setParticipants(fact.ledger().currentEpoch(), newRoute.participants());

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +65,10 @@ public final class NetworkClient implements AutoCloseable {
   private volatile @Nullable Signer defaultViewKey;
 
   public NetworkClient(NetworkDescriptor network, ClientOptions options) {
+    this(network, options, InstantSource.system());
+  }
+
+  NetworkClient(NetworkDescriptor network, ClientOptions options, InstantSource wallClock) {
     if (network.version() != NetworkDescriptor.VERSION || network.blockIntervalMs() <= 0) {
       throw new IllegalArgumentException(
           "network version=%d must be %d and blockIntervalMs=%d must be positive"
@@ -77,7 +82,7 @@ public final class NetworkClient implements AutoCloseable {
             () -> new JdkTransport(JdkTransport.createClient(network.certificateAuthority())));
     Timing timing = new Timing(Duration.ofMillis(network.blockIntervalMs()).toNanos());
     Verifier verifier = new Verifier(Ed25519.SCHEME, network.networkId());
-    this.clock = new ChainClock(timing);
+    this.clock = new ChainClock(timing, wallClock);
     this.chain = new ChainClient(network, transport, options, verifier, scheduler, timing, clock);
     this.caller =
         new LedgerCaller(
@@ -275,7 +280,15 @@ public final class NetworkClient implements AutoCloseable {
                 clock.isFresh(ledger)
                     ? CompletableFuture.completedFuture(true)
                     : caller.getHead(ledger, deadlineNs).thenApply(_ -> true))
+        .thenCompose(_ -> renewClockAfterSuspend(ledger, deadlineNs))
         .thenApply(_ -> clock.estimateHeightForExpiry(ledger) + options.expiryBlocks());
+  }
+
+  /** No fact from before a suspend makes the ledger's head plausible, so the chain must answer. */
+  private CompletableFuture<?> renewClockAfterSuspend(int ledger, long deadlineNs) {
+    return clock.wasSuspended(ledger)
+        ? scheduler.runBlocking(() -> chain.retryQuery(chain::getSummary, deadlineNs))
+        : CompletableFuture.completedFuture(true);
   }
 
   public CompletableFuture<RequestResult> sendRequest(SignedRequest request) {

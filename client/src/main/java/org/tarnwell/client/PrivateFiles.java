@@ -40,16 +40,21 @@ final class PrivateFiles {
   }
 
   private static void writeNewFile(Path file, byte[] content) throws IOException {
-    try (FileChannel channel =
+    FileChannel channel =
         FileChannel.open(
             file,
             Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try (channel) {
       ByteBuffer remaining = ByteBuffer.wrap(content);
       while (remaining.hasRemaining()) {
         channel.write(remaining);
       }
       channel.force(true);
+    } catch (IOException failure) {
+      // An incomplete file would pass for a key, and block every repeat.
+      Files.delete(file);
+      throw new IOException("cannot write " + file + ": " + failure.getMessage(), failure);
     }
   }
 }

@@ -5,11 +5,18 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
+import org.tarnwell.protocol.wallet.WalletKeys;
 
 /** Creates request ids. */
 public final class RequestIds {
   static final int MAX_ATTEMPTS = 255;
+
+  private static final UUID VIEW_KEY_NAMESPACE =
+      UUID.fromString("00000000-0000-8000-8000-000000000000");
+  private static final UUID RECOVERY_NAMESPACE = WalletKeys.createRecoveryId(VIEW_KEY_NAMESPACE);
 
   private RequestIds() {}
 
@@ -40,6 +47,42 @@ public final class RequestIds {
   static UUID deriveAttemptId(UUID requestId, int attempt) {
     return new UUID(
         requestId.getMostSignificantBits(), requestId.getLeastSignificantBits() ^ (attempt + 1));
+  }
+
+  /**
+   * Returns the last byte of id if id has the form of a payment request's id (0) or of the id of an
+   * attempt to pay one (1 to 255), and otherwise -1.
+   */
+  static int getAttemptNumber(UUID id) {
+    return RequestTerms.isRequestId(removeAttemptNumber(id))
+        ? (int) (id.getLeastSignificantBits() & 0xff)
+        : -1;
+  }
+
+  /** Returns the id of the payment request that attemptId pays. */
+  static UUID removeAttemptNumber(UUID attemptId) {
+    return new UUID(
+        attemptId.getMostSignificantBits(), attemptId.getLeastSignificantBits() & ~0xffL);
+  }
+
+  /** Returns whether only the recovery key may sign id, in a wallet that has one. */
+  static boolean hasRecoveryPrefix(UUID id) {
+    return id.equals(WalletKeys.createRecoveryId(id));
+  }
+
+  /** Returns the substitute for a refund's id that {@link #hasRecoveryPrefix}. */
+  static UUID deriveAlternateId(UUID id) {
+    return new UUID(id.getMostSignificantBits() & ~(1L << 56), id.getLeastSignificantBits());
+  }
+
+  /** Returns the id of the addition or removal of viewKey that follows slot earlier ones. */
+  static UUID deriveViewKeyId(PublicKey viewKey, int slot) {
+    return deriveId(VIEW_KEY_NAMESPACE, "view:" + viewKey + ":" + slot);
+  }
+
+  /** Returns the id of the request of recoveryKey that follows slot earlier ones. */
+  static UUID deriveRecoveryId(PublicKey recoveryKey, int slot) {
+    return deriveId(RECOVERY_NAMESPACE, "recovery:" + recoveryKey + ":" + slot);
   }
 
   /** Keeps the first 48 bits of parent, which are the time of a version 7 UUID. */

@@ -1,11 +1,14 @@
 package org.tarnwell.client;
 
+import java.io.UncheckedIOException;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -17,6 +20,7 @@ import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
@@ -60,22 +64,58 @@ final class RequestSender {
   }
 
   /**
-   * Sends change under one new id. It is signed once, whatever a node answers: a leader could apply
-   * an abandoned signature later, for example after the key's revocation.
+   * Sends change. A leader could apply an abandoned signature later, for example after the key's
+   * revocation. So changes that can undo each other share a sequence of ids, and a later one uses
+   * up the id of an abandoned one. The others revoke their own signer's right to sign them.
    */
   CompletableFuture<RequestResult> sendKeyChange(Action.KeyChange change, long deadlineNs) {
     UUID newId = RequestIds.createId();
     return client
-        .getHistoryReader()
-        .readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs)
-        .thenApply(
-            view ->
-                publicKey.equals(view.state().getKeys().recoveryKey())
-                    ? WalletKeys.createRecoveryId(newId)
-                    : newId)
-        .thenCompose(id -> signNewId(id, change, deadlineNs))
-        .thenCompose(signed -> tracker.sendRequest(wallet, signed, false, deadlineNs))
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              if (publicKey.equals(readKeys(deadlineNs).recoveryKey())) {
+                return sendInFreeSlot(
+                    slot -> RequestIds.deriveRecoveryId(publicKey, slot), change, deadlineNs);
+              }
+              if (change instanceof Action.AddViewKey || change instanceof Action.RemoveViewKey) {
+                return sendInFreeSlot(
+                    slot -> RequestIds.deriveViewKeyId(change.key(), slot), change, deadlineNs);
+              }
+              SignedRequest signed = Scheduler.awaitResult(signNewId(newId, change, deadlineNs));
+              return Scheduler.awaitResult(tracker.sendRequest(wallet, signed, false, deadlineNs));
+            })
         .exceptionally(failure -> RequestTracker.createUnknown(newId, null, failure));
+  }
+
+  private RequestResult sendInFreeSlot(IntFunction<UUID> deriveId, Action action, long deadlineNs)
+      throws InterruptedException {
+    for (int slot = 0; ; slot++) {
+      UUID id = deriveId.apply(slot);
+      long expiry =
+          Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
+      if (tracker
+          .findCurrentOutcome(wallet, id, expiry - Limits.MAX_EXPIRY_BLOCKS, deadlineNs)
+          .isEmpty()) {
+        SignedRequest signed =
+            Scheduler.awaitResult(signer.signRequest(createRequest(id, expiry, action)));
+        try {
+          return Scheduler.awaitResult(tracker.sendRequest(wallet, signed, false, deadlineNs));
+        } catch (ConflictException _) {
+          // Another change has taken the slot.
+        }
+      }
+    }
+  }
+
+  private WalletKeys readKeys(long deadlineNs) throws InterruptedException {
+    return readState(deadlineNs).state().getKeys();
+  }
+
+  /** Reads the wallet linearizably. */
+  WalletView readState(long deadlineNs) throws InterruptedException {
+    return Scheduler.awaitResult(
+        client.getHistoryReader().readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs));
   }
 
   /** Opens the wallet under a new id, with the work that its ledger demands. */
@@ -104,6 +144,49 @@ final class RequestSender {
 
   /** Returns the outcome of id, which is that of action if id has none yet. */
   CompletableFuture<RequestResult> sendOnce(UUID id, Action action, long deadlineNs) {
+    if (!isPayment(action)
+        || (RequestIds.getAttemptNumber(id) < 0 && !RequestIds.hasRecoveryPrefix(id))) {
+      return sendUnreserved(id, action, deadlineNs);
+    }
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              // The id of a batch's row or of a refund may have any form.
+              if (tracker.findCurrentOutcome(wallet, id, deadlineNs).isEmpty()) {
+                requireUnreservedId(id, deadlineNs);
+              }
+              return Scheduler.awaitResult(sendUnreserved(id, action, deadlineNs));
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  private static boolean isPayment(Action action) {
+    return action instanceof Action.Transfer || action instanceof Action.Withdraw;
+  }
+
+  /** Throws if action pays under the id of a payment request, which its payment does not use. */
+  static void refuseRequestId(UUID id, Action action) {
+    if (isPayment(action) && RequestTerms.isRequestId(id)) {
+      throw new ReservedIdException(id, ReservedIdException.OF_PAYMENT_REQUEST);
+    }
+  }
+
+  /** A debit does not show its terms, so a plain one under an attempt's id would pass for it. */
+  private void requireUnreservedId(UUID id, long deadlineNs) throws InterruptedException {
+    int attemptNumber = RequestIds.getAttemptNumber(id);
+    UUID firstAttemptId = RequestIds.deriveAttemptId(RequestIds.removeAttemptNumber(id), 0);
+    if (attemptNumber >= 0
+        && (attemptNumber <= 1
+            || tracker.findCurrentOutcome(wallet, firstAttemptId, deadlineNs).isPresent())) {
+      throw new ReservedIdException(id, ReservedIdException.OF_PAYMENT_REQUEST);
+    }
+    if (RequestIds.hasRecoveryPrefix(id) && readKeys(deadlineNs).recoveryKey() != null) {
+      throw new ReservedIdException(id, ReservedIdException.OF_RECOVERY_KEY);
+    }
+  }
+
+  private CompletableFuture<RequestResult> sendUnreserved(UUID id, Action action, long deadlineNs) {
     PendingRequests store = pending;
     CompletableFuture<RequestResult> result =
         store == null
@@ -165,7 +248,8 @@ final class RequestSender {
       PendingRequests store, boolean isAlone, UUID id, Action action, long deadlineNs)
       throws InterruptedException {
     SignedRequest signed = store.findRequest(id);
-    if (signed == null) {
+    // The ledger refuses the signature of a key that has been replaced.
+    if (signed == null || !signed.getSigner().equals(publicKey)) {
       return Scheduler.awaitResult(
           signIfAbsent(
               id,
@@ -195,7 +279,7 @@ final class RequestSender {
                         ProblemCode.CONFLICT,
                         "id="
                             + id
-                            + " has a pending request with different content; choose a new id"));
+                            + " has a pending request with different content, which may still apply; get its status before you pay under another id"));
     store.deleteRequest(id);
     return Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome, deadlineNs));
   }
@@ -209,7 +293,11 @@ final class RequestSender {
     }
     RequestResult result = Scheduler.awaitResult(sendSigned(signed, deadlineNs));
     if (result.outcome() == null) {
-      store.storeRequest(signed);
+      try {
+        store.storeRequest(signed);
+      } catch (UncheckedIOException _) {
+        // The request is sent, so the caller needs its status. The file only proves an expiry.
+      }
     }
     return result;
   }

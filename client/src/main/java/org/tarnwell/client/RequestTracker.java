@@ -150,8 +150,19 @@ final class RequestTracker {
   /** Returns the verified outcome, or nothing if neither the leader nor a majority knows one. */
   Optional<Answer.Outcome> findCurrentOutcome(WalletReader wallet, UUID id, long deadlineNs)
       throws InterruptedException {
+    return findCurrentOutcome(wallet, id, 0, deadlineNs);
+  }
+
+  /** As above, where nothing also proves that no update below minChainHeight has an outcome. */
+  Optional<Answer.Outcome> findCurrentOutcome(
+      WalletReader wallet, UUID id, long minChainHeight, long deadlineNs)
+      throws InterruptedException {
     return findCurrentOutcome(
-        wallet, id, 0, answer -> caller.verifyOutcome(wallet.address(), id, answer), deadlineNs);
+        wallet,
+        id,
+        minChainHeight,
+        answer -> caller.verifyOutcome(wallet.address(), id, answer),
+        deadlineNs);
   }
 
   /** Asks the leader first, because the members learn of a commit after its client does. */

@@ -11,30 +11,55 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.MalformedException;
 
 /**
- * A cache of the last signed route of each ledger, shared between processes. Its content is
- * untrusted and can be fetched again, so nothing is synced and a failed read or write is a miss.
+ * A cache of the last signed route and the closed epochs of each ledger, shared between processes.
+ * Its content is untrusted and can be fetched again, so nothing is synced and a failed read or
+ * write is a miss.
  */
 record RouteFiles(Path directory) {
   @Nullable SignedFact findRoute(int ledger) {
+    return findFact(getRouteFile(ledger));
+  }
+
+  void storeRoute(int ledger, SignedFact route) {
+    storeFact(getRouteFile(ledger), route);
+  }
+
+  boolean hasEpoch(int ledger, int epoch) {
+    return Files.exists(getEpochFile(ledger, epoch));
+  }
+
+  @Nullable SignedFact findEpoch(int ledger, int epoch) {
+    return findFact(getEpochFile(ledger, epoch));
+  }
+
+  void storeEpoch(int ledger, int epoch, SignedFact fact) {
+    storeFact(getEpochFile(ledger, epoch), fact);
+  }
+
+  private static @Nullable SignedFact findFact(Path file) {
     try {
-      return Json.readValue(SignedFact.class, Files.readAllBytes(getFile(ledger)));
+      return Json.readValue(SignedFact.class, Files.readAllBytes(file));
     } catch (IOException | MalformedException _) {
       return null;
     }
   }
 
-  void storeRoute(int ledger, SignedFact route) {
+  private void storeFact(Path file, SignedFact fact) {
     Path partial = directory.resolve(UUID.randomUUID() + ".partial");
     try {
       Files.createDirectories(directory);
-      Files.write(partial, Json.writeValue(route));
-      Files.move(partial, getFile(ledger), StandardCopyOption.ATOMIC_MOVE);
+      Files.write(partial, Json.writeValue(fact));
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException _) {
       partial.toFile().delete();
     }
   }
 
-  private Path getFile(int ledger) {
+  private Path getRouteFile(int ledger) {
     return directory.resolve(ledger + ".v1.json");
+  }
+
+  private Path getEpochFile(int ledger, int epoch) {
+    return directory.resolve(ledger + ".epoch-" + epoch + ".v1.json");
   }
 }

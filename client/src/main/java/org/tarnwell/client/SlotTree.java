@@ -217,15 +217,16 @@ final class SlotTree {
     if (unknownResult == null && unmatchedPayment == null) {
       return;
     }
+    finishOpenRows(
+        unknownResult == null
+            ? "another run of the batch paid the recipient a different row"
+            : "id=%s of the same recipient is unknown".formatted(unknownResult.id()));
+  }
+
+  /** Ends the open rows as UNKNOWN, since another run may still pay them. */
+  void finishOpenRows(String cause) {
     RequestResult result =
-        new RequestResult(
-            batchId,
-            Status.UNKNOWN,
-            null,
-            null,
-            unknownResult == null
-                ? "not sent: another run of the batch paid the recipient a different row"
-                : "not sent: id=%s of the same recipient is unknown".formatted(unknownResult.id()));
+        new RequestResult(batchId, Status.UNKNOWN, null, null, "not sent: " + cause);
     for (Group group : groups.values()) {
       while (!group.openRowIndexes.isEmpty()) {
         finishRow(group, result);

@@ -8,7 +8,7 @@ public final class UnexpectedRecoveryKeyException extends ClientException {
   private final transient PublicKey recoveryKey;
   private final boolean isRotated;
 
-  UnexpectedRecoveryKeyException(PublicKey recoveryKey, boolean isRotated) {
+  public UnexpectedRecoveryKeyException(PublicKey recoveryKey, boolean isRotated) {
     super(
         ProblemCode.CONFLICT,
         "%s: the holder of recovery key %s can take the wallet. If that is not you, move the funds to a new wallet now"

@@ -11,12 +11,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -47,7 +49,7 @@ public final class Wallet {
     this.reader = reader;
     this.signer = signer;
     this.sender = new RequestSender(client, reader, signer, pending);
-    this.attempts = new AttemptSender(client.getRequestTracker(), sender, reader);
+    this.attempts = new AttemptSender(client, sender, reader);
     this.incoming = client.createIncomingPayments(reader);
     this.watcher = new PaymentWatcher(client, incoming, reader);
     this.maxFee = null;
@@ -96,6 +98,7 @@ public final class Wallet {
 
   /** Signs a request for {@link NetworkClient#sendRequest}. Persist it first to survive a crash. */
   public CompletableFuture<SignedRequest> prepareRequest(UUID id, Action action) {
+    RequestSender.refuseRequestId(id, action);
     return client
         .chooseExpiry(getAddress().ledger())
         .thenApply(expiry -> signRequest(id, expiry, action));
@@ -112,6 +115,7 @@ public final class Wallet {
   /** Fails with TIMEOUT, and signs nothing, if an overloaded ledger has no room within timeout. */
   public CompletableFuture<SignedRequest> prepareNewRequest(
       UUID id, Action action, Duration timeout) {
+    RequestSender.refuseRequestId(id, action);
     return sender.signNewId(id, action, Timing.computeDeadlineNs(timeout));
   }
 
@@ -124,12 +128,14 @@ public final class Wallet {
 
   /** Signs and sends an action under an id that was never signed before. */
   public CompletableFuture<RequestResult> submitAction(UUID id, Action action) {
+    RequestSender.refuseRequestId(id, action);
     return sender.sendNew(id, action, false, client.computeDeadlineNs());
   }
 
   /**
    * Applies action once per id: a repeat, at any time and from any process, returns the first
-   * outcome, or fails with CONFLICT if it has other content.
+   * outcome, or fails with CONFLICT if it has other content. A payment under an id that belongs to
+   * a payment request or to the recovery key fails with {@link ReservedIdException}.
    */
   public CompletableFuture<RequestResult> submitOnce(UUID id, Action action) {
     return sender.sendOnce(id, action, client.computeDeadlineNs());
@@ -274,7 +280,8 @@ public final class Wallet {
 
   /**
    * Returns the verified CREDIT that paid this wallet's payment request with id, or else the one
-   * that payer sent with id. Fails with NOT_FOUND if there is none.
+   * that payer sent with id. Fails with NOT_FOUND if there is none, and with CONFLICT if payer has
+   * made both.
    *
    * @param payer may be null for a payment request; otherwise anyone could have chosen the id
    */
@@ -288,19 +295,40 @@ public final class Wallet {
               if (credit == null) {
                 throw new ClientException(ProblemCode.NOT_FOUND, describeMissingCredit(id, payer));
               }
+              if (payer != null
+                  && !credit.id().equals(id)
+                  && incoming.findPlainCredit(id, payer, deadlineNs) != null) {
+                throw new ClientException(
+                    ProblemCode.CONFLICT,
+                    "payer=%s has paid the request with id=%s, and made another payment under that id; take the credit from the history"
+                        .formatted(payer, id));
+              }
               return credit;
             });
   }
 
   /** Refunds in full the payment of this wallet's payment request with requestId. */
   public CompletableFuture<RequestResult> refundPayment(UUID requestId) {
-    return findCredit(requestId, null)
-        .thenCompose(credit -> refundPayment(credit, credit.amount()));
+    return refundInFull(requestId, null, null);
+  }
+
+  /**
+   * Refunds in full the credit that {@link #findCredit} returns. Fails with CONFLICT if payer has
+   * used id for payments of different amounts.
+   */
+  public CompletableFuture<RequestResult> refundInFull(
+      UUID id, @Nullable Address payer, @Nullable String refundId) {
+    return findCredit(id, payer)
+        .thenCompose(
+            credit ->
+                sendRefund(
+                    new Refund(getAddress(), credit, credit.amount(), refundId),
+                    payer != null && credit.id().equals(id)));
   }
 
   /** As {@link #refundPayment(Result.Posting, long, String)}, for the credit's whole amount. */
   public CompletableFuture<RequestResult> refundPayment(Result.Posting credit, long amount) {
-    return sendRefund(new Refund(getAddress(), credit, amount, null));
+    return sendRefund(new Refund(getAddress(), credit, amount, null), false);
   }
 
   /**
@@ -312,10 +340,11 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> refundPayment(
       Result.Posting credit, long amount, String refundId) {
-    return sendRefund(new Refund(getAddress(), credit, amount, Objects.requireNonNull(refundId)));
+    return sendRefund(
+        new Refund(getAddress(), credit, amount, Objects.requireNonNull(refundId)), false);
   }
 
-  private CompletableFuture<RequestResult> sendRefund(Refund refund) {
+  private CompletableFuture<RequestResult> sendRefund(Refund refund, boolean requiresUniqueAmount) {
     long deadlineNs = client.computeDeadlineNs();
     return sendTransfer(
         AttemptSender.NO_ID,
@@ -323,7 +352,9 @@ public final class Wallet {
         transfer ->
             client
                 .getScheduler()
-                .runBlocking(() -> attempts.refundCredit(refund, transfer, deadlineNs)));
+                .runBlocking(
+                    () ->
+                        attempts.refundCredit(refund, requiresUniqueAmount, transfer, deadlineNs)));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */
@@ -351,7 +382,9 @@ public final class Wallet {
    * Replaces the signing key and revokes all view keys; the address stays. The signing key or the
    * recovery key may call it. Store newKey first, and repeat the call until COMPLETED. Fails with
    * {@link UnexpectedRecoveryKeyException} if, before or after the change, the wallet has a
-   * recovery key other than the caller's and expectedRecoveryKey.
+   * recovery key other than the caller's and expectedRecoveryKey. If newKey is the signing key
+   * already, the result is a repeat, or a CONFLICT if the wallet has applied another request of its
+   * own since.
    */
   public CompletableFuture<RequestResult> rotateKey(
       KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
@@ -367,7 +400,7 @@ public final class Wallet {
   /**
    * Returns the status of the payment request with id, which this wallet pays or was paid; or, if
    * id does not have that form, of this wallet's own request. A wallet from a key file also proves
-   * its own request's expiry. Fails with CONFLICT if the wallet has signed a payment request's id.
+   * its own request's expiry. Fails with CONFLICT if id names both.
    */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
     long deadlineNs = client.computeDeadlineNs();
@@ -461,27 +494,73 @@ public final class Wallet {
 
   /** Deposits under a new id, which the message of a TIMEOUT names. */
   public CompletableFuture<Result.WalletEntry> depositFunds(Signer account, long amount) {
-    return depositFunds(RequestIds.createId(), account, amount);
+    return depositWithNewId(RequestIds.createId(), account, amount);
   }
 
   /**
    * Moves amount from a chain account into this open wallet, once per account and id, and returns
-   * the DEPOSIT entry. After a TIMEOUT, repeat the call with the same id.
+   * the DEPOSIT entry. After a TIMEOUT, repeat the call with the same id. The account of the
+   * signing key shares its ids with those of the keys that it has replaced.
    */
   public CompletableFuture<Result.WalletEntry> depositFunds(UUID id, Signer account, long amount) {
+    return sendDeposit(id, false, account, amount);
+  }
+
+  /** As {@link #depositFunds(UUID, Signer, long)}, for an id that was never signed before. */
+  public CompletableFuture<Result.WalletEntry> depositWithNewId(
+      UUID id, Signer account, long amount) {
+    return sendDeposit(id, true, account, amount);
+  }
+
+  private CompletableFuture<Result.WalletEntry> sendDeposit(
+      UUID id, boolean isNewId, Signer account, long amount) {
     long deadlineNs = client.computeDeadlineNs();
     return client
         .getScheduler()
         .runBlocking(
-            () -> new DepositSender(client, reader).sendDeposit(id, account, amount, deadlineNs));
+            () ->
+                new DepositSender(client, reader)
+                    .sendDeposit(id, isNewId, account, amount, deadlineNs));
   }
 
   /**
    * Moves amount to a chain account, as {@link #submitOnce}. COMPLETED means that the chain has
-   * paid. Take account from {@link org.tarnwell.protocol.wallet.AccountAddress#parseAddress}.
+   * paid. Take account from {@link org.tarnwell.protocol.wallet.AccountAddress#parseAddress}. If
+   * account is that of the signing key, a withdrawal to a key that it has replaced is also a
+   * repeat.
    */
   public CompletableFuture<RequestResult> withdrawFunds(UUID id, PublicKey account, long amount) {
-    return submitOnce(id, new Action.Withdraw(Ed25519.requireValidKey(account), amount));
+    Action.Withdraw withdrawal = new Action.Withdraw(Ed25519.requireValidKey(account), amount);
+    return submitOnce(id, withdrawal)
+        .exceptionallyCompose(
+            failure ->
+                account.equals(signer.getPublicKey())
+                        && Scheduler.unwrapFailure(failure) instanceof ConflictException conflict
+                    ? client
+                        .getScheduler()
+                        .runBlocking(() -> repeatFormerWithdrawal(id, amount, conflict))
+                        .exceptionally(cause -> RequestTracker.createUnknown(id, null, cause))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Follows the outcome of id if it withdrew amount to a replaced key, or else throws conflict. */
+  private RequestResult repeatFormerWithdrawal(UUID id, long amount, ConflictException conflict)
+      throws InterruptedException {
+    for (PublicKey key : FormerKeys.readReplacementHeights(client, reader).keySet()) {
+      Action earlier = new Action.Withdraw(key, amount);
+      if (OutcomeChecks.hasSameContent(
+          new Request(getAddress(), id, 0, earlier), conflict.getProof().result())) {
+        return Scheduler.awaitResult(
+            client
+                .getRequestTracker()
+                .finishOutcome(
+                    reader,
+                    id,
+                    new Answer.Outcome(conflict.getProof(), null),
+                    client.computeDeadlineNs()));
+      }
+    }
+    throw conflict;
   }
 
   /** As {@link #getStatus}, but fails with CONFLICT if id is that of another kind of entry. */

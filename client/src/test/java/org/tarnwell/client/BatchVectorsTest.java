@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -23,7 +24,15 @@ import org.tarnwell.protocol.wallet.Request;
 /** Runs test-vectors/batches.json. */
 class BatchVectorsTest extends NetworkFixture {
   record Vectors(
-      List<BatchId> batchIds, String batchId, Address recipient, List<Run> runs, Claim claim) {}
+      List<BatchId> batchIds,
+      List<String> refusedBatchIds,
+      List<KeyChangeId> keyChangeIds,
+      String batchId,
+      Address recipient,
+      List<Run> runs,
+      Claim claim) {}
+
+  record KeyChangeId(KeyFile.Role role, PublicKey key, int slot, UUID id) {}
 
   record Claim(List<Row> rows, UUID id, String digest) {}
 
@@ -61,6 +70,29 @@ class BatchVectorsTest extends NetworkFixture {
       assertThatThrownBy(() -> BatchIds.deriveBatchUuid(invalid))
           .isInstanceOf(IllegalArgumentException.class);
     }
+  }
+
+  @Test
+  void refusesNamesThatRuntimesReadDifferently() throws IOException {
+    assertThat(readVectors().refusedBatchIds)
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThatThrownBy(() -> BatchIds.deriveBatchUuid(name))
+                    .hasMessageContaining("clients read differently"));
+  }
+
+  @Test
+  void derivesTheIdsOfKeyChanges() throws IOException {
+    assertThat(readVectors().keyChangeIds)
+        .isNotEmpty()
+        .allSatisfy(
+            change ->
+                assertThat(
+                        change.role == KeyFile.Role.VIEW
+                            ? RequestIds.deriveViewKeyId(change.key, change.slot)
+                            : RequestIds.deriveRecoveryId(change.key, change.slot))
+                    .isEqualTo(change.id));
   }
 
   @Test

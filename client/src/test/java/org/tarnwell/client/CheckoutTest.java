@@ -30,7 +30,7 @@ class CheckoutTest extends NetworkFixture {
 
   @Test
   void merchantGetsTheReceiptOfExactlyItsRequest() {
-    wallet.sendPayment(request.id(), RECIPIENT, 500, "order 17").join();
+    sendRawPayment(wallet, request.id(), 500, "order 17");
     client
         .getWallet(0, FakeLedger.createSigner(12))
         .sendPayment(RequestIds.deriveAttemptId(request.id(), 7), RECIPIENT, 500, "order 17")
@@ -176,9 +176,11 @@ class CheckoutTest extends NetworkFixture {
   @Test
   void ownPaymentUnderARequestsIdNeverAnswersForTheRequest() {
     PaymentRequest request = network.createRequest(RECIPIENT, 300);
-    wallet.sendPayment(request.id(), RECIPIENT, 1, "").join();
-
-    assertFailsWith(wallet.getStatus(request.id()), ProblemCode.CONFLICT);
+    sendRawPayment(wallet, request.id(), 1, "");
     assertThat(wallet.getStatus(request).join().status()).isEqualTo(Status.UNKNOWN);
+
+    wallet.payRequest(request).join();
+    assertFailsWith(wallet.getStatus(request.id()), ProblemCode.CONFLICT);
+    assertThat(wallet.getStatus(request).join().getEntry().amount()).isEqualTo(300);
   }
 }

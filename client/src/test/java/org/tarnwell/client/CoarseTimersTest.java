@@ -11,6 +11,26 @@ final class CoarseTimersTest {
   private record Scheduled(Runnable task, long dueNs) {}
 
   @Test
+  void taskThatThrowsDropsNoOtherTimer() throws InterruptedException {
+    List<Runnable> precise = new ArrayList<>();
+    CoarseTimers timers = new CoarseTimers((task, _) -> precise.add(task));
+    long timeNs = System.nanoTime() + Duration.ofHours(1).toNanos();
+    List<String> events = new ArrayList<>();
+    timers.scheduleAt(
+        timeNs,
+        () -> {
+          throw new IllegalStateException("first");
+        });
+    timers.scheduleAt(timeNs, () -> events.add("second"));
+    assertThat(precise).hasSize(1);
+    Thread.ofPlatform()
+        .uncaughtExceptionHandler((_, failure) -> events.add(failure.getMessage()))
+        .start(precise.getFirst())
+        .join();
+    assertThat(events).containsExactly("first", "second");
+  }
+
+  @Test
   void sharesPreciseTimersAndNeverFiresEarly() {
     List<Scheduled> precise = new ArrayList<>();
     CoarseTimers timers =

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,10 +143,15 @@ final class FakeNetwork implements AutoCloseable {
   }
 
   NetworkClient openClient(int blockIntervalMs, ClientOptions options) {
+    return openClient(blockIntervalMs, options, InstantSource.system());
+  }
+
+  NetworkClient openClient(int blockIntervalMs, ClientOptions options, InstantSource wallClock) {
     return new NetworkClient(
         new NetworkDescriptor(
             1, FakeLedger.NETWORK_ID, CHAIN.getPublicKey(), getUrl(), blockIntervalMs),
-        options);
+        options,
+        wallClock);
   }
 
   synchronized Answer answerHonestly(LedgerCall call) {
@@ -173,6 +179,17 @@ final class FakeNetwork implements AutoCloseable {
                       ""));
           case Action.Cancel _ ->
               ledger.saveOutcome(id, new Result.Rejection(request, Reason.EXPIRED));
+          case Action.KeyChange change ->
+              ledger.saveOutcome(
+                  id,
+                  ledger.createEntry(
+                      wallet,
+                      change.getEntryType(),
+                      0,
+                      id,
+                      new Address(ledger.id, change.key()),
+                      0,
+                      ""));
           default ->
               ledger.saveOutcome(
                   id, ledger.createEntry(wallet, EntryType.OPEN, 0, id, null, 0, ""));

@@ -308,8 +308,7 @@ class NetworkClientTest extends NetworkFixture {
           return network.answerHonestly(call);
         });
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
-    // FakeLedger saves no key change, so only the signatures matter.
-    wallet.addViewKey(FakeLedger.createSigner(50).getPublicKey()).exceptionally(_ -> null).join();
+    wallet.addViewKey(FakeLedger.createSigner(50).getPublicKey()).join();
     assertThat(ids).hasSize(1);
   }
 

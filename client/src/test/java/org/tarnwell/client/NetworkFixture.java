@@ -63,6 +63,13 @@ abstract class NetworkFixture {
     return wallet.signRequest(ID, expiry, new Action.Transfer(RECIPIENT, 5, 1, ""));
   }
 
+  /** Pays RECIPIENT as a client that checks no id would. */
+  void sendRawPayment(Wallet payer, UUID id, long amount, String memo) {
+    Action transfer = new Action.Transfer(RECIPIENT, amount, 1, memo);
+    assertThat(client.sendRequest(payer.signRequest(id, 130, transfer)).join().status())
+        .isEqualTo(RequestResult.Status.COMPLETED);
+  }
+
   Stream<SignedRequest> listSubmissions() {
     return network.receivedCalls.stream()
         .map(LedgerCall::call)

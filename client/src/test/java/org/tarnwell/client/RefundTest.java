@@ -117,7 +117,7 @@ class RefundTest extends NetworkFixture {
   void strangersCreditWithTheRequestsIdIsNotRefunded() {
     PaymentRequest request = network.createRequest(RECIPIENT, 300);
     Wallet stranger = client.getWallet(1, FakeLedger.createSigner(12));
-    stranger.sendPayment(request.id(), RECIPIENT, 1, "").join();
+    sendRawPayment(stranger, request.id(), 1, "");
     assertFailsWith(merchant.refundPayment(request.id()), ProblemCode.NOT_FOUND);
     wallet.payRequest(request).join();
 
@@ -135,7 +135,7 @@ class RefundTest extends NetworkFixture {
   void earlierCreditWithTheIdOfARequestsPaymentIsNotRefunded() {
     PaymentRequest request = network.createRequest(RECIPIENT, 10);
     UUID reusedId = RequestIds.deriveAttemptId(request.id(), 0);
-    wallet.sendPayment(reusedId, RECIPIENT, 9000, "").join();
+    sendRawPayment(wallet, reusedId, 9000, "");
     // The payer's dishonest leader applies the id again once its ledger's state has forgotten it.
     Answer.Outcome earlier = source.outcomes.remove(reusedId);
     wallet.payRequest(request).join();
@@ -144,6 +144,28 @@ class RefundTest extends NetworkFixture {
     assertFailsWith(merchant.refundPayment(request.id()), ProblemCode.CONFLICT);
     assertFailsWith(merchant.waitForPayment(request), ProblemCode.CONFLICT);
     assertThat(getRefundedAmount()).isEqualTo(-9001 - 11);
+  }
+
+  @Test
+  void fullRefundByIdIsRefusedIfThePayerUsedTheIdForAnotherAmount() {
+    // The payer's dishonest leader applies the id again once its ledger's state has forgotten it.
+    source.outcomes.remove(ID);
+    sendRawPayment(wallet, ID, 7, "");
+
+    assertThatThrownBy(merchant.refundInFull(ID, wallet.getAddress(), null)::join)
+        .hasMessageContaining("several payments");
+    assertThat(getRefundedAmount()).isEqualTo(-8);
+    assertThat(merchant.refundPayment(credit, 500).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(merchant.refundInFull(ID, wallet.getAddress(), null).join().isRepeat()).isTrue();
+  }
+
+  @Test
+  void idOfBothARequestAndAPlainPaymentOfOnePayerIsNotRefunded() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 300);
+    sendRawPayment(wallet, request.id(), 1, "");
+    wallet.payRequest(request).join();
+    assertFailsWith(
+        merchant.refundInFull(request.id(), wallet.getAddress(), null), ProblemCode.CONFLICT);
   }
 
   private long getRefundedAmount() {

@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,8 @@ class SignatureLifetimeTest extends NetworkFixture {
 
   @Test
   void headerOfOneLedgerSetsNoClockOfAnother() {
-    ChainClock clock = new ChainClock(new Timing(Duration.ofHours(1).toNanos()));
+    ChainClock clock =
+        new ChainClock(new Timing(Duration.ofHours(1).toNanos()), InstantSource.system());
     clock.observeHeader(1, 400);
     assertThat(clock.isFresh(0)).isFalse();
     assertThat(clock.estimateHeight(1)).isEqualTo(400);

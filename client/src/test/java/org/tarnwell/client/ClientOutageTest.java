@@ -1,0 +1,99 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.client.RequestResult.Status;
+
+/** What a client reports while it is cut off from the chain or the nodes, and afterwards. */
+class ClientOutageTest extends NetworkFixture {
+  @Test
+  void batchKeepsItsResultsIfTheNetworkStopsAnswering() {
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(10)));
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, ""), new Payment(RECIPIENT, 7, ""));
+    List<RequestResult> results =
+        wallet
+            .sendBatch(
+                "March",
+                rows,
+                (_, _) -> {
+                  network.chainDown = true;
+                  IntStream.range(0, 6).forEach(node -> network.behaviors.put(node, _ -> null));
+                })
+            .join();
+    assertThat(results)
+        .extracting(RequestResult::status)
+        .containsExactly(Status.COMPLETED, Status.UNKNOWN);
+  }
+
+  @Test
+  void batchKeepsItsResultsIfItCannotRenewItsClaim() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(10)));
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, ""), new Payment(RECIPIENT, 7, ""));
+    List<RequestResult> results =
+        wallet
+            .sendBatch(
+                "March",
+                rows,
+                (_, _) -> {
+                  source.chainHeight += 15;
+                  client.getChain().getRoute(0).join();
+                  network.behaviors.put(0, _ -> null);
+                })
+            .join();
+    assertThat(results)
+        .extracting(RequestResult::status)
+        .containsExactly(Status.COMPLETED, Status.UNKNOWN);
+    assertThat(results.getLast().detail()).startsWith("not sent");
+  }
+
+  @Test
+  void newProcessVerifiesAClosedEpochWhileTheChainIsDown(@TempDir Path routeDirectory) {
+    ClientOptions options =
+        ClientOptions.DEFAULTS
+            .withRouteDirectory(routeDirectory)
+            .withTimeout(Duration.ofSeconds(20));
+    wallet.sendPayment(ID, RECIPIENT, 5, "").join();
+    source.startEpoch(0, List.of(2, 3, 5));
+    network.ledgers.get(1).startEpoch(1, List.of(2, 3, 5));
+    openClient(LONG_BLOCK_MS, options);
+    client.prefetchRoutes().join();
+
+    network.chainDown = true;
+    openClient(LONG_BLOCK_MS, options);
+    assertThat(wallet.getStatus(ID).join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void paymentAfterASuspendHasACurrentExpiry() {
+    AtomicReference<Instant> wallTime = new AtomicReference<>(Instant.EPOCH);
+    client.close();
+    client = network.openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS, wallTime::get);
+    wallet = client.getWallet(0, SENDER);
+    wallet.getBalance().join();
+
+    wallTime.set(Instant.EPOCH.plusMillis(100L * LONG_BLOCK_MS));
+    source.chainHeight += 100;
+    assertThat(client.chooseExpiry(0).join()).isEqualTo(source.chainHeight + 30);
+  }
+
+  @Test
+  void stepOfTheWallClockStopsNoPaymentWhileTheChainIsDown() {
+    AtomicReference<Instant> wallTime = new AtomicReference<>(Instant.EPOCH);
+    client.close();
+    client = network.openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS, wallTime::get);
+    wallet = client.getWallet(0, SENDER);
+    client.prefetchRoutes().join();
+
+    network.chainDown = true;
+    wallTime.set(Instant.EPOCH.plusMillis(100L * LONG_BLOCK_MS));
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+  }
+}

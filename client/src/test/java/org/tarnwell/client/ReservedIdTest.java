@@ -1,0 +1,99 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
+
+/** Ids that have the form of a payment request's id, or of the id of an attempt to pay one. */
+class ReservedIdTest extends NetworkFixture {
+  @Test
+  void noMethodPaysAgainUnderTheIdOfAPaidRequest() {
+    UUID id = wallet.payRequest(network.createRequest(RECIPIENT, 100)).join().id();
+    Action transfer = new Action.Transfer(RECIPIENT, 100, 1, "order 17");
+    for (Supplier<CompletableFuture<?>> repeat :
+        List.<Supplier<CompletableFuture<?>>>of(
+            () -> wallet.sendPayment(id, RECIPIENT, 100, "order 17"),
+            () -> wallet.submitOnce(id, transfer),
+            () -> wallet.submitAction(id, transfer),
+            () -> wallet.preparePayment(id, RECIPIENT, 100, "order 17"),
+            () -> wallet.prepareNewRequest(id, transfer),
+            () -> wallet.withdrawFunds(id, RECIPIENT.key(), 100))) {
+      assertThatThrownBy(() -> repeat.get().join()).hasMessageContaining("payRequest");
+    }
+    assertThat(source.outcomes).hasSize(1);
+  }
+
+  @Test
+  void plainPaymentCannotTakeTheIdOfAnAttempt() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 100);
+    assertThatThrownBy(() -> payUnderAttemptId(request, 0)).hasMessageContaining("payRequest");
+    network.ledgers.get(1).isRefusing = true;
+    assertThat(wallet.payRequest(request).join().status()).isEqualTo(Status.REFUNDED);
+    network.ledgers.get(1).isRefusing = false;
+    assertThatThrownBy(() -> payUnderAttemptId(request, 1)).hasMessageContaining("payRequest");
+
+    assertThat(wallet.payRequest(request).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(client.getWallet(1, RECIPIENT_KEY).getStatus(request).join().status())
+        .isEqualTo(Status.COMPLETED);
+    // The id that the history shows repeats the payment.
+    payUnderAttemptId(request, 1);
+    assertThat(source.outcomes).hasSize(2);
+  }
+
+  private void payUnderAttemptId(PaymentRequest request, int attempt) {
+    wallet
+        .sendPayment(RequestIds.deriveAttemptId(request.id(), attempt), RECIPIENT, 100, "order 17")
+        .join();
+  }
+
+  @Test
+  void rowWhoseIdHasTheFormOfARequestsIdHasAStatusAndRepeats() {
+    String batchId =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "payroll-" + index)
+            .filter(
+                name ->
+                    RequestTerms.isRequestId(
+                        RequestIds.deriveRowId(
+                            BatchIds.deriveBatchUuid(name), RECIPIENT, BigInteger.ZERO)))
+            .findFirst()
+            .orElseThrow();
+    UUID id = sendBatch(batchId, new Payment(RECIPIENT, 5, "")).id();
+    assertThat(wallet.getStatus(id).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.sendPayment(id, RECIPIENT, 5, "").join().status())
+        .isEqualTo(Status.COMPLETED);
+    assertThat(source.getState(SENDER.getPublicKey()).sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void requestPaymentAndItsRefundAreNoRowsOfAnEarlierRelease() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 450);
+    wallet.payRequest(request).join();
+    Address other = new Address(1, FakeLedger.createSigner(12).getPublicKey());
+    assertThat(sendBatch("March", new Payment(other, 450, "order 17")).status())
+        .isEqualTo(Status.COMPLETED);
+
+    wallet = client.getWallet(1, RECIPIENT_KEY);
+    wallet.refundPayment(request.id()).join();
+    network.ledgers.get(1).timeMillis += Duration.ofDays(6).toMillis();
+    Address payer = new Address(0, SENDER.getPublicKey());
+    assertThat(sendBatch("April", new Payment(payer, 450, "")).status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
+  private RequestResult sendBatch(String batchId, Payment row) {
+    return wallet.sendBatch(batchId, List.of(row), (_, _) -> {}).join().getFirst();
+  }
+}
