@@ -276,12 +276,12 @@ class BusinessIT {
                   "--refund-id",
                   refundId,
                   "--receipt",
-                  receipt)
+                  directory.resolve(refundId + ".json"))
               .requireSuccess();
     }
     assertThat(repeat.getValue("repeat")).isEqualTo(true);
     cluster.runWallet("refund", payee, "--id", id).requireFailure("remaining 0");
-    assertThat(cluster.verifyReceipt(receipt).getString("memo"))
+    assertThat(cluster.verifyReceipt(directory.resolve("item-1.json")).getString("memo"))
         .matches("refund .{36} item-1 #[0-9a-f]{12}");
     assertThat(cluster.getBalance(payer)).isEqualTo(Long.toString(OPENING_BALANCE - 1));
     assertThat(cluster.getBalance(payee)).isEqualTo("8");

@@ -30,6 +30,8 @@ public abstract class BaseCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one JSON document.")
   private boolean json;
 
+  private boolean reportsOutcome;
+
   protected final boolean isJson() {
     return json;
   }
@@ -50,9 +52,23 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** Prints document with --json and else text, and returns the exit code of success. */
   protected final int printResult(Object document, String text) {
-    getOutput().println(json ? formatJson(document) : TextTable.escapeLines(text));
-    flushOutput();
+    String output = json ? formatJson(document) : TextTable.escapeLines(text);
+    getOutput().println(output);
+    if (!reportsOutcome) {
+      flushOutput();
+    } else if (getOutput().checkError()) {
+      printDiagnostic("tarnwell: cannot write to standard output. The result is: " + output);
+    }
     return EXIT_SUCCESS;
+  }
+
+  /**
+   * As {@link #printResult}, for what became of a request. A failed write must neither lose that
+   * nor change the exit code, or the user would pay again.
+   */
+  protected final int printOutcome(Object document, String text) {
+    reportsOutcome = true;
+    return printResult(document, text);
   }
 
   /** Returns JSON in which every character that a terminal would interpret is an escape. */
@@ -78,7 +94,7 @@ public abstract class BaseCommand implements Callable<Integer> {
 
   /** adviceIfUnknown tells the user what to do if the status is not final. */
   protected final int printReport(RequestReport report, String adviceIfUnknown) {
-    printResult(report, report.describeStatus());
+    printOutcome(report, report.describeStatus());
     if (report.status() != RequestResult.Status.COMPLETED) {
       printDiagnostic(
           "tarnwell: "
@@ -102,17 +118,33 @@ public abstract class BaseCommand implements Callable<Integer> {
       printDiagnostic(
           "Waiting for the network. If interrupted, repeat the command with --id " + id);
     }
-    return request.join();
+    try {
+      return request.join();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.UNAUTHORIZED) {
+        printDiagnostic(
+            "If the key was replaced just now, the request may have applied. Repeat the command only with --id "
+                + id);
+      }
+      throw failure;
+    }
   }
 
   /** Returns the exit code of command, or reports id as unknown if it times out. */
   protected final int reportTimeoutAsUnknown(UUID id, IntSupplier command) {
+    return reportTimeoutAsUnknown(id, command, this::printRequestResult);
+  }
+
+  /** As above, with the printer of the unknown result. */
+  protected final int reportTimeoutAsUnknown(
+      UUID id, IntSupplier command, ToIntFunction<RequestResult> printer) {
     try {
       return command.getAsInt();
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof ClientException cause
           && cause.getCode() == ProblemCode.TIMEOUT) {
-        return printRequestResult(
+        return printer.applyAsInt(
             new RequestResult(
                 id, RequestResult.Status.UNKNOWN, null, null, Errors.describeError(cause)));
       }
@@ -123,6 +155,7 @@ public abstract class BaseCommand implements Callable<Integer> {
   /** Passes the value of a chain account's order to printer, or reports a timeout as unknown. */
   protected final <T> int printOrderResult(
       UUID id, CompletableFuture<T> order, ToIntFunction<T> printer) {
+    reportsOutcome = true;
     return reportTimeoutAsUnknown(id, () -> printer.applyAsInt(waitForRequest(id, order)));
   }
 

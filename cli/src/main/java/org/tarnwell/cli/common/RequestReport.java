@@ -11,6 +11,7 @@ import org.tarnwell.protocol.wallet.Reason;
 /**
  * What a command prints about a request.
  *
+ * @param id null for a refund without an outcome, whose id is not decided yet
  * @param from the payer, if the wallet received this payment
  * @param memo of a received payment
  * @param reason why it was rejected or refunded
@@ -18,7 +19,7 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param repeat true if an earlier run sent this refund or payment, and this run sent nothing
  */
 public record RequestReport(
-    UUID id,
+    @Nullable UUID id,
     RequestResult.Status status,
     @Nullable Long amount,
     @Nullable Long fee,
@@ -29,12 +30,13 @@ public record RequestReport(
     @Nullable Boolean repeat) {
   private static final int EXIT_NOT_APPLIED = 3;
   private static final int EXIT_UNKNOWN = 4;
+  private static final UUID NIL_ID = new UUID(0, 0);
 
   public static RequestReport createReport(RequestResult result) {
     Result.Posting entry = result.getEntry();
     Result.Posting credit = result.incoming() ? result.getCredit() : null;
     return new RequestReport(
-        result.id(),
+        result.outcome() == null && result.id().equals(NIL_ID) ? null : result.id(),
         result.status(),
         entry == null ? null : entry.amount(),
         entry == null ? null : entry.fee(),
@@ -54,7 +56,7 @@ public record RequestReport(
   }
 
   String describeStatus() {
-    String summary = id + " " + status.name().toLowerCase(Locale.ROOT);
+    String summary = (id == null ? "" : id + " ") + status.name().toLowerCase(Locale.ROOT);
     if (status != RequestResult.Status.COMPLETED) {
       return summary;
     }

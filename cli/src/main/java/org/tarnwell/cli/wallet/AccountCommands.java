@@ -82,7 +82,9 @@ final class AccountCommands {
                   .createSigner(client.getNetwork().networkId());
       return printOrderResult(
           id.getId(),
-          wallet.depositFunds(id.getId(), account, amount.getAmount()),
+          id.isChosen()
+              ? wallet.depositFunds(id.getId(), account, amount.getAmount())
+              : wallet.depositWithNewId(id.getId(), account, amount.getAmount()),
           entry ->
               printResult(
                   new Deposit(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -19,6 +20,7 @@ import org.tarnwell.cli.common.ProgressBar;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.BatchIds;
 import org.tarnwell.client.BatchReview;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.InvalidRowException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
@@ -118,6 +120,15 @@ final class BatchCommand extends WalletSubcommand {
                     : ""),
             failure);
       }
+      if (!dryRun
+          && failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.TIMEOUT) {
+        // This run has sent no row, and does not know what an earlier one paid.
+        printDiagnostic("tarnwell: " + Errors.describeError(cause));
+        RequestResult unknown =
+            new RequestResult(uuid, RequestResult.Status.UNKNOWN, null, null, "");
+        return printSummary(uuid, batch, Collections.nCopies(batch.rows().size(), unknown));
+      }
       throw failure;
     }
   }
@@ -151,34 +162,43 @@ final class BatchCommand extends WalletSubcommand {
   private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
       throws IOException {
     Files.createDirectories(getReceiptDirectory());
-    List<RequestResult> results = sendRows(wallet, batch, output);
-    output.writeResults(results);
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    List<RequestResult> results = sendRows(wallet, batch, output, writes);
+    try {
+      output.writeResults(results);
+      writes.forEach(CompletableFuture::join);
+    } catch (IOException | CompletionException failure) {
+      printSummary(uuid, batch, results);
+      throw new CommandException(
+          "the rows were sent, but their result file or receipts are incomplete (%s). Repeat the command with the same --id, which pays no row twice."
+              .formatted(Errors.describeError(failure)),
+          failure);
+    }
     return printSummary(uuid, batch, results);
   }
 
-  private List<RequestResult> sendRows(Wallet wallet, BatchFile batch, BatchResults output) {
-    List<CompletableFuture<Void>> writes = new ArrayList<>();
+  /** Adds the finished writes of receipts to writes. */
+  private List<RequestResult> sendRows(
+      Wallet wallet, BatchFile batch, BatchResults output, List<CompletableFuture<Void>> writes) {
     try (ExecutorService writers = Executors.newFixedThreadPool(RECEIPT_THREAD_COUNT);
         ProgressBar progress = new ProgressBar(getErrors(), batch.rows().size())) {
-      List<RequestResult> results =
-          wallet
-              .sendBatch(
-                  batchId,
-                  batch.listPayments(),
-                  review -> checkSimilarRows(new BatchFindings(file, batch, review)),
-                  (_, result) -> {
-                    if (writes.isEmpty()) {
-                      writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));
-                    }
-                    writes.add(
-                        CompletableFuture.runAsync(() -> output.writeReceipt(result), writers));
-                    progress.countRow();
-                  })
-              .join();
-      writes.forEach(CompletableFuture::join);
-      return results;
+      return wallet
+          .sendBatch(
+              batchId,
+              batch.listPayments(),
+              review -> checkSimilarRows(new BatchFindings(file, batch, review)),
+              (_, result) -> {
+                if (writes.isEmpty()) {
+                  writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));
+                }
+                writes.add(CompletableFuture.runAsync(() -> output.writeReceipt(result), writers));
+                progress.countRow();
+              })
+          .join();
     } catch (CompletionException failure) {
-      if (writes.isEmpty()) {
+      if (writes.isEmpty()
+          || (failure.getCause() instanceof ClientException cause
+              && cause.getCode() == ProblemCode.TIMEOUT)) {
         throw failure;
       }
       throw new CommandException(
@@ -199,7 +219,11 @@ final class BatchCommand extends WalletSubcommand {
         completedCount++;
         earlierCount += result.isRepeat() ? 1 : 0;
       } else if (result.status() == RequestResult.Status.UNKNOWN) {
-        unknownCount++;
+        if (++unknownCount == 1 && !result.detail().isEmpty()) {
+          printDiagnostic(
+              "%s:%d: unknown: %s"
+                  .formatted(file, batch.rows().get(index).line(), result.detail()));
+        }
       } else if (++failedCount <= MAX_REPORTED_FAILURES) {
         printDiagnostic(
             "%s:%d: %s"
@@ -209,7 +233,7 @@ final class BatchCommand extends WalletSubcommand {
                     RequestReport.createReport(result).explainFailure()));
       }
     }
-    printResult(
+    printOutcome(
         new Summary(
             uuid,
             results.size(),

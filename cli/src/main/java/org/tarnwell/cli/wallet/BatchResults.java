@@ -148,7 +148,8 @@ final class BatchResults {
         completed ? result.isRepeat() : "");
   }
 
+  /** A row's id does not depend on its payer, and wallets may share the directory. */
   private Path getReceiptFile(RequestResult result) {
-    return receiptDirectory.resolve(result.id() + ".json");
+    return receiptDirectory.resolve(result.id() + "-" + payer + ".json");
   }
 }

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.Arguments;
@@ -16,6 +18,7 @@ import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,6 +67,11 @@ final class CheckoutCommands {
       if (lifetime.toSeconds() > Limits.MAX_REQUEST_LIFETIME_SECONDS) {
         throw createUsageError("--expires-in must be at most 90 days");
       }
+      checkArgument(
+          "--reference",
+          () -> {
+            var _ = new Action.Transfer(wallet.getAddress(), amount.getAmount(), 0, reference);
+          });
       // A customer's payment to a wallet that is not open would be refunded.
       Instant ledgerTime = readLedgerTime(wallet);
       PaymentRequest request =
@@ -156,21 +164,37 @@ final class CheckoutCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
-      receipt.checkPath();
+      // The memo names the credit's id. That of a request's payment differs in its last byte.
+      Pattern ownMemo =
+          Pattern.compile(
+              "refund %.34s..%s #"
+                  .formatted(paymentId, refundId == null ? "" : " " + Pattern.quote(refundId)),
+              Pattern.CASE_INSENSITIVE);
+      receipt.checkPath(debit -> ownMemo.matcher(debit.memo()).lookingAt());
       Wallet wallet = feeLimit.applyLimit(unlimited);
+      // Even if this run sends nothing, an earlier one may still apply.
+      return reportTimeoutAsUnknown(
+          new UUID(0, 0),
+          () -> {
+            RequestResult result = sendRefund(wallet).join();
+            receipt.saveReceiptOrWarn(result, this::printDiagnostic);
+            return printRepeatableResult(result);
+          },
+          this::printRepeatableResult);
+    }
+
+    private CompletableFuture<RequestResult> sendRefund(Wallet wallet) {
+      if (amount == null) {
+        return wallet.refundInFull(paymentId, payer, refundId);
+      }
       Result.Posting credit = wallet.findCredit(paymentId, payer).join();
-      long refundAmount = amount == null ? credit.amount() : amount;
-      if (refundId == null && refundAmount < credit.amount()) {
+      if (refundId == null && amount < credit.amount()) {
         throw createUsageError(
             "a partial refund needs --refund-id, which tells a repeat of the command from another refund");
       }
-      RequestResult result =
-          (refundId == null
-                  ? wallet.refundPayment(credit, refundAmount)
-                  : wallet.refundPayment(credit, refundAmount, refundId))
-              .join();
-      receipt.saveReceipt(result);
-      return printRepeatableResult(result);
+      return refundId == null
+          ? wallet.refundPayment(credit, amount)
+          : wallet.refundPayment(credit, amount, refundId);
     }
   }
 }

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.Arguments;
-import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
@@ -57,10 +56,10 @@ final class HistoryCommand extends ReadSubcommand {
   @Override
   int runCommand(NetworkClient client, Wallet wallet) {
     if (after < 0 || limit < 1) {
-      throw new CommandException("--after must be at least 0 and --limit at least 1");
+      throw createUsageError("--after must be at least 0 and --limit at least 1");
     }
     if (csv && isJson()) {
-      throw new CommandException("--csv and --json exclude each other. Choose one.");
+      throw createUsageError("--csv and --json exclude each other. Choose one.");
     }
     if (from != null && to != null && !from.isBefore(to)) {
       throw createUsageError("--from " + from + " must precede --to");

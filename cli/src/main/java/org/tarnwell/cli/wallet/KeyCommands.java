@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
@@ -65,7 +66,8 @@ final class KeyCommands {
         RequestResult.Status status,
         Address address,
         PublicKey publicKey,
-        String keyFile) {}
+        String keyFile,
+        @Nullable Boolean repeat) {}
 
     final int installKey(
         Wallet wallet,
@@ -85,18 +87,24 @@ final class KeyCommands {
       return created;
     }
 
-    final int printChange(Wallet wallet, KeyFile created, RequestResult result, String advice)
+    final int printChanged(Wallet wallet, KeyFile created, RequestResult result, String text) {
+      return printOutcome(
+          new Changed(
+              result.id(),
+              result.status(),
+              wallet.getAddress(),
+              created.getPublicKey(),
+              output.toString(),
+              result.isRepeat() ? true : null),
+          text);
+    }
+
+    private int printChange(Wallet wallet, KeyFile created, RequestResult result, String advice)
         throws IOException {
       if (result.status() == RequestResult.Status.COMPLETED) {
-        return printResult(
-            new Changed(
-                result.id(),
-                result.status(),
-                wallet.getAddress(),
-                created.getPublicKey(),
-                output.toString()),
-            "Wrote " + output + ". " + advice);
+        return printChanged(wallet, created, result, "Wrote " + output + ". " + advice);
       }
+      // These commands refuse an existing file, so only this run has signed the key.
       if (result.status() != RequestResult.Status.UNKNOWN) {
         Files.delete(output);
       }
@@ -167,12 +175,17 @@ final class KeyCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      PublicKey revoked =
-          viewKey.matches("\\p{XDigit}{64}")
-              ? PublicKey.parseHex(viewKey)
-              : KeyFiles.readPublicPart(Path.of(viewKey)).publicKey();
+      KeyFiles.PublicPart file =
+          viewKey.matches("\\p{XDigit}{64}") ? null : KeyFiles.readPublicPart(Path.of(viewKey));
+      PublicKey revoked = file == null ? PublicKey.parseHex(viewKey) : file.publicKey();
+      // The addition of such a key may be in flight, and the revocation uses up its id.
+      boolean isOwnFile =
+          file != null
+              && file.role() == KeyFile.Role.VIEW
+              && wallet.getAddress().equals(file.getAddress());
       // The ledger would accept a mistyped key, and leave the intended one in force.
-      if (!wallet.getBalance().join().state().getKeys().viewKeys().contains(revoked)) {
+      if (!isOwnFile
+          && !wallet.getBalance().join().state().getKeys().viewKeys().contains(revoked)) {
         throw new CommandException(
             revoked + " is not a view key of this wallet. List them with: tarnwell wallet keys");
       }

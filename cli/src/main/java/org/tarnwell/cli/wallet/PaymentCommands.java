@@ -11,11 +11,12 @@ import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.PaymentRequest;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.RequestTerms;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,14 +66,16 @@ final class PaymentCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var _ = getPayment();
+      Payment payment = getPayment();
+      checkArgument(
+          "--memo",
+          () -> {
+            var _ = new Action.Transfer(payment.recipient(), payment.amount(), 0, payment.memo());
+          });
       return super.call();
     }
 
     private Payment getPayment() {
-      if (request == null && id.isChosen() && RequestTerms.isRequestId(id.getId())) {
-        throw createUsageError("--id is that of a payment request; pay its URI with --request");
-      }
       if (request == null && recipient != null && amount != null) {
         return new Payment(recipient, amount, memo);
       }
@@ -89,12 +92,34 @@ final class PaymentCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
-      receipt.checkPath();
+      UUID paymentId = request != null ? request.id() : id.getId();
+      // The id of an attempt differs from that of its request only in the last byte.
+      receipt.checkPath(
+          debit ->
+              debit.wallet().equals(unlimited.getAddress().key())
+                  && (request != null
+                      ? debit.id().getMostSignificantBits() == paymentId.getMostSignificantBits()
+                      : debit.id().equals(paymentId)));
       Wallet wallet = feeLimit.applyLimit(unlimited);
       // Even if this run sends nothing, an earlier one with the same id may still apply.
-      return id.isChosen() && !dryRun
-          ? reportTimeoutAsUnknown(id.getId(), () -> sendPayment(client, wallet))
-          : sendPayment(client, wallet);
+      if (dryRun || (request == null && !id.isChosen())) {
+        return sendPayment(client, wallet);
+      }
+      return reportTimeoutAsUnknown(
+          paymentId,
+          () -> sendPayment(client, wallet),
+          request != null ? this::printRepeatableResult : this::printRequestResult);
+    }
+
+    private static void refuseExpiredRequest(
+        Wallet wallet, PaymentRequest request, long ledgerTimeMillis) {
+      if (ledgerTimeMillis >= request.expiry().toEpochMilli()) {
+        RequestResult.Status status = wallet.getStatus(request).join().status();
+        throw new CommandException(
+            status == RequestResult.Status.COMPLETED
+                ? "the payment request is paid already"
+                : "the payment request expired at " + request.expiry());
+      }
     }
 
     private int sendPayment(NetworkClient client, Wallet wallet) {
@@ -103,7 +128,11 @@ final class PaymentCommands {
       String terms =
           payment.amount() + " to " + payment.recipient() + ", plus a fee of " + fee + ".";
       if (dryRun) {
-        long balance = wallet.getBalance().join().getBalance();
+        WalletView view = wallet.getBalance().join();
+        if (request != null) {
+          refuseExpiredRequest(wallet, request, view.header().timeMillis());
+        }
+        long balance = view.getBalance();
         if (payment.amount() > balance - fee) {
           throw new CommandException(
               "balance=%d does not cover amount=%d and fee=%d"
@@ -120,11 +149,14 @@ final class PaymentCommands {
       // Refuses an unusual fee.
       Action transfer =
           wallet
-              .preparePayment(id.getId(), payment.recipient(), payment.amount(), payment.memo())
+              .preparePayment(
+                  RequestIds.createId(), payment.recipient(), payment.amount(), payment.memo())
               .join()
               .request()
               .action();
-      printDiagnostic("Paying " + terms);
+      // A user who interrupts the command needs the id.
+      printDiagnostic(
+          "Paying " + terms + (request == null ? " Its id is " + id.getId() + "." : ""));
       RequestResult result =
           request != null
               ? wallet.payRequest(request).join()
@@ -133,7 +165,7 @@ final class PaymentCommands {
                   id.isChosen()
                       ? wallet.submitOnce(id.getId(), transfer)
                       : wallet.submitAction(id.getId(), transfer));
-      receipt.saveReceipt(result);
+      receipt.saveReceiptOrWarn(result, this::printDiagnostic);
       return request != null ? printRepeatableResult(result) : printRequestResult(result);
     }
   }

@@ -52,34 +52,58 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
         recoveryPublicKey != null
             ? recoveryPublicKey
             : recoveryKey.findPublicKey(key.getFile(), wallet.getAddress());
-    boolean isRepeat = Files.exists(output);
-    KeyFile newKey = isRepeat ? readEarlierKey(wallet) : createKey(wallet, KeyFile.Role.SIGNING);
+    // Once written, output is never deleted: a delayed or concurrent run may install its key.
+    KeyFile newKey = Files.exists(output) ? readEarlierKey(wallet) : writeKey(wallet, expectedKey);
     RequestResult result;
     try {
       result = wallet.rotateKey(newKey, expectedKey).join();
     } catch (CompletionException failure) {
-      if (!(failure.getCause() instanceof UnexpectedRecoveryKeyException unexpected)) {
-        throw failure;
+      if (failure.getCause() instanceof UnexpectedRecoveryKeyException unexpected) {
+        throw describeUnexpectedKey(unexpected);
       }
-      if (!isRepeat && !unexpected.isRotated()) {
-        Files.delete(output);
+      if (failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.CONFLICT) {
+        throw new CommandException(
+            "no key was revoked: %s is the wallet's signing key already, and has been in use. To replace it, give a new file as --output."
+                .formatted(output),
+            failure);
       }
-      throw new CommandException(
-          "%s, with --key %s. If it is you, repeat the command with --recovery-key FILE."
-              .formatted(unexpected.getMessage(), unexpected.isRotated() ? output : key.getFile()),
-          failure);
+      throw failure;
     }
-    if (result.status() == RequestResult.Status.UNKNOWN) {
-      return printReport(
-          RequestReport.createReport(result),
-          "the change may still apply (%s). Keep both key files, and repeat the command."
-              .formatted(result.detail()));
+    if (result.status() == RequestResult.Status.COMPLETED) {
+      return printChanged(
+          wallet,
+          newKey,
+          result,
+          result.isRepeat()
+              ? "Nothing was changed now: an earlier run made %s the only signing key, and revoked the view keys. If that file may have been copied since, give a new file as --output."
+                  .formatted(output)
+              : "Wrote %s. It is the wallet's only signing key, and earlier view keys are revoked."
+                  .formatted(output));
     }
-    return printChange(
-        wallet,
-        newKey,
-        result,
-        "It is the wallet's only signing key, and earlier view keys are revoked.");
+    int exitCode =
+        printReport(
+            RequestReport.createReport(result),
+            "the change may still apply (%s).".formatted(result.detail()));
+    printDiagnostic("Keep both key files, and repeat the command.");
+    return exitCode;
+  }
+
+  private KeyFile writeKey(Wallet wallet, @Nullable PublicKey expectedKey) throws IOException {
+    PublicKey actualKey = wallet.getBalance().join().state().getKeys().recoveryKey();
+    if (actualKey != null
+        && !actualKey.equals(expectedKey)
+        && !actualKey.equals(wallet.getSigner().getPublicKey())) {
+      throw describeUnexpectedKey(new UnexpectedRecoveryKeyException(actualKey, false));
+    }
+    return createKey(wallet, KeyFile.Role.SIGNING);
+  }
+
+  private CommandException describeUnexpectedKey(UnexpectedRecoveryKeyException unexpected) {
+    return new CommandException(
+        "%s, with --key %s. If it is you, repeat the command with --recovery-key FILE."
+            .formatted(unexpected.getMessage(), unexpected.isRotated() ? output : key.getFile()),
+        unexpected);
   }
 
   /** Returns the key that an earlier run wrote. A key that was replaced may have been stolen. */

@@ -12,6 +12,7 @@ import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.ClientException;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.ReservedIdException;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Address;
@@ -31,6 +32,15 @@ abstract class WalletSubcommand extends BaseCommand {
     return Set.of(KeyFile.Role.SIGNING);
   }
 
+  /** Reports an argument that check refuses as a usage error. */
+  final void checkArgument(String option, Runnable check) {
+    try {
+      check.run();
+    } catch (IllegalArgumentException invalid) {
+      throw createUsageError(option + ": " + invalid.getMessage());
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Address address = key.readAddress();
@@ -48,6 +58,9 @@ abstract class WalletSubcommand extends BaseCommand {
               keyFile,
               new KeyFile(secret.seed(), address.ledger(), secret.walletKey(), secret.role())));
     } catch (CompletionException failure) {
+      if (failure.getCause() instanceof ReservedIdException reserved) {
+        throw createUsageError("--id: " + reserved.getMessage());
+      }
       if (failure.getCause() instanceof ClientException cause
           && cause.getCode() == ProblemCode.UNAUTHORIZED) {
         throw new CommandException(

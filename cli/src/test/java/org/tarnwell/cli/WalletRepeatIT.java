@@ -1,0 +1,391 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.client.transport.JdkTransport;
+import org.tarnwell.client.transport.Transport;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Batch;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
+
+/** Repeats after key changes, delayed requests and failed writes. The tests share one cluster. */
+class WalletRepeatIT {
+  private static final long OPENING_BALANCE = 10_000;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path clusterDirectory;
+
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+  private Path payer;
+  private Path recovery;
+  private Path payee;
+  private String payerAddress;
+  private String payeeAddress;
+
+  /** Withholds every submission, and passes on all other exchanges. */
+  private static final class DelayingTransport implements Transport {
+    private final Transport network = new JdkTransport();
+    private final CompletableFuture<SignedRequest> delayedRequest = new CompletableFuture<>();
+    private volatile boolean isDelaying = true;
+
+    @Override
+    public void sendExchange(Exchange exchange, ResponseHandler handler) {
+      if (isDelaying && exchange.uri().getPath().equals("/v1/batch")) {
+        for (LedgerCall call : Encoding.decodeValue(Batch.class, exchange.body()).calls()) {
+          if (call.call() instanceof Call.Submit submit) {
+            delayedRequest.complete(submit.request());
+            handler.onFailure(new IOException("delayed"));
+            return;
+          }
+        }
+      }
+      network.sendExchange(exchange, handler);
+    }
+
+    NetworkClient openClient() throws IOException {
+      return NetworkClient.openNetwork(
+          cluster.processes.getNetworkFile(),
+          ClientOptions.DEFAULTS
+              .withTransport(this)
+              .withTimeout(TestCluster.TIMEOUT)
+              .withExpiryBlocks(Limits.MAX_EXPIRY_BLOCKS - 5));
+    }
+
+    @Override
+    public void close() {
+      network.close();
+    }
+  }
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.startCluster(
+            clusterDirectory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000));
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    try (TestCluster _ = cluster) {
+      cluster.requireCleanAudit();
+    }
+  }
+
+  @BeforeEach
+  void createWallets() throws Exception {
+    payer = directory.resolve("payer.key");
+    recovery = KeyFiles.getRecoveryFile(payer);
+    payee = directory.resolve("payee.key");
+    payerAddress = cluster.createFundedWallet(payer, 0, OPENING_BALANCE);
+    payeeAddress = cluster.createWallet(payee, 1);
+  }
+
+  private Path recoverWallet(String outputName) throws Exception {
+    Path output = directory.resolve(outputName);
+    cluster.runWallet("recover", recovery, "--output", output).requireSuccess();
+    return output;
+  }
+
+  private KeyFile generateKey(KeyFile.Role role) {
+    return KeyFile.generateKey(Address.parseAddress(payerAddress), role);
+  }
+
+  /** Returns the request that operation signed before its client was closed. */
+  private SignedRequest interceptRequest(Path keyFile, Function<Wallet, Object> operation)
+      throws IOException {
+    DelayingTransport transport = new DelayingTransport();
+    try (NetworkClient client = transport.openClient()) {
+      var _ = operation.apply(client.loadWallet(keyFile));
+      return transport.delayedRequest.join();
+    }
+  }
+
+  @Test
+  void recoveryToAKeyInUseIsRefused() throws Exception {
+    Path stolen = recoverWallet("second.key");
+    assertThat(cluster.runWallet("recover", recovery, "--output", stolen).requireSuccess().output())
+        .contains("\"repeat\":true");
+    cluster
+        .runWallet("view-key add", stolen, "--output", directory.resolve("view.key"))
+        .requireSuccess();
+    // The key's last use is older than the newest page of the history.
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet sender = cluster.openWallet(client, 0, 1000);
+      Stream.generate(() -> sender.sendPayment(Address.parseAddress(payerAddress), 1, ""))
+          .limit(70)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    cluster.runWallet("recover", recovery, "--output", stolen).requireFailure("no key was revoked");
+
+    Path third = recoverWallet("third.key");
+    cluster.runWallet("pay", third, "--to", payeeAddress, "--amount", 1).requireSuccess();
+    cluster.runWallet("recover", recovery, "--output", third).requireFailure("no key was revoked");
+  }
+
+  @Test
+  void failedRotationKeepsTheFileOfAnEarlierRun() throws Exception {
+    // The ledger rejects the recovery key as the signing key.
+    KeyFile key = KeyFiles.readKeyFile(recovery);
+    Path output = directory.resolve("earlier.key");
+    KeyFiles.writeKeyFile(
+        output, new KeyFile(key.seed(), key.ledger(), key.walletKey(), KeyFile.Role.SIGNING), null);
+    assertThat(cluster.runWallet("rotate-key", payer, "--output", output).exitCode()).isEqualTo(3);
+    assertThat(output).exists();
+  }
+
+  @Test
+  void rotationCompletesIfADelayedRequestInstalledItsKey() throws Exception {
+    KeyFile newKey = generateKey(KeyFile.Role.SIGNING);
+    PublicKey recoveryKey = KeyFiles.readPublicPart(recovery).publicKey();
+    SignedRequest first = interceptRequest(payer, wallet -> wallet.rotateKey(newKey, recoveryKey));
+    DelayingTransport transport = new DelayingTransport();
+    try (NetworkClient delayed = transport.openClient();
+        NetworkClient client = cluster.openClient()) {
+      CompletableFuture<RequestResult> repeat =
+          delayed.loadWallet(payer).rotateKey(newKey, recoveryKey);
+      transport.delayedRequest.join();
+      assertThat(client.sendRequest(first).join().status()).isEqualTo(Status.COMPLETED);
+      transport.isDelaying = false;
+      assertThat(repeat.join().status()).isEqualTo(Status.COMPLETED);
+    }
+  }
+
+  @Test
+  void delayedKeyChangeUndoesNoLaterOne() throws Exception {
+    PublicKey viewKey = generateKey(KeyFile.Role.VIEW).getPublicKey();
+    SignedRequest addition = interceptRequest(payer, wallet -> wallet.addViewKey(viewKey));
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      wallet.addViewKey(viewKey).join();
+      wallet.revokeViewKey(viewKey).join();
+      client.sendRequest(addition).join();
+      assertThat(wallet.getBalance().join().state().getKeys().viewKeys()).isEmpty();
+
+      KeyFile abandoned = generateKey(KeyFile.Role.SIGNING);
+      SignedRequest rotation = interceptRequest(recovery, owner -> owner.rotateKey(abandoned));
+      Path current = recoverWallet("second.key");
+      client.sendRequest(rotation).exceptionally(_ -> null).join();
+      assertThat(cluster.getBalance(current)).isEqualTo("" + OPENING_BALANCE);
+    }
+  }
+
+  @Test
+  void withdrawalAndDepositRepeatAfterARotation() throws Exception {
+    Object[] withdrawal = {"--amount", 100, "--id", UUID.randomUUID()};
+    Object[] deposit = {"--amount", 100, "--id", UUID.randomUUID()};
+    cluster.runWallet("withdraw", payer, withdrawal).requireSuccess();
+    cluster.runWallet("deposit", payer, deposit).requireSuccess();
+    Path second = recoverWallet("second.key");
+    cluster.runWallet("withdraw", second, "--amount", 500).requireSuccess();
+
+    cluster.runWallet("deposit", second, deposit).requireSuccess();
+    assertThat(cluster.getBalance(second)).isEqualTo("9500");
+    cluster.runWallet("withdraw", second, withdrawal).requireSuccess();
+    cluster
+        .runWallet("withdraw", second, "--amount", 101, "--id", withdrawal[3])
+        .requireFailure("different content");
+    cluster
+        .runWallet("deposit", second, "--amount", 101, "--id", deposit[3])
+        .requireFailure("has already deposited");
+    cluster.runWallet("deposit", second, "--amount", 7, "--id", UUID.randomUUID()).requireSuccess();
+    assertThat(cluster.getBalance(second)).isEqualTo("9507");
+  }
+
+  @Test
+  void depositWaitsWhileAnOrderOfTheReplacedKeyCanApply() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
+    Path second = recoverWallet("second.key");
+    cluster.runWallet("withdraw", second, "--amount", 100).requireSuccess();
+    UUID id = UUID.randomUUID();
+    CommandRun early =
+        cluster.runWallet("deposit", second, "--amount", 100, "--id", id, "--timeout", "8s");
+    assertThat(early.exitCode()).as("%s", early).isEqualTo(4);
+
+    // The replaced key's order arrives.
+    cluster
+        .runWallet("deposit", second, "--amount", 100, "--id", id, "--account-key", payer)
+        .requireSuccess();
+    cluster.runWallet("deposit", second, "--amount", 100, "--id", id).requireSuccess();
+    assertThat(cluster.getBalance(second)).isEqualTo("9900");
+  }
+
+  @Test
+  void pendingRequestOfAReplacedKeyIsSignedAgain() throws Exception {
+    UUID id = UUID.randomUUID();
+    interceptRequest(
+        payer, wallet -> wallet.sendPayment(id, Address.parseAddress(payeeAddress), 5, ""));
+    Files.move(recoverWallet("second.key"), payer, StandardCopyOption.REPLACE_EXISTING);
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 5, "--id", id)
+        .requireSuccess();
+    assertThat(cluster.getBalance(payee)).isEqualTo("5");
+  }
+
+  @Test
+  void paymentWithTheRecoveryPrefixIsRefundedOnce() throws Exception {
+    UUID id = WalletKeys.createRecoveryId(UUID.randomUUID());
+    Address customerAddress;
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet customer = cluster.openWallet(client, 1, 100);
+      customerAddress = customer.getAddress();
+      customer.sendPayment(id, Address.parseAddress(payerAddress), 50, "").join();
+    }
+    for (int run = 0; run < 2; run++) {
+      cluster.runWallet("refund", payer, "--id", id, "--from", customerAddress).requireSuccess();
+    }
+    assertThat(cluster.getBalance(payer)).isEqualTo("9999");
+    assertThat(
+            cluster
+                .runWallet("pay", payer, "--to", payeeAddress, "--amount", 1, "--id", id)
+                .exitCode())
+        .isEqualTo(2);
+  }
+
+  private ProcessBuilder createWalletProcess(String command, Object... options) {
+    Stream<Object> common =
+        Stream.of(
+            "wallet", command, "--network", cluster.processes.getNetworkFile(), "--key", payer);
+    return CommandRun.createBuilder(Map.of(), Stream.concat(common, Stream.of(options)).toArray());
+  }
+
+  @Test
+  void failedOutputChangesNoExitCodeOfAPayment() throws Exception {
+    Path batch =
+        Files.writeString(directory.resolve("a.csv"), "address,amount\n" + payeeAddress + ",7\n");
+    for (ProcessBuilder command :
+        List.of(
+            createWalletProcess("pay", "--json", "--to", payeeAddress, "--amount", 5),
+            createWalletProcess("withdraw", "--json", "--amount", 5),
+            createWalletProcess("deposit", "--json", "--amount", 5),
+            createWalletProcess("pay-batch", "--json", "--id", "a", batch))) {
+      CommandRun run = CommandRun.runProcess(command.redirectOutput(new File("/dev/full")));
+      assertThat(run.requireSuccess().errors()).contains("\"id\":\"", "completed");
+    }
+    Path receipt =
+        Files.createSymbolicLink(directory.resolve("receipt.json"), Path.of("/dev/full"));
+    CommandRun run =
+        cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 1, "--receipt", receipt);
+    assertThat(run.requireSuccess().errors()).contains("receipt was not saved");
+  }
+
+  @Test
+  void failedWriteLeavesNoKeyFile() throws Exception {
+    Path output = directory.resolve("second.key");
+    ProcessBuilder limited = createWalletProcess("rotate-key", "--output", output);
+    limited.command().addAll(0, List.of("prlimit", "--fsize=100", "--"));
+    CommandRun.runProcess(limited).requireFailure("cannot write " + output);
+    cluster.runWallet("rotate-key", payer, "--output", output).requireSuccess();
+  }
+
+  @Test
+  void receiptOfAnotherPaymentIsNotOverwritten() throws Exception {
+    Path receipt = directory.resolve("receipt.json");
+    Object[] payment = {
+      "--to", payeeAddress, "--amount", 5, "--receipt", receipt, "--id", UUID.randomUUID()
+    };
+    for (int run = 0; run < 2; run++) {
+      assertThat(cluster.runWallet("pay", payer, payment).requireSuccess().errors())
+          .doesNotContain("not saved");
+    }
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 6, "--receipt", receipt)
+        .requireFailure("another payment");
+    String otherId =
+        cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 7).getString("id");
+    cluster
+        .runWallet("status", payer, "--id", otherId, "--receipt", receipt)
+        .requireFailure("another payment");
+    assertThat(cluster.verifyReceipt(receipt).getString("amount")).isEqualTo("5");
+    assertThat(cluster.getBalance(payee)).isEqualTo("12");
+  }
+
+  @Test
+  void batchesOfTwoWalletsShareAReceiptDirectory() throws Exception {
+    Path other = directory.resolve("other.key");
+    cluster.createFundedWallet(other, 0, OPENING_BALANCE);
+    Path receipts = directory.resolve("receipts");
+    for (Path key : List.of(payer, other)) {
+      Path file =
+          Files.writeString(Path.of(key + ".csv"), "address,amount\n" + payeeAddress + ",7\n");
+      cluster
+          .runWallet("pay-batch", key, file, "--id", "a", "--receipts", receipts)
+          .requireSuccess();
+    }
+    String receipt =
+        CommandRun.parseCsv(Files.readString(Path.of(payer + ".results.csv")))
+            .getFirst()
+            .get("receipt");
+    assertThat(cluster.verifyReceipt(Path.of(receipt)).getString("from")).isEqualTo(payerAddress);
+  }
+
+  @Test
+  void repeatableCommandsThatTimeOutAreUnknown() throws Exception {
+    Path file =
+        Files.writeString(directory.resolve("a.csv"), "address,amount\n" + payeeAddress + ",7\n");
+    CommandRun batch = cluster.runWallet("pay-batch", payer, file, "--id", "a", "--timeout", "1ms");
+    assertThat(batch.exitCode()).as("%s", batch).isEqualTo(4);
+    assertThat(batch.getValue("unknown")).isEqualTo(1);
+    CommandRun refund =
+        cluster.runWallet(
+            "refund", payee, "--id", UUID.randomUUID(), "--from", payerAddress, "--timeout", "1ms");
+    assertThat(refund.exitCode()).as("%s", refund).isEqualTo(4);
+    assertThat(refund.output()).contains("unknown").doesNotContain("00000000-0000");
+  }
+
+  @Test
+  void invalidArgumentsExitWithTwo() throws Exception {
+    String memo = "m".repeat(129);
+    assertThat(
+            List.of(
+                cluster.runWallet(
+                    "pay", payer, "--to", payeeAddress, "--amount", 1, "--memo", memo),
+                cluster.runWallet("request", payer, "--amount", 1, "--reference", memo),
+                cluster.runWallet("history", payer, "--limit", 0),
+                cluster.runWallet("history", payer, "--csv")))
+        .extracting(CommandRun::exitCode)
+        .containsOnly(2);
+  }
+
+  @Test
+  void dryRunRefusesAnExpiredRequest() throws Exception {
+    String uri =
+        cluster.runWallet("request", payee, "--amount", 1, "--expires-in", "1ms").getString("uri");
+    assertThat(cluster.runWallet("wait", payee, "--request", uri).getString("status"))
+        .isEqualTo("expired");
+    cluster.runWallet("pay", payer, "--request", uri, "--dry-run").requireFailure("expired");
+  }
+}
