@@ -132,8 +132,7 @@ public final class NodeServer {
         RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
-      List<Update> genesis =
-          store.isEmpty() && !restored ? GenesisFiles.readUpdates(dataDirectory) : List.of();
+      List<Update> genesis = store.isEmpty() ? GenesisFiles.readUpdates(dataDirectory) : List.of();
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
       try {
         runtime.startNode(genesis);

@@ -100,11 +100,11 @@ class NodeServerTest {
   }
 
   @Test
-  void restoredMarkerSuppressesGenesisAndAppliesOnce() throws Exception {
+  void restoredMarkerKeepsGenesisAndAppliesOnce() throws Exception {
     Files.createFile(data.resolve("restored"));
     fixture.startNode().close();
     assertThat(fixture.node.settings.restored()).isTrue();
-    assertThat(fixture.node.genesis).isEmpty();
+    assertThat(fixture.node.genesis).isEqualTo(GENESIS);
     fixture.startNode();
     assertThat(fixture.node.settings.restored()).isFalse();
   }

@@ -326,20 +326,6 @@ final class Database implements AutoCloseable {
     return rocks.getLatestSequenceNumber() == 0;
   }
 
-  /**
-   * A restore creates new files or overwrites old ones. No user can set an inode number or a change
-   * time, and RocksDB never rewrites IDENTITY.
-   */
-  byte[] describeFiles() throws IOException {
-    Path identity = directory.resolve("IDENTITY");
-    return List.of(
-            Files.getAttribute(directory.resolve(SyncMarker.FILE_NAME), "unix:ino"),
-            Files.getAttribute(identity, "unix:ino"),
-            Files.getAttribute(identity, "unix:ctime"))
-        .toString()
-        .getBytes(StandardCharsets.US_ASCII);
-  }
-
   long sumProperty(String name) {
     try {
       return rocks.getAggregatedLongProperty(name);

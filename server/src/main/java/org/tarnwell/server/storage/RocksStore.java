@@ -80,11 +80,6 @@ public final class RocksStore implements Store, AutoCloseable {
     return writes.isEmpty() && inFlight == null && engine.isEmpty();
   }
 
-  /** Returns a value that stays the same across restarts, and differs in any copy of the store. */
-  public byte[] describeFiles() throws IOException {
-    return engine.getDatabase().describeFiles();
-  }
-
   /** Returns the size of the table files, which a compaction may need once more. */
   public long getTableBytes() {
     return engine.getDatabase().sumProperty("rocksdb.live-sst-files-size");

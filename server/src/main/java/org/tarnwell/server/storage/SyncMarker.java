@@ -103,7 +103,7 @@ final class SyncMarker implements AutoCloseable {
     return content.getInt(0) == OLD_VERSION;
   }
 
-  /** Makes earlier releases refuse the store. The inode stays, because the chain records it. */
+  /** Makes earlier releases refuse the store. */
   void upgradeVersion() throws IOException {
     content.putInt(0, FORMAT_VERSION).putInt(Integer.BYTES, computeCheckValue(FORMAT_VERSION));
     writeSequence(0);
