@@ -1,5 +1,5 @@
 // The entry point @tarnwell/sdk/node: what needs a file system.
-import { open } from "node:fs/promises";
+import { open, rm } from "node:fs/promises";
 import { dirname } from "node:path";
 import { FormatError } from "./errors.js";
 import {
@@ -41,10 +41,16 @@ export async function writeKeyFile(
 ): Promise<void> {
   const text = passphrase === null ? formatKeyFile(key) : await encryptKeyFile(key, passphrase);
   const file = await open(path, "wx", 0o600);
-  await file
-    .writeFile(text)
-    .then(() => file.sync())
-    .finally(() => file.close());
+  try {
+    await file
+      .writeFile(text)
+      .then(() => file.sync())
+      .finally(() => file.close());
+  } catch (error) {
+    // This call created the file, and an incomplete one would block a repeat.
+    await rm(path);
+    throw error;
+  }
   if (!HAS_POSIX_MODES) return;
   const directory = await open(dirname(path));
   await directory.sync().finally(() => directory.close());
@@ -65,7 +71,11 @@ export async function createWallet(
     throw new FormatError(`the network has no ledger=${ledger}`);
   const { key, recoveryKey } = createKeysForNewWallet(ledger);
   await writeKeyFile(keyFile, key, passphrase);
-  await writeKeyFile(`${keyFile}.recovery`, recoveryKey, passphrase);
+  await writeKeyFile(`${keyFile}.recovery`, recoveryKey, passphrase).catch(async (error) => {
+    // No ledger knows the key yet. Left there, it would be paired with another wallet's recovery key.
+    await rm(keyFile);
+    throw error;
+  });
   const wallet = new Wallet(client, key);
   await wallet.openWallet({ ...options, recoveryKey });
   return wallet;

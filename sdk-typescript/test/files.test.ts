@@ -1,6 +1,7 @@
 // Key files, payment requests and fees: what needs no network.
 import assert from "node:assert/strict";
-import { chmodSync, mkdtempSync, rmSync } from "node:fs";
+import { chmodSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { open } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -20,12 +21,13 @@ import {
   getKeyInfo,
   inspectKeyFile,
   MAX_AMOUNT,
+  type NetworkClient,
   PassphraseError,
   parseKeyFile,
   parsePaymentUri,
   UnusualFeeError,
 } from "../src/index.js";
-import { readKeyFile, writeKeyFile } from "../src/node.js";
+import { createWallet, readKeyFile, writeKeyFile } from "../src/node.js";
 import { createTransfer } from "../src/payment-fields.js";
 import { isSigned, RequestSigner } from "../src/request-signer.js";
 import { findWorkId } from "../src/request-work.js";
@@ -153,4 +155,25 @@ test("an id with work has the required leading zero bits", async () => {
   const wallet = getKeyInfo(walletKey).publicKey;
   const id = await findWorkId(wallet, 12, new AbortController().signal);
   assert.match(hashRecord("RequestKey", { wallet, id }), /^000/);
+});
+
+test("a failed write of key files leaves none that blocks a repeat, and deletes no earlier one", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "tarnwell-typescript-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const keyFile = join(directory, "alice.key");
+  writeFileSync(`${keyFile}.recovery`, "earlier key");
+  const client = { hasLedger: async () => true } as unknown as NetworkClient;
+  await assert.rejects(createWallet(client, keyFile, 0, null), { code: "EEXIST" });
+  assert.deepEqual(readdirSync(directory), ["alice.key.recovery"]);
+  assert.equal(readFileSync(`${keyFile}.recovery`, "utf8"), "earlier key");
+
+  const handle = await open(directory);
+  await handle.close();
+  const failSync = context.mock.method(Object.getPrototypeOf(handle), "sync", async () => {
+    throw new Error("ENOSPC");
+  });
+  await assert.rejects(writeKeyFile(keyFile, walletKey, null), /ENOSPC/);
+  failSync.mock.restore();
+  await writeKeyFile(keyFile, walletKey, null);
+  assert.deepEqual(await readKeyFile(keyFile), walletKey);
 });

@@ -22,6 +22,7 @@ import {
   waitForBalance,
 } from "./wallet-driver.js";
 import {
+  blockCalls,
   client,
   createSdkWallet,
   directory,
@@ -122,5 +123,23 @@ test("key retention: the page asks the browser not to evict its storage", async 
   }`);
   await createWallet(page, 1);
   await page.waitForFunction(() => "isPersistenceRequested" in globalThis);
+  await page.context().close();
+});
+
+test("key retention: a pending rotation finishes after its new key has been used elsewhere", async () => {
+  const { page, wallet } = await openFundedWallet(5n);
+  const panel = page.locator("#replace-key");
+  await panel.locator("summary").click();
+  await panel.getByLabel("Passphrase").fill(PASSPHRASE);
+  await blockCalls(page, "set_signing_key");
+  const key = await readKeyFile(await saveDownload(panel, "Replace key", directory), PASSPHRASE);
+  await reloadUnblocked(page);
+  await wallet.rotateKey(key);
+  await new Wallet(client, key).sendPayment({ to: wallet.address, amount: 1n });
+  await unlockWallet(page);
+  await page.locator("#pending-rotation").getByLabel("Passphrase").fill(PASSPHRASE);
+  await clickButton(page, "Finish the replacement");
+  await waitForBalance(page, "4");
+  assert.equal(await page.locator("#pending-rotation").count(), 0);
   await page.context().close();
 });
