@@ -91,9 +91,11 @@ export class BatchHistory {
     }
   }
 
-  /** Call excludeOwnDebits first. */
-  findSimilarPayment(row: RowFields): SimilarPayment | undefined {
-    const debits = listKeys(row).flatMap((key) => this.#debitsByKey.get(key) ?? []);
+  /** Ignores the entries through approvedSequence. Call excludeOwnDebits first. */
+  findSimilarPayment(row: RowFields, approvedSequence = 0n): SimilarPayment | undefined {
+    const debits = listKeys(row)
+      .flatMap((key) => this.#debitsByKey.get(key) ?? [])
+      .filter(({ sequence }) => sequence > approvedSequence);
     const equalDebits = debits.filter((debit) => countEqualFields(getFields(debit), row) === 3);
     const debit =
       [...equalDebits, ...debits].find((other) => this.#needsConfirmation(other, row)) ??

@@ -39,6 +39,8 @@ export interface PaymentBatch {
   rows: readonly BatchPayment[];
   /** Also pays the rows whose similarPayment needs confirmation. */
   allowsSimilarRows?: boolean;
+  /** Limits allowsSimilarRows to the payments that a review has seen: pass its `sequence`. */
+  reviewedSequence?: bigint;
 }
 
 /** The timeout applies to each row, from its submission. */
@@ -66,6 +68,8 @@ export interface BatchReview {
   /** The amounts and fees of the unpaid and failed rows. */
   requiredAmount: bigint;
   balance: bigint;
+  /** The review has seen the wallet's history through this entry. */
+  sequence: bigint;
 }
 
 type Transfer = ReturnType<typeof createTransfer>;
@@ -184,7 +188,7 @@ export class BatchPayer {
     await this.#checkLedgers();
     const claimEndHeight = await this.#claims.readClaims();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    const { balance, chainHeight, timeMillis, keys } = await wallet.getHistory({
+    const { balance, chainHeight, timeMillis, keys, sequence } = await wallet.getHistory({
       ...this.options,
       limit: 0,
     });
@@ -193,7 +197,7 @@ export class BatchPayer {
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
     const history = this.#history;
-    if (!this.#hasOpenRows) return this.#createReview(balance, history);
+    if (!this.#hasOpenRows) return { ...this.#createReview(history), balance, sequence };
     for await (const entry of wallet.readStatement(this.options)) history.addEntry(entry);
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     await this.#readTrees([...absentSlots, ...this.#addRemovedRecipients(history)]);
@@ -201,7 +205,7 @@ export class BatchPayer {
     if (this.#hasOpenRows) refuseRecoveryId(this.#batchUuid, keys);
     if (remainingBlocks > 0n && this.#hasOpenRows) throw new BatchInUseError(remainingBlocks);
     history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
-    return this.#createReview(balance, history);
+    return { ...this.#createReview(history), balance, sequence };
   }
 
   get #hasOpenRows(): boolean {
@@ -223,10 +227,7 @@ export class BatchPayer {
   async sendRows(): Promise<RequestResult[]> {
     const { options } = this;
     const { rows, requiredAmount, balance } = await this.#readBatch();
-    for (const [rowIndex, { similarPayment }] of rows.entries()) {
-      if (similarPayment?.needsConfirmation && this.batch.allowsSimilarRows !== true)
-        throw new InvalidRowError(rowIndex, new SimilarRowError(similarPayment.debit));
-    }
+    this.#refuseSimilarRows(rows);
     if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
     if (this.#hasOpenRows) await this.#claims.commitClaim();
     this.#isSending = true;
@@ -246,6 +247,19 @@ export class BatchPayer {
     );
     if (results.every(({ status }) => status !== "unknown")) await this.#claims.releaseClaim();
     return results;
+  }
+
+  #refuseSimilarRows(rows: BatchRowState[]): void {
+    const { allowsSimilarRows, reviewedSequence } = this.batch;
+    const approvedSequence = allowsSimilarRows === true ? reviewedSequence : 0n;
+    if (approvedSequence === undefined) return;
+    for (const [rowIndex, { similarPayment }] of rows.entries()) {
+      if (!similarPayment?.needsConfirmation) continue;
+      const row = this.#transfers[rowIndex] as Transfer;
+      const unapproved = this.#history.findSimilarPayment(row, approvedSequence);
+      if (unapproved?.needsConfirmation)
+        throw new InvalidRowError(rowIndex, new SimilarRowError(unapproved.debit));
+    }
   }
 
   /** Rows have been paid by now, and an error from sendRows would say that none has. */
@@ -322,7 +336,7 @@ export class BatchPayer {
       throw new InvalidRowError(closestRow[0], new ChangedRowError(amount, memo, recipient));
   }
 
-  #createReview(balance: bigint, history: BatchHistory): BatchReview {
+  #createReview(history: BatchHistory): Pick<BatchReview, "rows" | "requiredAmount"> {
     const rows = new Array<BatchRowState>(this.#transfers.length);
     for (const tree of this.#trees) {
       tree.finishBlockedRows();
@@ -336,7 +350,7 @@ export class BatchPayer {
     }
     for (const [rowIndex, result] of this.#results)
       rows[rowIndex] = { status: result.status === "completed" ? "paid" : "unknown", result };
-    return { rows, requiredAmount: this.#computeRequiredAmount(), balance };
+    return { rows, requiredAmount: this.#computeRequiredAmount() };
   }
 
   /** submitOnce proves the id's absence before it signs. A conflict is another run's outcome. */

@@ -103,8 +103,7 @@ export class ChainClient {
   }
 
   async findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined> {
-    const cacheKey = `${ledger}/${epoch}`;
-    const finalRecord = this.#finalEpochs.get(cacheKey);
+    const finalRecord = this.#finalEpochs.get(`${ledger}/${epoch}`);
     if (finalRecord) return finalRecord;
     const routeAgeMs = getAgeMs(this.#routes.get(ledger)?.queriedAt);
     if (
@@ -120,6 +119,19 @@ export class ChainClient {
       route = await this.fetchRoute(ledger);
     const routeRecord = route.epochs.find((record) => record.epoch === epoch);
     if (routeRecord || epoch < 1 || epoch >= route.ledger.nextEpoch) return routeRecord;
+    return this.#fetchFinalEpoch(ledger, epoch);
+  }
+
+  /** Old proofs need closed epochs, which only the chain serves. Each route query fetches one. */
+  #prefetchClosedEpoch({ ledger: { id, nextEpoch }, epochs }: ChainFact_Route): void {
+    const isKnown = (epoch: number) =>
+      this.#finalEpochs.has(`${id}/${epoch}`) || epochs.some((record) => record.epoch === epoch);
+    let epoch = nextEpoch - 1;
+    while (epoch > 0 && isKnown(epoch)) epoch--;
+    if (epoch > 0) this.#fetchFinalEpoch(id, epoch).catch(() => {});
+  }
+
+  async #fetchFinalEpoch(ledger: number, epoch: number): Promise<EpochRecord> {
     const fact = await this.#fetchFact(`/v1/ledgers/${ledger}/epochs/${epoch}`, "epoch");
     const record = fact.epoch;
     requireProof(
@@ -128,7 +140,7 @@ export class ChainClient {
         (record.end || record.state === "cancelled"),
       `chain did not answer with the final record of ledger=${ledger} epoch=${epoch}`,
     );
-    this.#finalEpochs.set(cacheKey, record);
+    this.#finalEpochs.set(`${ledger}/${epoch}`, record);
     return record;
   }
 
@@ -192,6 +204,7 @@ export class ChainClient {
     );
     if (!cache.route || route.chainHeight >= cache.route.chainHeight) cache.route = route;
     this.#submitFrozenCertificate(cache);
+    this.#prefetchClosedEpoch(cache.route);
     return cache.route;
   }
 

@@ -49,7 +49,12 @@ export {
   parseKeyFile,
   type WalletKey,
 } from "./keys.js";
-export { type ClientOptions, type LedgerListing, NetworkClient } from "./network-client.js";
+export {
+  type ClientOptions,
+  type HeadOptions,
+  type LedgerListing,
+  NetworkClient,
+} from "./network-client.js";
 export { isAllowedNodeUrl } from "./node-urls.js";
 export type { RequestResult } from "./outcome-reader.js";
 export { isUnusualFee, MAX_AMOUNT, MAX_MEMO_BYTES, type Payment } from "./payment-fields.js";

@@ -5,14 +5,21 @@ import type { Answer, Call, Credential, EpochRecord, Seat, Statement } from "./s
 import { isValidSignature } from "./signatures.js";
 import { addAbortCallback, waitForDelay } from "./timeouts.js";
 
-export interface PollSpecification {
+export type PollSpecification = {
   ledger: number;
   /** Returns the call for what is still undecided. */
   createCall(): Call;
   getCredential?(node: number): Credential;
-  /** Receives each statement that a member of the current epoch has signed. */
-  onStatement(statement: Statement, member: number, epoch: EpochRecord): void;
-}
+} & (
+  | {
+      /** Receives each statement that a member of the current epoch has signed. */
+      onStatement(statement: Statement, member: number, epoch: EpochRecord): void;
+    }
+  | {
+      /** For a call without a signed answer. It is escalated, so that a member does not redirect it. */
+      onResult(result: Answer | Error, member: number, epoch: EpochRecord): void;
+    }
+);
 
 /** The members of one epoch that have stated one fact. A majority of them includes an honest one. */
 export class MemberTally {
@@ -27,7 +34,7 @@ export class MemberTally {
 }
 
 /**
- * Asks every current member for a signed statement, again and again, and throws the reason once
+ * Asks every current member, again and again, and throws the reason once
  * `signal` aborts. It throws unauthorized once a majority answers so.
  */
 export async function pollMembers(
@@ -35,7 +42,8 @@ export async function pollMembers(
   router: LedgerRouter,
   signal: AbortSignal,
 ): Promise<never> {
-  const { ledger, getCredential, onStatement } = specification;
+  const { ledger, getCredential } = specification;
+  const escalate = "onResult" in specification;
   const { chain } = router;
   const { networkId, blockIntervalMs } = chain.network;
   const cancelFunctionsByMember = new Map<number, () => void>();
@@ -46,6 +54,7 @@ export async function pollMembers(
 
   async function handleResult(result: Answer | Error, seat: Seat, epoch: EpochRecord) {
     cancelFunctionsByMember.delete(seat.operator);
+    if ("onResult" in specification) return specification.onResult(result, seat.operator, epoch);
     try {
       if (result instanceof Error) throw result;
       requireProof(
@@ -58,7 +67,7 @@ export async function pollMembers(
           )),
         `answer is not a statement signed by member=${seat.operator}`,
       );
-      onStatement(result.statement, seat.operator, epoch);
+      specification.onStatement(result.statement, seat.operator, epoch);
     } catch (error) {
       lastFailure = error;
       if (
@@ -86,7 +95,7 @@ export async function pollMembers(
         const credential = getCredential?.(seat.operator);
         cancelFunctionsByMember.set(
           seat.operator,
-          sender.sendCall({ ledger, escalate: false, call, credential }, (result) =>
+          sender.sendCall({ ledger, escalate, call, credential }, (result) =>
             handleResult(result, seat, epoch),
           ),
         );

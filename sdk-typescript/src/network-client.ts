@@ -7,7 +7,15 @@ import { HttpTransport } from "./http.js";
 import { decodeJson, decodeScalar, normalizeRecord, parseJson } from "./json.js";
 import { parseJsonText } from "./json-text.js";
 import { MemberTally } from "./member-poll.js";
-import type { Header, Health, NetworkDescriptor, Receipt, UpdateId } from "./schema.generated.js";
+import type {
+  Answer,
+  EpochRecord,
+  Header,
+  Health,
+  NetworkDescriptor,
+  Receipt,
+  UpdateId,
+} from "./schema.generated.js";
 import { type CallOptions, runWithOptions, runWithTimeout } from "./timeouts.js";
 import { getProvenHeader, ProofVerifier, type VerifiedPayment } from "./verification.js";
 
@@ -16,6 +24,11 @@ const DESCRIPTOR_VERSION = 1;
 export interface ClientOptions {
   /** Replaces the global fetch, for example to use a proxy. */
   fetch?: typeof fetch;
+}
+
+export interface HeadOptions extends CallOptions {
+  /** Asks further participants, or waits, until a header has at least this chain height. */
+  minChainHeight?: bigint;
 }
 
 /** What the chain and the nodes say about a ledger. None of it is signed. */
@@ -80,15 +93,22 @@ export class NetworkClient {
   }
 
   /** Returns a certified header of the ledger. Nothing proves that it is the newest. */
-  async getHead(ledger: number, options: CallOptions = {}): Promise<Header> {
+  async getHead(ledger: number, options: HeadOptions = {}): Promise<Header> {
+    const { minChainHeight = 0n } = options;
     const { certificate } = await runWithOptions(options, (signal) =>
       this.dispatcher.sendUntilVerified(
         {
           ledger,
           call: { kind: "get_head" },
           answerKind: "head",
-          verifyAnswer: (head) =>
-            this.verifier.verifyHeader(ledger, { ancestors: [], certificate: head.certificate }),
+          verifyAnswer: async (head) => {
+            const proof = { ancestors: [], certificate: head.certificate };
+            const { chainHeight } = await this.verifier.verifyHeader(ledger, proof);
+            requireProof(
+              chainHeight >= minChainHeight,
+              `head has chainHeight=${chainHeight}, expected at least ${minChainHeight}`,
+            );
+          },
         },
         signal,
       ),
@@ -107,27 +127,23 @@ export class NetworkClient {
     }
   }
 
-  /** Returns whether any wallet is open, without a proof. It needs no key of that wallet. */
+  /** Returns what a majority of the members answers. It needs no key of that wallet. */
   async isWalletOpen(address: string, options: CallOptions = {}): Promise<boolean> {
     const { ledger, key: wallet } = parseAddress(address);
-    try {
-      await runWithOptions(options, (signal) =>
-        this.dispatcher.sendUntilVerified(
-          {
-            ledger,
-            call: { kind: "check_open", wallet },
-            answerKind: "head",
-            finalCodes: ["not_found"],
-            verifyAnswer: async () => {},
-          },
-          signal,
-        ),
-      );
-      return true;
-    } catch (error) {
-      if (hasProblemCode(error, "not_found")) return false;
-      throw error;
-    }
+    const [confirming, denying] = [new MemberTally(), new MemberTally()];
+    const pollMembers = (signal: AbortSignal) =>
+      new Promise<boolean>((resolve, reject) => {
+        const onResult = (result: Answer | Error, member: number, epoch: EpochRecord) => {
+          if (hasProblemCode(result, "not_found")) {
+            if (denying.addMember(member, epoch)) resolve(false);
+          } else if ("kind" in result && result.kind === "head") {
+            if (confirming.addMember(member, epoch)) resolve(true);
+          }
+        };
+        const createCall = () => ({ kind: "check_open" as const, wallet });
+        this.dispatcher.pollMembers({ ledger, createCall, onResult }, signal).catch(reject);
+      });
+    return (await this.hasLedger(ledger, options)) && runWithOptions(options, pollMembers);
   }
 
   async listLedgers(options: CallOptions = {}): Promise<LedgerListing[]> {

@@ -63,7 +63,8 @@ class MemoryLedger {
   payOutsideBatch(counterparty: string, amount: bigint, memo: string, id = "by hand"): void {
     const { timeMillis } = this;
     const debit = { type: "debit", id, counterparty, amount, memo, timeMillis, salt: "00000000" };
-    this.outsideDebits.push(debit as WalletEntry);
+    const sequence = BigInt(this.outsideDebits.length + 1);
+    this.outsideDebits.push({ ...debit, sequence } as WalletEntry);
   }
 
   createContext(to = recipient): BatchContext {
@@ -77,6 +78,7 @@ class MemoryLedger {
         getHistory: async () =>
           ({
             balance: 1000n,
+            sequence: BigInt(this.outsideDebits.length),
             chainHeight: this.chainHeight,
             timeMillis: this.timeMillis,
           }) as HistoryPage,
@@ -410,4 +412,18 @@ test("the payment of a request, and a refund, are not taken for rows of release 
   assert.equal(ledger.slots.size, 2);
   ledger.payOutsideBatch(otherRecipient, BONUS.amount, BONUS.memo, `${id.slice(0, -4)}5678`);
   await assertNeedsConfirmation(ledger.createPayer([SALARY, refund, BONUS]));
+});
+
+test("an approval with reviewedSequence covers no later payment, also one of the approved row", async () => {
+  const ledger = new MemoryLedger();
+  ledger.payOutsideBatch(recipient, SALARY.amount, SALARY.memo, "first");
+  const { sequence } = await ledger.createPayer([SALARY]).reviewRows();
+  ledger.payOutsideBatch(recipient, SALARY.amount, "by hand", "second");
+  const createPayer = (reviewedSequence: bigint) => {
+    const rows = [{ ...SALARY, to: recipient }];
+    const batch = { id: batchId, rows, allowsSimilarRows: true, reviewedSequence };
+    return new BatchPayer(ledger.createContext(), batch, {});
+  };
+  await assert.rejects(createPayer(sequence).sendRows(), /as id=second/);
+  assert.equal((await createPayer(sequence + 1n).sendRows())[0]?.status, "completed");
 });

@@ -130,6 +130,25 @@ test("a request's id gives the request's status, and never that of another payme
   await assert.rejects(payer.getStatus(unpaid.id), ConflictError);
 });
 
+test("one node's answer does not decide whether a wallet is open", async () => {
+  const { apiUrl } = await cluster.getOperator(treasury.ledger);
+  const { epochs, operators } = await client.chain.fetchRoute(treasury.ledger);
+  const memberUrl = operators.find(({ id }) => id === epochs[0]?.members[0]?.operator)?.apiUrl;
+  const { certificate } = await (await fetch(`${apiUrl}/v1/ledgers/6/head`)).json();
+  for (const [address, answer] of [
+    [getKeyAddress(createKey(treasury.ledger)), { kind: "head", certificate }],
+    [treasury.address, { kind: "problem", code: "not_found", detail: "" }],
+  ] as const) {
+    const misledClient = cluster.createClient({
+      fetch: async (url, init) =>
+        [apiUrl, memberUrl].some((nodeUrl) => `${url}` === `${nodeUrl}/v1/batch`)
+          ? Response.json({ index: 0, answer })
+          : fetch(url, init),
+    });
+    assert.equal(await misledClient.isWalletOpen(address), address === treasury.address);
+  }
+});
+
 test("a bad row is named, and nothing is sent", async () => {
   const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
   const row = { to: payer.address, amount: 1n };

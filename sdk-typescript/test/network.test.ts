@@ -211,7 +211,9 @@ test("a lookup finds a payment that only the leader knows to be committed", asyn
   const { id } = await payer.sendPayment({ to: payer.address, amount: 1n });
   const { chainHeight } = await payer.getHistory();
   const laggingClient = cluster.createClient();
-  laggingClient.dispatcher.pollMembers = ({ onStatement }) => {
+  laggingClient.dispatcher.pollMembers = (specification) => {
+    assert.ok("onStatement" in specification);
+    const { onStatement } = specification;
     const epoch = { epoch: 1, members: [{}] } as EpochRecord;
     onStatement({ kind: "absence", wallet: payer.address, ids: [id], chainHeight }, 1, epoch);
     return new Promise(() => {});

@@ -182,3 +182,25 @@ test("an id is signed only after a majority states its absence at a recent chain
     assert.equal(await isSignedAfter((member) => (member === 1 ? {} : fault), 1000), false);
   }
 });
+
+test("the epoch that a handover closed is still known after the chain has stopped", async () => {
+  const end = { ledger, epoch, height, hash: hashRecord("Header", certificate.header) };
+  const closedEpoch = { ...signingEpoch, state: "ended" as const, end };
+  let isChainDown = false;
+  const { client } = createClient((path) => {
+    if (isChainDown) throw new TypeError("fetch failed");
+    return path.endsWith(`/epochs/${epoch}`)
+      ? { kind: "epoch", chainHeight: 1000n, epoch: closedEpoch }
+      : currentRoute;
+  });
+  await client.chain.fetchRoute(ledger);
+  isChainDown = true;
+  await waitUntil(
+    () =>
+      client.chain.findEpoch(ledger, epoch).then(
+        (record) => record?.state === "ended",
+        () => false,
+      ),
+    10_000,
+  );
+});
