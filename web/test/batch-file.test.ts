@@ -38,6 +38,18 @@ for (const { name, text, rows, error } of cases) {
   });
 }
 
+test("a memo loses the same padding as on the command line", () => {
+  for (const [cell, memo] of [
+    ['"salary \n"', "salary\n"],
+    ['"\nsalary"', "\nsalary"],
+    ["\u180esalary\u00a0", "salary"],
+    ['\t"salary"\u3000', "salary"],
+    ["\fsalary\u2028", "salary"],
+    ['"\fsalary\ufeff"', "\fsalary\ufeff"],
+  ])
+    assert.equal(parseTemplate(`address,amount,memo\n@,5,${cell}\n`)[0]?.payment.memo, memo);
+});
+
 test("a mutated file gives all of its rows or an InputError", () => {
   const insertion = fc.tuple(fc.nat(), fc.constantFrom(...'"",;\t\r\n 0-.\0\ufeff'));
   let parsedCount = 0;

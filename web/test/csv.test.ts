@@ -20,6 +20,12 @@ test("a memo survives the statement, and is never a formula", () => {
   );
 });
 
+test("a memo is quoted, so that no other separator starts a formula inside it", () => {
+  const memo = "order 17;=1234*2;";
+  const statement = formatStatement([{ type: "credit", amount: 5n, memo } as WalletEntry]);
+  assert.match(statement, /,5,.*,"order 17;=1234\*2;",/);
+});
+
 test("a statement shows an account as an account, and a key as a key", () => {
   const { address, publicKey } = getKeyInfo(createKey(0));
   for (const [type, expected] of [

@@ -9,7 +9,14 @@ const MAX_ROWS_BEFORE_HEADER = 20;
 const MAX_QUOTED_CHARACTERS = 80;
 const DESTINATION = /[a-z0-9]{40}/i;
 /** A number with a thousands separator or a decimal comma. */
-const NUMBER_WITH_COMMA = /^(\d{1,3},\d{3}(\.\d+)?|\d+,\d{2})$/;
+const NUMBER_WITH_COMMA = /^(\d{1,3},\d{3}(\.\d+)?|\d+,\d{1,2})( ?\p{Sc})?$/u;
+/** Java's Character.isWhitespace without line breaks. The command line ignores it around a cell. */
+const SURROUNDING_SPACE = String.raw`[\t\v\f\x1c-\x20\u1680\u2000-\u2006\u2008-\u200a\u2028\u2029\u205f\u3000]`;
+/** Java's \h. The command line then removes it from both ends of a cell's content. */
+const PADDING = String.raw`[\t\u180e\p{Zs}]`;
+/** Java's $, which also matches before a final line break. */
+const CELL_END = String.raw`(?=[\n\x85\u2028\u2029]?$)`;
+const OUTER_PADDING = new RegExp(`^${PADDING}+|(?<!${PADDING})${PADDING}+${CELL_END}`, "gu");
 const COLUMN_NAMES = {
   address: ["address", "to", "recipient"],
   amount: ["amount"],
@@ -35,12 +42,22 @@ function createError(line: number, reason: string): InputError {
   return new InputError(`Line ${line}: ${reason}`);
 }
 
-function splitRecords(fileText: string, delimiter: string, maxCount = 0): CsvRecord[] {
-  // The library takes a quotation mark after a space for text. This skips quoted cells.
-  const text = fileText.replace(
-    new RegExp(`(^|[\\n${delimiter}]) *("[^"]*(?:""[^"]*)*") *`, "g"),
-    "$1$2",
+/**
+ * The library takes a quotation mark after a space for text, and does not tell which cells were
+ * quoted. So this removes the spaces around a quoted cell, and makes those around another padding.
+ */
+function normalizeSpaces(text: string, delimiter: string): string {
+  const space = `(?:(?![${delimiter}])${SURROUNDING_SPACE})`;
+  const cell = `${space}*("[^"]*(?:""[^"]*)*")${space}*|[^\\n${delimiter}]+`;
+  const outerSpace = new RegExp(`^${space}+|(?<!${space})${space}+$`, "g");
+  return text.replace(
+    new RegExp(`(?<=^|[\\n${delimiter}])(?:${cell})`, "g"),
+    (match, quotedCell?: string) => quotedCell ?? match.replace(outerSpace, " "),
   );
+}
+
+function splitRecords(fileText: string, delimiter: string, maxCount = 0): CsvRecord[] {
+  const text = normalizeSpaces(fileText, delimiter);
   const records: CsvRecord[] = [];
   let line = 1;
   let offset = 0;
@@ -49,7 +66,7 @@ function splitRecords(fileText: string, delimiter: string, maxCount = 0): CsvRec
     newline: "\n",
     fastMode: false,
     step({ data, errors, meta }, parser) {
-      const cells = data.map((cell) => cell.trim());
+      const cells = data.map((cell) => cell.replace(OUTER_PADDING, ""));
       while (cells.at(-1) === "") cells.pop();
       const containsRows = data.some((cell) => cell.includes("\n") && DESTINATION.test(cell));
       const recordText = text.slice(offset, meta.cursor);
@@ -144,16 +161,13 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
       header.delimiter === "," && NUMBER_WITH_COMMA.test(number) && rowText.includes(number);
     return isSplit ? number : undefined;
   };
-  const numbersFollowAmounts =
-    rows.every(({ cells }) => /^\d+$/.test(cells[amountIndex + 1] ?? "")) &&
-    (names[amountIndex + 1] === "reference" || rows.some((row) => !findSplitNumber(row)));
   return rows.map((row) => {
     const { line, cells } = row;
     try {
-      const splitNumber = !numbersFollowAmounts && findSplitNumber(row);
+      const splitNumber = findSplitNumber(row);
       if (splitNumber) {
         throw new InputError(
-          `${splitNumber} may be one number or two cells. Remove the comma, or put the next cell in quotation marks.`,
+          `${splitNumber} may be one number or two cells. Remove the comma, put the next cell in quotation marks, or separate the columns by semicolons.`,
         );
       }
       if (cells.length > names.length)

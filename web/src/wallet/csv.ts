@@ -13,8 +13,11 @@ function escapeMemo(memo: string): string {
   return escapeControls(memo).replace(/^(?=\s*[-=+@'\uff1d\uff0b\uff0d\uff20])/, "'");
 }
 
+/** A spreadsheet may also split at a semicolon or a space, which would start a new cell in a memo. */
 function formatCsv(header: string, rows: unknown[][]): string {
-  return `${Papa.unparse([header.split(","), ...rows])}\r\n`;
+  const columns = header.split(",");
+  const quotes = columns.map((column) => column === "memo");
+  return `${Papa.unparse([columns, ...rows], { quotes })}\r\n`;
 }
 
 export function formatStatement(entries: WalletEntry[]): string {
