@@ -5,18 +5,28 @@ import {
   type BrowserContext,
   type BrowserContextOptions,
   chromium,
+  type LaunchOptions,
   type Locator,
   type Page,
 } from "playwright-core";
 import { waitUntil } from "../../sdk-typescript/test/cluster.js";
 
-export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
-  return chromium.launch({
+function getLaunchOptions(extraArguments: string[]): LaunchOptions {
+  return {
     executablePath:
       process.env.CHROMIUM ??
       execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
     args: ["--disable-gpu", "--disable-quic", "--disable-sync", ...extraArguments],
-  });
+  };
+}
+
+export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
+  return chromium.launch(getLaunchOptions(extraArguments));
+}
+
+/** Starts a browser whose storage is on disk. Closing the context ends it. */
+export function launchPersistentBrowser(profileDirectory: string): Promise<BrowserContext> {
+  return chromium.launchPersistentContext(profileDirectory, getLaunchOptions([]));
 }
 
 /** Opens a page in a new profile. Uncaught errors and CSP violations are appended to `errors`. */

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { Cluster } from "../../sdk-typescript/test/cluster.js";
+import { Cluster, waitUntil } from "../../sdk-typescript/test/cluster.js";
 import { checkNarrowLayout, launchBrowser, openPage, saveScreenshot } from "./browser.js";
 import {
   clickButton,
@@ -85,6 +85,25 @@ test("a link selects a ledger, a selection moves the focus, and terms explain th
   assert.ok(headingTop >= 0 && headingTop < 600, `headingTop=${headingTop}`);
   await saveScreenshot(phone, "ledger-link-narrow", false);
   await phone.close();
+});
+
+test("the totals stay current while the operator answers with an old certificate", async () => {
+  const { apiUrl } = await cluster.getOperator(2);
+  const { certificate } = await (await fetch(`${apiUrl}/v1/ledgers/2/head`)).json();
+  const page = await openPage(browser, "about:blank", errors);
+  await page.route(`${apiUrl}/v1/batch`, (route) =>
+    route.fulfill({
+      headers: { "access-control-allow-origin": "*" },
+      body: JSON.stringify({ index: 0, answer: { kind: "head", certificate } }),
+    }),
+  );
+  await page.goto(`${chainUrl}/#explorer?ledger=2`);
+  const heading = page.locator("#ledger-details h3", { hasText: "Update" });
+  await waitUntil(async () => {
+    const height = /^Update ([\d,]+)/.exec(await heading.innerText())?.[1] ?? "";
+    return BigInt(height.replaceAll(",", "")) > BigInt(certificate.header.height);
+  });
+  await page.close();
 });
 
 test("a killed operator's ledger gets another leader, pays, and then gets a successor", async () => {

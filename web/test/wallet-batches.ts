@@ -2,7 +2,13 @@
 import assert from "node:assert/strict";
 import { readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { createKey, createRequestId, deriveId, getKeyAddress } from "@tarnwell/sdk";
+import {
+  createKey,
+  createKeyForWallet,
+  createRequestId,
+  deriveId,
+  getKeyAddress,
+} from "@tarnwell/sdk";
 import type { Locator } from "playwright-core";
 import { advanceClockUntil, checkNarrowLayout, saveScreenshot } from "./browser.js";
 import { clickButton, confirmPayment, saveDownload, unlockWallet } from "./wallet-driver.js";
@@ -10,6 +16,7 @@ import {
   blockCalls,
   createSdkWallet,
   directory,
+  importKey,
   openFundedWallet,
   reloadUnblocked,
   writeFile,
@@ -109,7 +116,7 @@ test("the review accepts files as people save them, and knows the SDK's and an e
   const uuidName = createRequestId();
   const earlierId = deriveId("00000000-0000-8000-8000-000000000000", `batch:${uuidName}`);
   const savedFile = Buffer.from(
-    `Payroll\nname,address,amount,reference\nZo\xeb,${to},90,100`,
+    `Payroll\nname,address,amount,reference\nZo\xeb,${to},90,"100"`,
     "latin1",
   );
   for (const [id, name] of [
@@ -133,5 +140,52 @@ test("the review accepts files as people save them, and knows the SDK's and an e
   await panel.getByLabel("Pay them anyway").check();
   await clickButton(panel, "Pay 8");
   await waitForText(panel, "1 paid during this run");
+  await page.context().close();
+});
+
+test("stored batch: an approval does not cover a payment that was made after the review", async () => {
+  const [{ page, wallet }, ann, bob] = await Promise.all([
+    openFundedWallet(900n),
+    createSdkWallet(),
+    createSdkWallet(),
+  ]);
+  await wallet.sendPayment({ to: ann.address, amount: 10n, memo: "expenses" });
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${ann.address},10,salary\n${bob.address},50,salary\n`);
+  await panel.getByLabel("Pay them anyway").check();
+  await blockCalls(page, '"kind":"submit"');
+  await confirmPayment(panel);
+  await clickButton(page, "Lock");
+  await reloadUnblocked(page);
+  await wallet.sendPayment({ to: bob.address, amount: 50n, memo: "by hand" });
+  await unlockWallet(page);
+  await waitForText(panel.locator(".batch-run"), /has stopped|^2 paid$/);
+  assert.deepEqual([await ann.getBalance(), await bob.getBalance()], [10n, 50n]);
+  await waitForText(panel, /Line 3: You sent 50 to/);
+  await page.context().close();
+});
+
+test("stored batch: it outlasts the unlock of a replaced key, and the new key pays it", async () => {
+  const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},10,\n`);
+  await blockCalls(page, '"kind":"submit"');
+  await confirmPayment(panel);
+  await clickButton(page, "Lock");
+  await reloadUnblocked(page);
+  const key = createKeyForWallet(wallet.address, "signing");
+  await wallet.rotateKey(key);
+  // The balance's read stays unanswered, so the panel remains and shows when the run has ended.
+  await blockCalls(page, '"limit":25');
+  await unlockWallet(page);
+  await waitForText(panel, "The batch has stopped. This key no longer has access");
+  await reloadUnblocked(page);
+  await page.getByText("Unlock your wallet").waitFor();
+  assert.equal(await page.getByText("1 unfinished batch").count(), 1);
+  page.once("dialog", (dialog) => dialog.accept());
+  await clickButton(page, "Remove key");
+  await importKey(page, key);
+  await waitForText(panel, /^1 paid$/);
+  assert.equal(await payee.getBalance(), 10n);
   await page.context().close();
 });

@@ -20,6 +20,7 @@ import {
 } from "./wallet-fixture.js";
 import "./wallet-attempts.js";
 import "./wallet-batches.js";
+import "./wallet-crashes.js";
 import "./wallet-history.js";
 import "./wallet-key-retention.js";
 import "./wallet-keys.js";

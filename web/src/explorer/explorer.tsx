@@ -101,7 +101,12 @@ export function Explorer({ overview, client, parameters }: Props) {
         <NetworkMap overview={overview} {...selection} />
       </section>
       <section id="ledger-details" tabIndex={-1}>
-        <LedgerDetails key={selected.id} ledger={selected} client={client} />
+        <LedgerDetails
+          key={selected.id}
+          ledger={selected}
+          client={client}
+          chainHeight={BigInt(summary.chain_height)}
+        />
       </section>
       {takeovers}
       <section class="chart">

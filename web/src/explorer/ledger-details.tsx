@@ -1,5 +1,5 @@
 import type { Header, NetworkClient } from "@tarnwell/sdk";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { Age } from "../age.js";
 import { formatExact } from "../formatting.js";
 import type { LedgerSummary } from "../overview.js";
@@ -29,22 +29,33 @@ function Rows({ rows }: { rows: Row[] }) {
 export function LedgerDetails({
   ledger,
   client,
+  chainHeight,
 }: {
   ledger: LedgerSummary;
+  chainHeight: bigint;
   client: NetworkClient;
 }) {
-  const [head, setHead] = useState<{ header: Header; receivedAtMs: number }>();
+  const [head, setHead] = useState<{ header: Header; currentAtMs: number }>();
+  const newestChainHeight = useRef(chainHeight);
+  newestChainHeight.current = chainHeight;
   useEffect(() => {
     const controller = new AbortController();
     const { signal } = controller;
+    let hasHead = false;
+    /** A cut-off node still answers with its last header, which is current only in its own block. */
+    async function fetchHead() {
+      const minChainHeight = newestChainHeight.current;
+      const header = await client.getHead(ledger.id, {
+        signal,
+        ...(hasHead && { minChainHeight }),
+      });
+      hasHead = true;
+      const blockCount = Math.max(0, Number(minChainHeight - header.chainHeight));
+      setHead({ header, currentAtMs: Date.now() - blockCount * client.network.blockIntervalMs });
+    }
     async function pollHead() {
-      if (!document.hidden) {
-        // The last verified header stays on display, with its age, while the ledger does not answer.
-        await client.getHead(ledger.id, { signal }).then(
-          (header) => setHead({ header, receivedAtMs: Date.now() }),
-          () => {},
-        );
-      }
+      // The last verified header stays on display, with its age, while the ledger does not answer.
+      if (!document.hidden) await fetchHead().catch(() => {});
       if (!signal.aborted) setTimeout(pollHead, HEAD_POLL_INTERVAL_MS);
     }
     pollHead();
@@ -91,7 +102,7 @@ export function LedgerDetails({
             Update {formatExact(head.header.height)}{" "}
             <small>
               <Term name="certificate">certificate verified</Term>{" "}
-              <Age sinceMs={head.receivedAtMs} staleAfterMs={3 * HEAD_POLL_INTERVAL_MS} />
+              <Age sinceMs={head.currentAtMs} staleAfterMs={3 * HEAD_POLL_INTERVAL_MS} />
             </small>
           </>
         ) : (

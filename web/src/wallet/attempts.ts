@@ -114,6 +114,7 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
   async function finishAttempt(attempt: Attempt, signed: SignedRequest) {
     try {
       const options = { timeoutMs: Number.POSITIVE_INFINITY, signal };
+      await storage.flushWrites();
       recordResult(attempt, await wallet.sendRequest(signed, options));
     } catch (error) {
       recordError(attempt, error);
@@ -162,6 +163,7 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
       // A refund is signed again if another one has taken its id.
       dismissAttempt(attempt);
       attempt = { ...attempt, key, signed };
+      return storage.flushWrites();
     };
     try {
       // A replaced key cannot read the outcome of what it signs, so it is refused before signing.

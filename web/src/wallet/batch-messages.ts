@@ -5,6 +5,8 @@ import {
   InsufficientFundsError,
   InvalidRowError,
   type RequestResult,
+  SimilarRowError,
+  type WalletEntry,
 } from "@tarnwell/sdk";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { describeError } from "../messages.js";
@@ -16,16 +18,17 @@ function describeRowReason(result: RequestResult | undefined): string | undefine
   return result && "reason" in result ? describeReason(result.reason) : undefined;
 }
 
+function describeDebit({ amount, counterparty = "", timeMillis }: WalletEntry): string {
+  return `You sent ${formatExact(amount)} to ${abbreviateAddress(counterparty)}${timeMillis ? ` on ${formatDate(Number(timeMillis))}` : " earlier"}.`;
+}
+
 function describeFindings({
   status,
   similarPayment,
   isRecipientOpen,
 }: BatchRowState): string | undefined {
   if (isRecipientOpen === false) return describeReason("unknown_recipient");
-  if (similarPayment) {
-    const { amount, counterparty = "", timeMillis } = similarPayment.debit;
-    return `You sent ${formatExact(amount)} to ${abbreviateAddress(counterparty)}${timeMillis ? ` on ${formatDate(Number(timeMillis))}` : " earlier"}.`;
-  }
+  if (similarPayment) return describeDebit(similarPayment.debit);
   return status === "unpaid" && isRecipientOpen === undefined
     ? "The recipient's ledger did not answer, so the address is unchecked."
     : undefined;
@@ -67,6 +70,8 @@ export function describeBatchError(error: unknown, rows: BatchRow[]): string {
     return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks ?? 30} blocks. A new name would pay every line again.`;
   if (!(error instanceof InvalidRowError)) return describeError(error);
   const { cause, rowIndex } = error;
+  if (cause instanceof SimilarRowError)
+    return `Line ${rows[rowIndex]?.line}: ${describeDebit(cause.debit)} That may have paid this line.`;
   const reason =
     cause instanceof ChangedRowError
       ? `This batch has already sent ${formatExact(cause.paidAmount)} to ${cause.paidRecipient}${cause.paidMemo && ` with the memo "${cause.paidMemo}"`}, and no line has that payment any more. Restore that line. A new name would pay every line again.`

@@ -17,7 +17,7 @@ import type { Session } from "./session.js";
 const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
-type Draft = PendingBatch & { review: BatchReview };
+type Draft = Pick<PendingBatch, "id" | "name" | "rows" | "maxFee"> & { review: BatchReview };
 
 interface Props {
   session: Session;
@@ -27,7 +27,7 @@ interface Props {
 
 async function reviewDraft(
   wallet: Wallet,
-  batch: Omit<PendingBatch, "id">,
+  batch: Omit<Draft, "id" | "review">,
   signal: AbortSignal,
 ): Promise<Draft> {
   const { name, rows, maxFee } = batch;
@@ -214,7 +214,12 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
           draft={draft}
           onPay={() => {
             dismissFinishedRuns();
-            startRun({ ...draft, allowsSimilarRows: needsConfirmation(draft.review) });
+            const { review, ...batch } = draft;
+            startRun({
+              ...batch,
+              allowsSimilarRows: needsConfirmation(review),
+              reviewedSequence: review.sequence,
+            });
             setDraft(undefined);
           }}
           onCancel={() => setDraft(undefined)}

@@ -1,5 +1,11 @@
 // A batch is stored while it is being paid, so that any unlocked tab continues it after a reload.
-import { type RequestResult, TimeoutError } from "@tarnwell/sdk";
+import {
+  BatchInUseError,
+  FormatError,
+  InsufficientFundsError,
+  InvalidRowError,
+  type RequestResult,
+} from "@tarnwell/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import type { BatchRow } from "./batch-file.js";
 import type { Session } from "./session.js";
@@ -13,6 +19,8 @@ export interface PendingBatch {
   maxFee: bigint;
   /** Whether the user has confirmed rows that may have been paid under other ids. */
   allowsSimilarRows?: boolean;
+  /** The newest history entry when the user confirmed. A later payment needs another confirmation. */
+  reviewedSequence: bigint;
 }
 
 export interface BatchRun extends PendingBatch {
@@ -23,27 +31,42 @@ export interface BatchRun extends PendingBatch {
   error?: unknown;
 }
 
-/** Whether an outage has ended the run. Its batch stays stored, and continues at the next unlock. */
+/** The errors that refuse a batch itself, so that only the user can resolve them. */
+const REFUSALS = [BatchInUseError, FormatError, InsufficientFundsError, InvalidRowError];
+
+/**
+ * Whether something else, such as an outage or a replaced key, has ended the run. Its batch stays
+ * stored, and continues at the next unlock.
+ */
 export function isInterrupted({ results = [], error }: BatchRun): boolean {
-  return error instanceof TimeoutError || results.some(({ status }) => status === "unknown");
+  if (error !== undefined) return !REFUSALS.some((refusal) => error instanceof refusal);
+  return results.some(({ status }) => status === "unknown");
 }
 
 type StoredRow = [line: number, to: string, amount: string, memo: string];
 
-function formatBatch({ name, rows, maxFee, allowsSimilarRows }: PendingBatch): string {
+function formatBatch(batch: PendingBatch): string {
+  const { name, rows, maxFee, allowsSimilarRows, reviewedSequence } = batch;
   const storedRows = rows.map(
     ({ line, payment: { to, amount, memo = "" } }): StoredRow => [line, to, `${amount}`, memo],
   );
-  return JSON.stringify({ name, maxFee: `${maxFee}`, allowsSimilarRows, rows: storedRows });
+  return JSON.stringify({
+    name,
+    maxFee: `${maxFee}`,
+    allowsSimilarRows,
+    reviewedSequence: `${reviewedSequence}`,
+    rows: storedRows,
+  });
 }
 
 function parseBatch(id: string, text: string): PendingBatch {
-  const { name, maxFee, allowsSimilarRows, rows } = JSON.parse(text);
+  const { name, maxFee, allowsSimilarRows, reviewedSequence = 0, rows } = JSON.parse(text);
   return {
     id,
     name,
     maxFee: BigInt(maxFee),
     allowsSimilarRows,
+    reviewedSequence: BigInt(reviewedSequence),
     rows: rows.map(([line, to, amount, memo]: StoredRow) => ({
       line,
       payment: { to, amount: BigInt(amount), memo },
@@ -74,7 +97,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   }
 
   async function runBatch(batch: PendingBatch, text: string, isResumed: boolean) {
-    const { id, rows, maxFee, allowsSimilarRows } = batch;
+    const { id, rows, maxFee, allowsSimilarRows, reviewedSequence } = batch;
     const run: BatchRun = { ...batch, isResumed, finishedCount: 0 };
     const updateRun = (change: Partial<BatchRun>) => {
       const updatedRun = { ...Object.assign(run, change) };
@@ -83,8 +106,14 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     startedIds.add(id);
     updateRun({});
     try {
+      await storage.flushWrites();
       const results = await wallet.sendBatch(
-        { id, allowsSimilarRows, rows: rows.map(({ payment }) => ({ ...payment, maxFee })) },
+        {
+          id,
+          allowsSimilarRows,
+          reviewedSequence,
+          rows: rows.map(({ payment }) => ({ ...payment, maxFee })),
+        },
         {
           signal,
           onResult: () => updateRun({ finishedCount: run.finishedCount + 1 }),
@@ -106,8 +135,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   }, [storageVersion]);
 
   /** Throws, and sends nothing, if the batch cannot be stored. */
-  function startRun({ id, name, rows, maxFee, allowsSimilarRows }: PendingBatch) {
-    const batch = { id, name, rows, maxFee, allowsSimilarRows };
+  function startRun(batch: PendingBatch) {
     const text = formatBatch(batch);
     storage.requireKeyFile(keyFile);
     storage.saveRecord("batch", getRecordKey(batch.id), text);

@@ -29,8 +29,10 @@ function useRecoveryKeySubmission({ wallet, storage, signal }: Session, keys?: W
     if (!keys || !unsavedKey || wallet.role !== "signing") return;
     if (keys.recoveryKey) return storage.removeRecord("unsaved-key", unsavedKey.publicKey);
     // Whatever the result, the wallet's proven keys show it. The next unlock repeats the request.
-    wallet
-      .setRecoveryKey(unsavedKey, { signal, timeoutMs: Number.POSITIVE_INFINITY })
+    const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
+    storage
+      .flushWrites()
+      .then(() => wallet.setRecoveryKey(unsavedKey, options))
       .catch(() => {});
   }, [unsavedKey?.publicKey, keys === undefined, keys?.recoveryKey]);
 }

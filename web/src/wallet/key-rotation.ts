@@ -48,6 +48,7 @@ export async function finishRotation(
     return new Wallet(client, nextKey).getHistory(options);
   });
   const expectedRecoveryKey = findOwnRecoveryKey(storage, wallet.address, keys.recoveryKey);
+  await storage.flushWrites();
   try {
     // The SDK refuses a repeat if the new key's file has been used elsewhere since.
     if (keys.signingKey !== getKeyInfo(nextKey).publicKey) {

@@ -33,8 +33,20 @@ function findKeyInfo(keyFile: string) {
   }
 }
 
-export function WalletPage({ overview, client, parameters }: Props) {
-  const storage = useMemo(() => new WalletStorage(overview.network_id), [overview.network_id]);
+export function WalletPage(props: Props) {
+  const [storage, setStorage] = useState<WalletStorage>();
+  useEffect(() => {
+    WalletStorage.openStorage(props.overview.network_id).then(setStorage);
+  }, []);
+  return storage ? <StoredWallet {...props} storage={storage} /> : null;
+}
+
+function StoredWallet({
+  overview,
+  client,
+  parameters,
+  storage,
+}: Props & { storage: WalletStorage }) {
   const [unlocked, setUnlocked] = useState<UnlockedKey>();
   useStorageVersion(storage);
   const keyFile = storage.loadKeyFile();

@@ -66,6 +66,7 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
             const earlierKeys = listUnsavedKeys(storage, address);
             recordOwnRecoveryKey(storage, publicKey);
             storeUnsavedKey(storage, newKey.keyFile);
+            await storage.flushWrites();
             requireCompleted(await new Wallet(client, recoveryKey).rotateKey(newKey.key));
             for (const earlierKey of earlierKeys)
               if (earlierKey.role === "signing")

@@ -19,7 +19,7 @@ interface WalletState {
 }
 
 /** Opens the wallet if its ledger does not have it, and follows its verified entries. */
-export function useWalletState({ wallet, signal }: Session): WalletState {
+export function useWalletState({ wallet, storage, signal }: Session): WalletState {
   const [state, setState] = useState<WalletState>({ newestEntries: [] });
   useEffect(() => {
     const recordVerified = (change: Partial<WalletState>) =>
@@ -36,6 +36,7 @@ export function useWalletState({ wallet, signal }: Session): WalletState {
         const options = { limit: PAGE_ENTRIES, signal };
         const page = await wallet.getHistory(options).catch(async (error) => {
           if (!isNotFound(error)) throw error;
+          await storage.flushWrites();
           await wallet.openWallet({ signal });
           return wallet.getHistory(options);
         });

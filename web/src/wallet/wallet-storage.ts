@@ -1,5 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { InputError } from "../messages.js";
+import { StorageSnapshots } from "./storage-snapshots.js";
 
 /**
  * payment: a signed request. attempt: its time and final status.
@@ -20,9 +21,23 @@ export class WalletStorage {
   /** Called after a write by this tab. The storage event reports those of other tabs. */
   readonly listeners = new Set<() => void>();
   readonly #prefix: string;
+  readonly #snapshots: StorageSnapshots;
 
-  constructor(networkId: string) {
+  private constructor(networkId: string) {
     this.#prefix = `tarnwell/1/${networkId}/`;
+    this.#snapshots = new StorageSnapshots(this.#prefix);
+  }
+
+  /** Without IndexedDB the stored key can still be read and downloaded, and flushWrites fails. */
+  static async openStorage(networkId: string): Promise<WalletStorage> {
+    const storage = new WalletStorage(networkId);
+    await storage.#snapshots.database.catch(() => {});
+    return storage;
+  }
+
+  /** Await it before the ledger learns of a stored key, payment or batch, which a crash must not lose. */
+  flushWrites(): Promise<void> {
+    return this.#snapshots.saveSnapshot();
   }
 
   loadKeyFile(slot: KeySlot = "key"): string | undefined {
@@ -67,6 +82,7 @@ export class WalletStorage {
   #writeItem(name: string, text: string | undefined): void {
     if (text === undefined) localStorage.removeItem(this.#prefix + name);
     else localStorage.setItem(this.#prefix + name, text);
+    this.#snapshots.recordChange();
     for (const notify of this.listeners) notify();
   }
 }

@@ -1,6 +1,6 @@
 # The web wallet lost keys that it had created
 
-**Found by** a reader of the code, as a lead. A developer reproduced it in Chromium against a real cluster.
+**Found by** a reader of the code, as a lead. A developer and an independent tester of the clients each reproduced it in Chromium against a real cluster.
 
 **How it showed.**
 
@@ -15,6 +15,6 @@
 before it signs, and the start page offers that key after an interruption. Each unlock calls `navigator.storage.persist()`.
 A view key's file is still only downloaded: the owner can revoke it and create another.
 
-**Tests.** `web/test/wallet-key-retention.ts`; all four failed before the fix.
+**Tests.** `web/test/wallet-key-retention.ts`; the first four failed before the fix.
 
 **Cost.** One more step per key. Until then the encrypted recovery key stays in the browser. A browser may deny persistence, and offers none without TLS, except on localhost.
