@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
@@ -35,6 +36,9 @@ public final class Sockets {
 
   private static final int CONNECT_TIMEOUT_MS = 2500;
   private static final int IPV6_PREFIX_BYTES = 8;
+
+  /** The kernel's backlog is one queue for all addresses, so it must drain in few turns. */
+  private static final int MAX_ACCEPTS_PER_TURN = 64;
 
   /** {@link java.net.URI} refuses the underscores that container and service names have. */
   private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+|\\[[\\w:.%]+]):([0-9]{1,5})");
@@ -64,6 +68,11 @@ public final class Sockets {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_TURN))
             .handler(new AcceptFailureHandler(loop))
             .childOption(ChannelOption.ALLOCATOR, ALLOCATOR)
             .childHandler(wrapInitializer(initializer))

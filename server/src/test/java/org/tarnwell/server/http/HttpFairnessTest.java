@@ -84,8 +84,8 @@ class HttpFairnessTest {
     }
   }
 
-  @Test
-  void requestOvertakesTheQueueOfAnotherAddress() throws Exception {
+  /** Returns the paths in the order of their handling. Each request takes a permit. */
+  private List<String> startSlowListener() throws Exception {
     List<String> paths = new CopyOnWriteArrayList<>();
     startListener(
         exchange -> {
@@ -95,6 +95,25 @@ class HttpFairnessTest {
           LockSupport.parkNanos(2_000_000);
           exchange.respondEmpty(204);
         });
+    return paths;
+  }
+
+  @Test
+  void connectionIsAcceptedSoonBehindTheBacklogOfAnotherAddress() throws Exception {
+    List<String> paths = startSlowListener();
+    sendRequests(openSockets(FLOOD_ADDRESS, 1), "/flood");
+    waitUntil("the loop is blocked", () -> paths.size() == 1);
+    sendRequests(openSockets(FLOOD_ADDRESS, 500), "/flood");
+    sendRequests(openSockets(OTHER_ADDRESS, 1), "/other");
+    handlerPermits.release(1000);
+
+    waitUntil("the other request is handled", () -> paths.contains("/other"));
+    assertThat(paths.indexOf("/other")).isLessThan(20);
+  }
+
+  @Test
+  void requestOvertakesTheQueueOfAnotherAddress() throws Exception {
+    List<String> paths = startSlowListener();
     List<Socket> flood = openSockets(FLOOD_ADDRESS, 200);
     List<Socket> other = openSockets(OTHER_ADDRESS, 1);
     waitUntil("all connections are accepted", () -> listener.getConnectionCount() == 201);
