@@ -39,6 +39,7 @@ public final class BlockLog {
   private final RocksStore store;
   private final Chain chain;
   private final BlockClock clock = new BlockClock();
+  private final UptimeClock uptime;
   private final Genesis genesis;
   private final PublicKey chainKey;
   private final Verifier verifier;
@@ -49,6 +50,12 @@ public final class BlockLog {
 
   /** Restores the chain from store, or creates it at height 0. */
   public BlockLog(RocksStore store, Genesis genesis, Signer signer) throws IOException {
+    this(store, genesis, signer, new UptimeClock(UptimeClock.UPTIME_FILE));
+  }
+
+  BlockLog(RocksStore store, Genesis genesis, Signer signer, UptimeClock uptime)
+      throws IOException {
+    this.uptime = uptime;
     this.store = store;
     this.genesis = genesis;
     this.chainKey = signer.getPublicKey();
@@ -144,7 +151,7 @@ public final class BlockLog {
    * and the edits of the genesis file.
    */
   void startSigning() {
-    clock.createTimestamp(System.currentTimeMillis(), System.nanoTime() / 1_000_000);
+    clock.createTimestamp(System.currentTimeMillis(), uptime.readMillis());
     if (!isCurrent && parameterEdits.isEarlierVersion()) {
       parameterEdits.markProcessed();
     }
@@ -177,8 +184,7 @@ public final class BlockLog {
    */
   SignedBlock appendBlock() {
     SignedBlock signed =
-        chain.createBlock(
-            clock.createTimestamp(System.currentTimeMillis(), System.nanoTime() / 1_000_000));
+        chain.createBlock(clock.createTimestamp(System.currentTimeMillis(), uptime.readMillis()));
     storeBlock(signed);
     parameterEdits.markProcessed();
     store.syncBlocking();
