@@ -36,6 +36,7 @@ import org.tarnwell.server.runtime.ProcessLifecycle;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.DurableFiles;
+import org.tarnwell.server.storage.QuarantinedStores;
 import org.tarnwell.server.storage.RocksStore;
 
 /** Runs a node process. */
@@ -171,7 +172,8 @@ public final class NodeServer {
   }
 
   private void quarantineStore(CorruptStoreException exception) throws IOException {
-    Path target = dataDirectory.resolve(STORE_DIRECTORY + "-corrupt-" + UUID.randomUUID());
+    Path target =
+        dataDirectory.resolve(STORE_DIRECTORY + QuarantinedStores.NAME_INFIX + UUID.randomUUID());
     GenesisFiles.moveFiles(dataDirectory, dataDirectory.resolve(STORE_DIRECTORY));
     Files.move(dataDirectory.resolve(STORE_DIRECTORY), target);
     DurableFiles.syncParent(target);

@@ -20,6 +20,24 @@ public interface Store {
   /** Returns up to limit rows with fromKey <= key < toKey, in ascending order. */
   List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit);
 
+  /**
+   * Returns a read-only view in which a damaged row of an update is absent, for answers whose
+   * recipient verifies them and can ask another node. Any other read of that row stops the node.
+   */
+  default Store getTolerantView() {
+    return this;
+  }
+
+  /** Returns and forgets a height of ledger at which the tolerant view met damage, or 0. */
+  default long pollDamagedHeight(int ledger) {
+    return 0;
+  }
+
+  /** Returns tolerant views, for this event, of the damaged stores that this one has replaced. */
+  default List<Store> listQuarantinedStores() {
+    return List.of();
+  }
+
   /** One key and its value. */
   record Row(Bytes key, Bytes value) {}
 }

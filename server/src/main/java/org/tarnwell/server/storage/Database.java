@@ -48,6 +48,13 @@ final class Database implements AutoCloseable {
   private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
   private static final long MIGRATION_BATCH_BYTES = 16 * MIB;
   private static final int MAX_LOG_FILES = 4;
+  private static final int READ_ONLY_OPEN_FILES = 32;
+
+  private enum Mode {
+    WRITABLE,
+    READ_ONLY,
+    DAMAGED
+  }
 
   /** Marks a deletion in a map of writes, by identity. */
   static final byte[] TOMBSTONE = new byte[0];
@@ -71,7 +78,7 @@ final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final ArchiveFiles archive;
 
-  /** Null only in a read-only store of format 1 or 2. */
+  /** Null only in a store that is not writable. */
   private final @Nullable BatchCounter batchCounter;
 
   /** Opens or creates a store, and converts one of an earlier format. */
@@ -79,28 +86,33 @@ final class Database implements AutoCloseable {
     Files.createDirectories(directory);
     DurableFiles.syncParent(directory);
     SyncMarker.createIfNew(directory);
-    return openDatabase(directory, limits, false);
+    return openDatabase(directory, limits, Mode.WRITABLE);
   }
 
   static Database openReadOnly(Path directory, ResourceLimits limits) throws IOException {
-    return openDatabase(directory, limits, true);
+    return openDatabase(directory, limits, Mode.READ_ONLY);
   }
 
-  private static Database openDatabase(Path directory, ResourceLimits limits, boolean isReadOnly)
+  /** Opens a store of the current format read-only, although it lacks batches or archive files. */
+  static Database openDamaged(Path directory, ResourceLimits limits) throws IOException {
+    return openDatabase(directory, limits, Mode.DAMAGED);
+  }
+
+  private static Database openDatabase(Path directory, ResourceLimits limits, Mode mode)
       throws IOException {
     SyncMarker marker = new SyncMarker(directory);
     try {
       if (marker.getSequence() > 0 || StoreFiles.hasDataFiles(directory)) {
         StoreFiles.requireManifest(directory);
       }
-      return new Database(directory, limits, marker, isReadOnly);
+      return new Database(directory, limits, marker, mode);
     } catch (IOException | RuntimeException exception) {
       marker.close();
       throw exception;
     }
   }
 
-  private Database(Path directory, ResourceLimits limits, SyncMarker marker, boolean isReadOnly)
+  private Database(Path directory, ResourceLimits limits, SyncMarker marker, Mode mode)
       throws IOException {
     this.directory = directory;
     this.marker = marker;
@@ -113,7 +125,11 @@ final class Database implements AutoCloseable {
             .setMemtableWholeKeyFiltering(true);
     pointerOptions =
         createFamilyOptions(memtableBytes / 4).setCompressionType(CompressionType.LZ4_COMPRESSION);
-    boolean hasPointerFamily = !(isReadOnly && marker.isOldVersion());
+    boolean isReadOnly = mode != Mode.WRITABLE;
+    boolean hasPointerFamily = !(mode == Mode.READ_ONLY && marker.isOldVersion());
+    if (isReadOnly) {
+      options.setMaxOpenFiles(READ_ONLY_OPEN_FILES);
+    }
     try {
       List<ColumnFamilyDescriptor> descriptors = listFamilies(hasPointerFamily);
       rocks =
@@ -130,8 +146,9 @@ final class Database implements AutoCloseable {
           marker.upgradeVersion();
         }
       }
-      batchCounter = hasPointerFamily ? new BatchCounter(directory, rocks, families) : null;
-      archive = new ArchiveFiles(directory, hasPointerFamily ? readFileSizes() : Map.of());
+      boolean checksFiles = hasPointerFamily && mode != Mode.DAMAGED;
+      batchCounter = checksFiles ? new BatchCounter(directory, rocks, families) : null;
+      archive = new ArchiveFiles(directory, checksFiles ? readFileSizes() : Map.of());
       if (families.size() > 2 && !isReadOnly) {
         migrateOldRows(families.getLast());
       }

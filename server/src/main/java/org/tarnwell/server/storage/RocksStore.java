@@ -2,12 +2,14 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.LatencyHistogram;
@@ -48,6 +51,9 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private final CoreLoop loop;
   private final StorageEngine engine;
+  private final QuarantinedStores quarantined;
+  private final Map<Integer, Long> damagedHeights = new TreeMap<>();
+  private final Store tolerantView = new TolerantView();
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
   private List<Runnable> callbacks = new ArrayList<>();
@@ -58,10 +64,12 @@ public final class RocksStore implements Store, AutoCloseable {
   private boolean writesOverdue;
 
   private boolean unsyncedInEngine;
+  private String lastToleratedDamage = "";
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
     this.loop = loop;
+    quarantined = new QuarantinedStores(directory, loop);
     try {
       engine = new StorageEngine(directory, limits, loop::reportFailure);
     } catch (StoreRefusedException refusal) {
@@ -96,6 +104,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
+    return readValue(key, false);
+  }
+
+  private byte @Nullable [] readValue(byte[] key, boolean isTolerant) {
     byte[] value = writes.get(key);
     if (value == null && inFlight != null) {
       value = inFlight.writes().get(key);
@@ -106,7 +118,8 @@ public final class RocksStore implements Store, AutoCloseable {
     try {
       return engine.readValue(key);
     } catch (RuntimeException exception) {
-      throw stopLoop(exception);
+      handleReadFailure(exception, key, isTolerant);
+      return null;
     }
   }
 
@@ -137,6 +150,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
+    return scanRows(fromKey, toKey, limit, false);
+  }
+
+  private List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit, boolean isTolerant) {
     List<Row> rows = new ArrayList<>();
     if (limit <= 0 || Arrays.compareUnsigned(fromKey, toKey) >= 0) {
       return rows;
@@ -156,7 +173,8 @@ public final class RocksStore implements Store, AutoCloseable {
             return rows.size() < limit;
           });
     } catch (RuntimeException exception) {
-      throw stopLoop(exception);
+      handleReadFailure(exception, fromKey, isTolerant);
+      return rows;
     }
     moveRows(overlay, rows, limit);
     return rows;
@@ -171,10 +189,48 @@ public final class RocksStore implements Store, AutoCloseable {
     }
   }
 
-  /** Stops the loop even if the state machine catches the exception. */
-  private RuntimeException stopLoop(RuntimeException exception) {
-    loop.reportFailure(exception);
-    return exception;
+  /** Unless the failure is tolerated, stops the loop even if the state machine catches it. */
+  private void handleReadFailure(RuntimeException exception, byte[] key, boolean isTolerant) {
+    if (!isTolerant || !(exception instanceof CorruptStoreException) || !Table.isArchiveKey(key)) {
+      loop.reportFailure(exception);
+      throw exception;
+    }
+    ByteBuffer columns = ByteBuffer.wrap(key);
+    damagedHeights.putIfAbsent(columns.getInt(1), columns.getLong(Table.PREFIX_BYTES));
+    String damage = String.valueOf(exception.getMessage());
+    if (!damage.equals(lastToleratedDamage)) {
+      lastToleratedDamage = damage;
+      Log.logWarning(
+          "store_corrupt",
+          damage + "; the node keeps its store, and repairs the update from its peers");
+    }
+  }
+
+  @Override
+  public Store getTolerantView() {
+    return tolerantView;
+  }
+
+  @Override
+  public long pollDamagedHeight(int ledger) {
+    return Objects.requireNonNullElse(damagedHeights.remove(ledger), 0L);
+  }
+
+  @Override
+  public List<Store> listQuarantinedStores() {
+    return quarantined.listStores();
+  }
+
+  private final class TolerantView implements ReadOnlyStore {
+    @Override
+    public byte @Nullable [] getValue(byte[] key) {
+      return readValue(key, true);
+    }
+
+    @Override
+    public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
+      return scanRows(fromKey, toKey, limit, true);
+    }
   }
 
   /** Runs callback as a later event, in order, once all earlier writes are durable. */
@@ -290,5 +346,6 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void close() throws IOException {
     engine.close();
+    quarantined.close();
   }
 }

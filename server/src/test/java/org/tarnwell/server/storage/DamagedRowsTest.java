@@ -1,0 +1,75 @@
+package org.tarnwell.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Table;
+import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/** The intact rows of a store whose archive is damaged in the second of three updates. */
+class DamagedRowsTest {
+  private static final int LEDGER = 7;
+
+  @TempDir Path root;
+  private Path directory;
+  private final byte[] value = new byte[20_000];
+
+  private static byte[] createKey(long height) {
+    return Table.BODY.createKey(LEDGER, height);
+  }
+
+  @BeforeEach
+  void createDamagedStore() throws IOException {
+    directory = root.resolve("store");
+    new SplittableRandom(1).nextBytes(value);
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      for (long height = 1; height <= 3; height++) {
+        engine.writeBatch(Map.of(createKey(height), value), true).join();
+      }
+      engine.createCheckpoint(root.resolve("copy")).join();
+    }
+    Path file = directory.resolve("000001.archive");
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
+  }
+
+  private void requireIntactRows(Store view) {
+    assertThat(view.getValue(createKey(1))).isEqualTo(value);
+    assertThat(view.getValue(createKey(2))).isNull();
+    assertThat(view.getValue(createKey(3))).isEqualTo(value);
+    assertThat(view.scanRange(createKey(1), createKey(4), 10)).hasSize(1);
+  }
+
+  @Test
+  void onlyTheTolerantViewSkipsADamagedRow() throws IOException {
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
+      requireIntactRows(store.getTolerantView());
+      assertThat(store.pollDamagedHeight(LEDGER)).isEqualTo(2);
+      assertThat(store.pollDamagedHeight(LEDGER)).isZero();
+      assertThatThrownBy(() -> store.getValue(createKey(2)))
+          .isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
+  void quarantinedStoreStaysReadable() throws IOException {
+    Files.move(directory, root.resolve("store-corrupt-1"));
+    Files.createDirectory(root.resolve("store-corrupt-unreadable"));
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
+      assertThat(store.listQuarantinedStores()).hasSize(1).allSatisfy(this::requireIntactRows);
+    }
+  }
+}
