@@ -31,3 +31,5 @@ them from following the new branch.
 The overview needs every ledger's health, and a node needs to know whether clients can reach it. Nodes could push signed reports and
 probe their own addresses, but a probe from inside passes a closed firewall and fails behind a NAT without hairpinning. One poll from
 the chain answers both questions and needs no new signed message.
+
+The comparison of inodes was later replaced; see bug-j10-chain-rollback.md.
