@@ -8,6 +8,6 @@ payments were refunded for lack of headroom, and two ledgers got hardly any payo
 **Fix.** Payouts have their own connection, with a queue per ledger. Everything else has a queue per kind on the other connection. The queues of a connection take turns, and a full one drops only its own oldest entry.
 A longer single queue would not do, because a freeze would still wait a round trip for each payout ahead of it.
 
-**Test.** `TransactionSubmissionTest`; all three cases failed before.
+**Test.** `TransactionSubmissionTest`; all three cases failed before. In the tester's script the ledger now resumes after 6 blocks, and no payment is refunded.
 
 **Cost.** A second connection from a node to the chain while it has payouts.
