@@ -2,7 +2,7 @@ package org.tarnwell.replication.detection;
 
 /** Times an operator's silence, across views, epochs and restarts of this member. */
 public final class SilenceTimer {
-  /** The timer's durable state, in whole blocks since the operator's last update. */
+  /** The timer's durable state, in whole blocks since the operator was last heard, and last led. */
   public record State(int operator, long unheardBlocks, long notLeadingBlocks) {
     public static final State INITIAL = new State(-1, 0, 0);
   }
@@ -36,7 +36,8 @@ public final class SilenceTimer {
   }
 
   /**
-   * @param elapsedMicros the time in which this node heard a majority of the members
+   * @param elapsedMicros the time in which this node heard a majority of the members, and got
+   *     blocks
    * @param isReplaced whether updates commit under another leader
    */
   public void onTick(long elapsedMicros, int currentOperator, boolean isHeard, boolean isReplaced) {
@@ -44,7 +45,7 @@ public final class SilenceTimer {
       operator = currentOperator;
       resetTimer();
     }
-    unheardMicros += isHeard ? 0 : elapsedMicros;
+    unheardMicros = isHeard ? 0 : unheardMicros + elapsedMicros;
     notLeadingMicros += isReplaced ? elapsedMicros : 0;
   }
 

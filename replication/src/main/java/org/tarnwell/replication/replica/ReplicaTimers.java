@@ -9,6 +9,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
+import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.detection.CensorshipCheck;
@@ -34,6 +35,11 @@ final class ReplicaTimers {
   private final TimeBounds timeBounds;
   private final FirstCommitTimeout firstCommit;
   private final Rows rows;
+
+  /** Expires while no block arrives. A restored operator stays silent until it reads the chain. */
+  private final Deadline chainOutage;
+
+  private long seenChainHeight;
   private SilenceTimer.State storedSilence;
   private long tickAtMicros;
   private long escalationWaitMicros;
@@ -69,6 +75,7 @@ final class ReplicaTimers {
     silence = new SilenceTimer(context.getBlockMicros(), storedSilence);
     censorship = new CensorshipCheck(clock, context.chain()::getHeight);
     firstCommit = new FirstCommitTimeout(context.self(), context.getTimeouts(), log, clock);
+    chainOutage = new Deadline(clock, 0);
     tickAtMicros = clock.getTimeMicros();
   }
 
@@ -132,8 +139,12 @@ final class ReplicaTimers {
       censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
     }
     long now = clock.getTimeMicros();
+    if (seenChainHeight != context.chain().getHeight()) {
+      seenChainHeight = context.chain().getHeight();
+      chainOutage.restartTimeout(context.getTimeouts().getAbsenceMicros());
+    }
     silence.onTick(
-        isConnected ? now - tickAtMicros : 0,
+        isConnected && !chainOutage.isExpired() ? now - tickAtMicros : 0,
         operator,
         operator == context.self() || live.peers.findRecentStatus(operator) != null,
         rules.getLeader() != operator && progress.isCommitting());
