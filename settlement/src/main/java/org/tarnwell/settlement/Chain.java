@@ -35,6 +35,7 @@ public final class Chain {
   private boolean isMempoolLost;
 
   private @Nullable NetworkParameters configuredParameters;
+  private Set<Integer> lostOperators = Set.of();
 
   private Chain(ChainState state, Signer chainSigner, Verifier verifier) {
     ChainState.Parameters parameters = state.parameters;
@@ -77,6 +78,11 @@ public final class Chain {
     configuredParameters = parameters;
   }
 
+  /** Names the operators that are gone for good, whose reports no window waits for. */
+  public void configureLostOperators(Set<Integer> operators) {
+    lostOperators = operators;
+  }
+
   /** Returns the state as of the last block. */
   public byte[] createSnapshot() {
     return Encoding.encodeValue(ChainState.Snapshot.class, state.createSnapshot());
@@ -106,7 +112,11 @@ public final class Chain {
     List<Integer> deferredLedgers =
         state.ledgers.stream()
             .filter(
-                ledger -> ledger.hasDeadline() && (isMempoolLost || awaited.contains(ledger.id)))
+                ledger ->
+                    ledger.hasDeadline()
+                        && (isMempoolLost
+                            || awaited.contains(ledger.id)
+                            || isAwaitingReports(ledger)))
             .map(ledger -> ledger.id)
             .toList();
     isMempoolLost = false;
@@ -120,6 +130,15 @@ public final class Chain {
             parameters.equals(state.publishedParameters) ? null : parameters);
     mempool.revalidateEntries();
     return new SignedBlock(block, chainSigner.signDigest(state.getLastBlockHash()));
+  }
+
+  /** Blocks list the ledgers that they defer, so no replay depends on this rule or its override. */
+  private boolean isAwaitingReports(LedgerState ledger) {
+    return ledger.isWindowOpen()
+        && ledger.timerStartedAt != 0
+        && !lostOperators.containsAll(
+            new BaseSelection(ledger.getCurrentEpoch(), ledger.certified, ledger.reports)
+                .listAwaitedMembers(state::isConvicted));
   }
 
   /**

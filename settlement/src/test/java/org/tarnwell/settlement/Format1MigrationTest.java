@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,11 @@ class Format1MigrationTest {
                       || transaction instanceof Transaction.Claim
                       || transaction instanceof Transaction.Rotation)
           .forEach(network::submitInvalid);
+      // The fixture's members send no more reports.
+      network.chain.configureLostOperators(
+          IntStream.range(0, network.chain.getSummary().operatorCount())
+              .boxed()
+              .collect(Collectors.toSet()));
       network.createBlocks(31);
 
       for (LedgerRecord old : before) {

@@ -3,6 +3,7 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,8 +15,10 @@ import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.ledger.Execution;
+import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Receipt;
@@ -142,6 +145,8 @@ class ReportSuppressionTest {
     }
     // Direct faults, because the fault injector would end them after the window's first block.
     Stream.of(4, 5).forEach(member -> scenario.world.getNode(member).addPause(1));
+    // The certificate convicts members 1 and 2, so the window would otherwise wait for 4 and 5.
+    scenario.world.getChain().getState().configureLostOperators(Set.of(4, 5));
     sendInvalidProposals(leader, List.of(3), 1);
     sendStaleReports(leader, List.of(3));
     scenario.simulation.runUntil("a closed window", 35, () -> !scenario.listOutcomes().isEmpty());
@@ -155,6 +160,62 @@ class ReportSuppressionTest {
         .isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(scenario.getBalance(0)).isEqualTo(4999);
     assertThat(scenario.getBalance(DESTINATION)).isEqualTo(15_000);
+  }
+
+  /** Members 4 and 5 are down for 38 blocks, and no honest node has the payment's certificate. */
+  private static Execution commitPaymentBeforeOutage(ScriptedLeader leader) {
+    Scenario scenario = leader.scenario;
+    Execution payment = commitPayment(leader, scenario.wallets.getAddress(0, 1));
+    for (int member : List.of(4, 5)) {
+      scenario.simulation.getModel().markImpaired(member);
+      scenario.world.getNode(member).addPause(1);
+      scenario
+          .world
+          .getLoop()
+          .scheduleAfterBlocks(38, () -> scenario.world.getNode(member).addPause(-1));
+    }
+    sendInvalidProposals(leader, List.of(3), 1);
+    return payment;
+  }
+
+  /** The stale reports omit an earlier certificate too, which convicts their signers. */
+  @Test
+  void paymentSurvivesConvictedLiarsAndLateMembers() {
+    ScriptedLeader leader = createLeader(1, List.of(0, 1, 2));
+    Execution payment = commitPaymentBeforeOutage(leader);
+    sendStaleReports(leader, List.of(3));
+    leader.simulation.runBlocks(37);
+
+    assertThat(leader.scenario.listOutcomes()).isEmpty();
+    assertThat(leader.scenario.awaitOutcome().base()).isEqualTo(payment.id());
+  }
+
+  /**
+   * The liars omit only the payment. The chain sees the same reports when members 4 and 5 are a
+   * dishonest minority that stays silent, which must not stall the ledger.
+   */
+  @Test
+  void paymentSurvivesUnconvictedLiarsAndLateMembers() {
+    ScriptedLeader leader = createLeader(1, List.of(0, 1, 2));
+    Scenario scenario = leader.scenario;
+    List<PeerMessage.Reports> sent = scenario.recordMessages(PeerMessage.Reports.class);
+    Execution payment = commitPaymentBeforeOutage(leader);
+    scenario.simulation.runUntil("the report of member 3", 1, () -> !sent.isEmpty());
+    Report honest = sent.getFirst().reports().getFirst().report();
+    assertThat(honest.hashes()).endsWith(payment.id().hash());
+    List<Hash> hashes = honest.hashes().subList(0, honest.hashes().size() - 1);
+    scenario.injectMessage(
+        1,
+        3,
+        new PeerMessage.Reports(
+            0,
+            Stream.of(1, 2)
+                .map(member -> leader.signReport(member, honest.proof(), hashes))
+                .toList()));
+    scenario.awaitFreeze();
+
+    ExpectedViolation.expectViolation(
+        "liars-with-late-members", "Durability", () -> scenario.simulation.runBlocks(45));
   }
 
   @Test

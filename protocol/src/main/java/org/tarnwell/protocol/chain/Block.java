@@ -13,7 +13,8 @@ import org.tarnwell.protocol.encoding.Since;
  * @param timestampMs the time that ledgers follow
  * @param outcomes the report windows that closed in this block
  * @param deferredLedgers the ledgers whose deadlines this block did not enforce, because a
- *     transaction for them was still queued or the chain had just restarted
+ *     transaction for them was still queued, their report window awaited a member, or the chain had
+ *     just restarted
  * @param parameters non-null if they change with this block
  * @param version the format whose rules executed the block; 0 in formats 1 and 2
  */

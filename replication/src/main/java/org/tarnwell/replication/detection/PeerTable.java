@@ -226,6 +226,12 @@ public final class PeerTable {
     return getPeer(participant).status;
   }
 
+  /** Returns the peer's last heartbeat, if it has answered one of this process. */
+  public PeerMessage.@Nullable Status findAnswer(int participant) {
+    Peer peer = getPeer(participant);
+    return peer.hasAnswered ? peer.status : null;
+  }
+
   private boolean isRecent(Peer peer) {
     return peer.statusAtMicros >= clock.getTimeMicros() - timeouts.getActivityMicros();
   }
@@ -287,31 +293,5 @@ public final class PeerTable {
             .filter(peer -> peer.isMember && peer.id != self && peer.statusAtMicros <= maxMicros)
             .map(peer -> peer.id)
             .toList();
-  }
-
-  /**
-   * Returns whether a node that lost its state holds, at headHeight, what enough intact members
-   * hold, so that its head covers every update that it may have voted for and that could commit.
-   */
-  public boolean hasRecovered(long headHeight) {
-    int syncedCount = 0;
-    boolean isSyncedFromAll = true;
-    for (Peer peer : peers) {
-      if (peer.id == self) {
-        continue;
-      }
-      PeerMessage.Status status = peer.hasAnswered ? peer.status : null;
-      boolean isIntact = status != null && !status.hasLostState();
-      boolean isSynced = status != null && status.head().height() <= headHeight;
-      if (isIntact && isSynced && peer.isMember) {
-        syncedCount++;
-      }
-      // The operator may be the node that vanished, so only its answer, if any, is waited for.
-      if (status == null ? peer.isMember : isIntact && !isSynced) {
-        isSyncedFromAll = false;
-      }
-    }
-    return isSyncedFromAll
-        || syncedCount > record.members().size() - record.getThresholds().voteThreshold();
   }
 }

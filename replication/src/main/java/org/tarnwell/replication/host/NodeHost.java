@@ -13,6 +13,8 @@ import org.tarnwell.replication.message.PeerMessage;
  * thread as an event of its own, never within the call.
  */
 public interface NodeHost {
+  /** The event of {@link #logEvent} that reports the loss of committed updates. */
+  String CERTIFIED_ROLLBACK_EVENT = "certified_rollback";
 
   /** Returns monotonic time with an arbitrary origin. */
   long getTimeMicros();

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.host;
 
+import java.util.Set;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -15,6 +16,7 @@ import org.tarnwell.protocol.crypto.Verifier;
  *     (journal/dense-clusters.md).
  * @param failoverTimeoutMicros how long a member hears nothing from its leader before it suspects
  *     it
+ * @param lostOperators the operators that are gone for good, for which no recovery waits
  */
 public record NodeSettings(
     NetworkDescriptor network,
@@ -24,7 +26,8 @@ public record NodeSettings(
     boolean restored,
     CommitTuning tuning,
     long updatePeriodMicros,
-    long failoverTimeoutMicros) {
+    long failoverTimeoutMicros,
+    Set<Integer> lostOperators) {
   public static final long DEFAULT_FAILOVER_TIMEOUT_MICROS = 800_000;
 
   public NodeSettings(
@@ -41,7 +44,8 @@ public record NodeSettings(
         restored,
         CommitTuning.DEFAULTS,
         0,
-        DEFAULT_FAILOVER_TIMEOUT_MICROS);
+        DEFAULT_FAILOVER_TIMEOUT_MICROS,
+        Set.of());
   }
 
   public NodeSettings withTuning(CommitTuning next) {
@@ -53,7 +57,8 @@ public record NodeSettings(
         restored,
         next,
         updatePeriodMicros,
-        failoverTimeoutMicros);
+        failoverTimeoutMicros,
+        lostOperators);
   }
 
   public NodeSettings withUpdatePeriod(long periodMicros) {
@@ -65,7 +70,8 @@ public record NodeSettings(
         restored,
         tuning,
         periodMicros,
-        failoverTimeoutMicros);
+        failoverTimeoutMicros,
+        lostOperators);
   }
 
   /** A timeoutMicros of 0 selects the default. */
@@ -78,6 +84,20 @@ public record NodeSettings(
         restored,
         tuning,
         updatePeriodMicros,
-        timeoutMicros == 0 ? DEFAULT_FAILOVER_TIMEOUT_MICROS : timeoutMicros);
+        timeoutMicros == 0 ? DEFAULT_FAILOVER_TIMEOUT_MICROS : timeoutMicros,
+        lostOperators);
+  }
+
+  public NodeSettings withLostOperators(Set<Integer> operators) {
+    return new NodeSettings(
+        network,
+        signer,
+        verifier,
+        incarnation,
+        restored,
+        tuning,
+        updatePeriodMicros,
+        failoverTimeoutMicros,
+        operators);
   }
 }

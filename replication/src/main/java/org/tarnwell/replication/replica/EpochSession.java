@@ -47,6 +47,7 @@ final class EpochSession {
   final TakeoverCoordinator takeover;
   final FraudReporter fraud;
   final MemberSession member;
+  final StateRecovery recovery;
   private final ReplicaParts parts;
   private final NodeContext context;
   private final LedgerHead log;
@@ -107,6 +108,7 @@ final class EpochSession {
             this::isReady,
             parts.download::isFarBehind);
     member = new MemberSession(parts, rules);
+    recovery = new StateRecovery(parts, rules, peers);
     heartbeats = new Heartbeats(parts, this);
     role = rules.isChangingView() ? new Role.AwaitingView(view) : createStartedRole();
   }
@@ -352,6 +354,7 @@ final class EpochSession {
       fraud.repeatEvidence();
       member.shareAttestation();
       failover.requestLeadIfDue();
+      recovery.logAwaitedPeers();
     }
     member.onTick();
     if (detector.isStalled()) {

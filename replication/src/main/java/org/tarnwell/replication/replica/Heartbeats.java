@@ -64,9 +64,12 @@ final class Heartbeats {
       sendStatus(List.of(peer));
     }
     long height = rules.isMember() ? status.head().height() : status.certifiedHeight();
+    session.recovery.abandonForkIfDiverged();
     if (rules.isFrozen() && height > log.getHeight()) {
-      // A report that lacks another member's updates can dispute the base, so nothing defers this.
-      parts.synchronizer.fetchUpdates(peer);
+      // A report that lacks another member's updates can dispute the base, so no fetch delays this.
+      if (!session.recovery.defersFetch(peer)) {
+        parts.synchronizer.fetchUpdates(peer);
+      }
     } else if (isRestarted) {
       parts.synchronizer.fetchNow(peer, height);
     } else {
@@ -85,9 +88,7 @@ final class Heartbeats {
         new Handshake(
             peers.countAnswers(),
             context.chain().isRegisteredSinceStart(rules.getRecord()),
-            rules.getState().hasLostState()
-                && log.findLedger() != null
-                && peers.hasRecovered(log.getHeight())));
+            session.recovery.hasRecovered()));
   }
 
   /**

@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -11,7 +12,9 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.SnapshotManifest;
@@ -99,7 +102,36 @@ final class LogUpdater implements LogWriter {
     }
   }
 
+  /**
+   * Drops the updates that no lock, certificate or start of the epoch of rules covers. Only a node
+   * that signs nothing in that epoch may. Returns whether there were any.
+   */
+  boolean dropUnprovenUpdates(SigningRules rules) {
+    QuorumProof proof = rules.getState().proof();
+    long height =
+        Stream.of(rules.getRecord().start(), proof == null ? null : proof.header().computeId())
+            .filter(update -> update != null && log.containsUpdate(update))
+            .mapToLong(UpdateId::height)
+            .reduce(log.getFinalHeight(), Math::max);
+    if (height >= log.getHeight()) {
+      return false;
+    }
+    rules.recordTruncation();
+    rollBack(height);
+    return true;
+  }
+
   private void rollBack(long height) {
+    if (height < log.getFinalHeight()) {
+      log.getStorage().copyVoidUpdates(height + 1);
+      context
+          .host()
+          .logEvent(
+              NodeHost.CERTIFIED_ROLLBACK_EVENT,
+              log.getLedgerId(),
+              "the chain ended the epoch without the committed updates from height=%d to height=%d; the store keeps a copy"
+                  .formatted(height + 1, log.getFinalHeight()));
+    }
     context
         .host()
         .logEvent("rollback", log.getLedgerId(), "from=" + log.getHeight() + " to=" + height);

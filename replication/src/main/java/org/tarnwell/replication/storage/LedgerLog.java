@@ -38,6 +38,9 @@ public final class LedgerLog {
   /** A header and its operator's signature. */
   public record SignedHeader(Header header, Signature signature) {}
 
+  /** A copy of an update that a takeover's base has voided, although it may have been committed. */
+  public record VoidUpdate(ExecutedUpdate executed, @Nullable Certificate certificate) {}
+
   /** In results and updates. */
   private static final int MAX_REPLAY_WORK = 16_384;
 
@@ -148,6 +151,32 @@ public final class LedgerLog {
     if (height > state.certifiedHeight()) {
       setHeights(state.headHeight(), height);
     }
+  }
+
+  /** Copies the updates from fromHeight to the head into rows that nothing deletes. */
+  public void copyVoidUpdates(long fromHeight) {
+    for (long height = fromHeight; height <= state.headHeight(); height++) {
+      Update update = findUpdate(height);
+      if (update != null) {
+        rows.putRow(
+            VoidUpdate.class,
+            Table.VOID_UPDATE
+                .beginKey(ledger, Integer.BYTES + Long.BYTES)
+                .putInt(update.header().epoch())
+                .putLong(height)
+                .array(),
+            new VoidUpdate(loadResults(update), findCertificate(height)));
+      }
+    }
+  }
+
+  /** Returns the first limit copies of {@link #copyVoidUpdates}, by epoch and height. */
+  public List<VoidUpdate> listVoidUpdates(int limit) {
+    return rows.scanRows(
+        VoidUpdate.class,
+        Table.VOID_UPDATE.createKey(ledger),
+        Table.VOID_UPDATE.createKey(ledger + 1),
+        limit);
   }
 
   /** Removes the updates above height. */

@@ -31,7 +31,8 @@ public enum Table {
   INDEX_RUN,
   INDEX_FILTER,
   INDEX_PAGE,
-  INDEX_MIGRATION;
+  INDEX_MIGRATION,
+  VOID_UPDATE;
 
   /** The length of the ordinal and the id, with which every key starts. */
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.sync;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ public final class Synchronizer {
 
   /** The peers that owe a response. Updates from any other peer are ignored. */
   private final Set<Integer> requestedPeers = new HashSet<>();
+
+  /** For each peer, the last head of this log that the peer's next update did not extend. */
+  private final Map<Integer, UpdateId> unlinkedHeads = new HashMap<>();
 
   public Synchronizer(
       NodeContext context,
@@ -170,10 +174,13 @@ public final class Synchronizer {
     }
     int committedCount = countCommitted(response);
     long heightBefore = log.getHeight();
-    if (committedCount > 0 && isUnlinked(updates.getFirst().header())) {
-      writer.abandonFork(heightBefore + 1);
-      // Responses to earlier requests would seem unlinked too.
-      requestedPeers.clear();
+    if (!updates.isEmpty() && isUnlinked(updates.getFirst().header())) {
+      unlinkedHeads.put(peer, log.getId());
+      if (committedCount > 0) {
+        writer.abandonFork(heightBefore + 1);
+        // Responses to earlier requests would seem unlinked too.
+        requestedPeers.clear();
+      }
     }
     for (int index = 0; index < updates.size(); index++) {
       ingest.offerUpdate(updates.get(index), -1, index < committedCount, Bytes.EMPTY);
@@ -183,6 +190,11 @@ public final class Synchronizer {
       continuationPeer = peer;
       onAdvanced();
     }
+  }
+
+  /** Returns whether peer has sent an update that is one above the head, and does not extend it. */
+  public boolean isForked(int peer) {
+    return log.getId().equals(unlinkedHeads.get(peer));
   }
 
   /** Continues with the peer whose last response advanced the head, until it has no more. */

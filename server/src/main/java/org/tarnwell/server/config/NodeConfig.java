@@ -1,5 +1,6 @@
 package org.tarnwell.server.config;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiTls serves the wallet API and the admin listener over TLS
  * @param updatePeriodMs for a machine with far more nodes than cores (docs/configuration.md)
  * @param failoverTimeoutMs how long a leader may be silent before this node suspects it
+ * @param lostOperators the ids of operators that are gone for good, for which no recovery waits
  */
 public record NodeConfig(
     int version,
@@ -22,7 +24,8 @@ public record NodeConfig(
     @Nullable TlsConfig apiTls,
     @Nullable ResourceLimits limits,
     @Nullable Integer updatePeriodMs,
-    @Nullable Integer failoverTimeoutMs) {
+    @Nullable Integer failoverTimeoutMs,
+    @Nullable List<Integer> lostOperators) {
   public static final int VERSION = 1;
   public static final int MAX_UPDATE_PERIOD_MS = 250;
   private static final int MIN_FAILOVER_TIMEOUT_MS = 50;
@@ -77,6 +80,7 @@ public record NodeConfig(
         apiTls,
         limits,
         updatePeriodMs,
+        null,
         null);
   }
 

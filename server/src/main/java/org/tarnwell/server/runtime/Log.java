@@ -10,6 +10,7 @@ import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.replication.host.NodeHost;
 
 /** Writes one JSON object per line to standard error. Thread-safe. */
 public final class Log {
@@ -42,7 +43,8 @@ public final class Log {
 
   /** Omits a negative ledger id. */
   public static void logLedgerEvent(String event, int ledger, String detail) {
-    writeLine("info", event, ledger < 0 ? null : ledger, detail);
+    String level = event.equals(NodeHost.CERTIFIED_ROLLBACK_EVENT) ? "error" : "info";
+    writeLine(level, event, ledger < 0 ? null : ledger, detail);
   }
 
   public static void logWarning(String event, String detail) {

@@ -236,6 +236,11 @@ public final class FaultInjector implements SimulationObserver {
     nodes.forEach(node -> replaceDisk(node, new SimulatedDisk(), false, blocks));
   }
 
+  /** Restores the backups of any number of nodes, whatever the fault model allows. */
+  public void restoreDisks(Collection<DiskImage> images, double blocks) {
+    images.forEach(image -> replaceDisk(image.node(), image.disk().createCopy(), true, blocks));
+  }
+
   /** Restarts a node on image, as an announced restore or as an unannounced rollback. */
   public boolean restoreDisk(DiskImage image, boolean announced, double blocks) {
     if (!model.canFail(image.node())

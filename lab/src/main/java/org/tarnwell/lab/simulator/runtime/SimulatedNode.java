@@ -61,6 +61,7 @@ public final class SimulatedNode {
   private boolean genesisPresent = true;
   private boolean restoreMarkerPresent;
   private boolean refusesConnections;
+  private Set<Integer> lostOperators = Set.of();
 
   SimulatedNode(World world, int id, Signer signer) {
     this.world = world;
@@ -94,6 +95,11 @@ public final class SimulatedNode {
   /** Sets the count that the node reports. Its speed follows only from its costs. */
   public void setCoreCount(int count) {
     coreCount = count;
+  }
+
+  /** Sets {@link NodeSettings#lostOperators} for the next start. */
+  public void setLostOperators(Set<Integer> operators) {
+    lostOperators = operators;
   }
 
   public CpuCosts getCpuCosts() {
@@ -366,7 +372,8 @@ public final class SimulatedNode {
               restoreMarkerPresent,
               world.getTopology().tuning(),
               world.getTopology().getUpdatePeriodMicros(),
-              world.getTopology().failoverTimeoutMicros());
+              world.getTopology().failoverTimeoutMicros(),
+              lostOperators);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 
