@@ -2,7 +2,6 @@ package org.tarnwell.client;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,7 +16,6 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
-import org.tarnwell.protocol.wallet.Address;
 
 /** Verified reads of wallets. Methods that do not return a future block a virtual thread. */
 final class HistoryReader {
@@ -53,21 +51,6 @@ final class HistoryReader {
             AnswerHandler.Disposition.FAIL_IF_CONFIRMED,
             ProblemCode.NOT_FOUND,
             ProblemCode.UNAUTHORIZED));
-  }
-
-  /** Returns false if a majority of the members does not know the wallet. */
-  CompletableFuture<Boolean> isWalletOpen(Address wallet, long deadlineNs) {
-    AnswerHandler<Answer.Head> handler =
-        answer -> AnswerHandler.requireType(Answer.Head.class, answer);
-    return RequestTracker.mapNotFound(
-            caller.startCall(
-                wallet.ledger(),
-                new Call.CheckOpen(wallet.key()),
-                CredentialSource.NONE,
-                deadlineNs,
-                handler.withDisposition(
-                    AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.NOT_FOUND)))
-        .thenApply(Optional::isPresent);
   }
 
   WalletView readLatest(WalletReader wallet, long deadlineNs) throws InterruptedException {

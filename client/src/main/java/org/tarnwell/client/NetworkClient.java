@@ -339,13 +339,16 @@ public final class NetworkClient implements AutoCloseable {
     return readBalance(getReader(wallet));
   }
 
-  /** Returns whether any wallet is open, without a proof. It needs no key of that wallet. */
+  /**
+   * Returns whether any wallet is open, as a majority of its members says. It needs no key of that
+   * wallet.
+   */
   public CompletableFuture<Boolean> isWalletOpen(Address wallet) {
     return isWalletOpen(wallet, computeDeadlineNs());
   }
 
   CompletableFuture<Boolean> isWalletOpen(Address wallet, long deadlineNs) {
-    return history.isWalletOpen(wallet, deadlineNs);
+    return scheduler.runBlocking(() -> new OpenCheck(caller, wallet).awaitVerdict(deadlineNs));
   }
 
   /** Implements {@link Wallet#readHistory} on the calling thread. */
