@@ -15,3 +15,5 @@ Shipping one Unicode table in both SDKs would have changed ids in one of them.
 and the Java SDK of release 0.3.0 derived the same UUID for all but 33, each with a code point that JDK 25 has not assigned.
 
 **Cost.** Such names are refused, an emoji that is newer than the runtime too. A batch that release 0.3.0 began under such a name must be finished in the same client.
+
+**Java.** `BatchVectorsTest.refusesNamesThatRuntimesReadDifferently` runs the same vectors.

@@ -17,3 +17,5 @@
 
 **Cost.** A refund of case (b) waits for the next block, and so for the chain. If a wallet has signed a plain payment under an unpaid request's id, by release 0.3.0 or the HTTP API, `getStatus` reports that payment;
 `getRequestStatus` reports the request. Release 0.3.0 does not list a refund under a second id, and cannot send one for that payment either.
+
+**Java.** `ReservedIdTest.rowWhoseIdHasTheFormOfARequestsIdHasAStatusAndRepeats` and `WalletRepeatIT.paymentWithTheRecoveryPrefixIsRefundedOnce` failed before the fix.

@@ -12,3 +12,5 @@ A repeat is recognized first, so it is never refused. A refund with an amount pa
 **Test.** `sdk-typescript/test/repeats.test.ts`, "a refund without an amount"; it failed before the fix. It runs on a real cluster, but appends the second credit to the history itself, because honest nodes apply no id twice.
 
 **Cost.** That form of refund reads the whole history, within its timeout. A large wallet should pass the amount, the entry or a request's id. Credits with one payer and id still share their refunds.
+
+**Java.** `Wallet.refundInFull` and `wallet refund` follow this rule: `RefundTest.fullRefundByIdIsRefusedIfThePayerUsedTheIdForAnotherAmount`.

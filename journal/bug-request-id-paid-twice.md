@@ -13,3 +13,5 @@ would pay a repeated refund again.
 **Tests.** `sdk-typescript/test/repeats.test.ts`, the first two; both failed before the fix.
 
 **Cost.** A program that makes its own version 8 ids has 2 in 65,536 refused: this form, and that of a first attempt (`bug-plain-payment-under-attempt-id.md`).
+
+**Java.** The Java SDK paid again in the same way. It now fails with `ReservedIdException`; `ReservedIdTest.noMethodPaysAgainUnderTheIdOfAPaidRequest` failed before the fix.

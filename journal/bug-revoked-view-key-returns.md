@@ -12,3 +12,5 @@ Once it has applied, every earlier signature's id is used. This needs no ledger 
 **Tests.** `sdk-typescript/test/repeats.test.ts`: "a delayed addViewKey", with and without the repeat, and "a delayed recovery" failed before the fix. "a revocation applies although" covers the conflict.
 
 **Cost.** One lookup per earlier change of that key, and a proof of absence, which waits while the members backfill their history. A client of the HTTP API gets the guarantee only with these ids.
+
+**Java.** `WalletRepeatIT.delayedKeyChangeUndoesNoLaterOne` failed before the fix. `view-key revoke` also accepts the file of a view key whose addition is still in flight.

@@ -12,3 +12,5 @@ Ignoring the account altogether would have reported a withdrawal to a third part
 **Test.** `sdk-typescript/test/repeats.test.ts`, "the repeat of a withdrawal"; it failed before the fix.
 
 **Cost.** Such a repeat reads the history up to that key's entry.
+
+**Java.** The rule applies if the account is that of the caller's signing key: `WalletRepeatIT.withdrawalAndDepositRepeatAfterARotation`.

@@ -1,5 +1,6 @@
 package org.tarnwell.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -204,6 +205,18 @@ class WalletRepeatIT {
   }
 
   @Test
+  void revocationOvertakesTheDelayedAdditionOfAViewKey() throws Exception {
+    Path file = directory.resolve("view.key");
+    PublicKey viewKey = KeyFiles.writeKeyFile(file, generateKey(KeyFile.Role.VIEW), null).getPublicKey();
+    SignedRequest addition = interceptRequest(payer, wallet -> wallet.addViewKey(viewKey));
+    cluster.runWallet("view-key revoke", payer, file).requireSuccess();
+    try (NetworkClient client = cluster.openClient()) {
+      assertThatThrownBy(client.sendRequest(addition)::join).hasMessageContaining("different content");
+    }
+    cluster.runWallet("balance", file).requireFailure("replaced or revoked");
+  }
+
+  @Test
   void withdrawalAndDepositRepeatAfterARotation() throws Exception {
     Object[] withdrawal = {"--amount", 100, "--id", UUID.randomUUID()};
     Object[] deposit = {"--amount", 100, "--id", UUID.randomUUID()};
@@ -369,11 +382,13 @@ class WalletRepeatIT {
   @Test
   void invalidArgumentsExitWithTwo() throws Exception {
     String memo = "m".repeat(129);
+    String id = cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 5).getString("id");
     assertThat(
             List.of(
                 cluster.runWallet(
                     "pay", payer, "--to", payeeAddress, "--amount", 1, "--memo", memo),
                 cluster.runWallet("request", payer, "--amount", 1, "--reference", memo),
+                cluster.runWallet("refund", payee, "--id", id, "--from", payerAddress, "--refund-id", "a b"),
                 cluster.runWallet("history", payer, "--limit", 0),
                 cluster.runWallet("history", payer, "--csv")))
         .extracting(CommandRun::exitCode)

@@ -1,5 +1,7 @@
 package org.tarnwell.cli.wallet;
 
+import org.tarnwell.cli.common.Errors;
+import java.util.concurrent.CompletionException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -176,11 +178,22 @@ final class CheckoutCommands {
       return reportTimeoutAsUnknown(
           new UUID(0, 0),
           () -> {
-            RequestResult result = sendRefund(wallet).join();
+            RequestResult result = sendValidRefund(wallet);
             receipt.saveReceiptOrWarn(result, this::printDiagnostic);
             return printRepeatableResult(result);
           },
           this::printRepeatableResult);
+    }
+
+    private RequestResult sendValidRefund(Wallet wallet) {
+      try {
+        return sendRefund(wallet).join();
+      } catch (IllegalArgumentException | CompletionException failure) {
+        if (Errors.unwrapCause(failure) instanceof IllegalArgumentException invalid) {
+          throw createUsageError(Errors.describeError(invalid));
+        }
+        throw failure;
+      }
     }
 
     private CompletableFuture<RequestResult> sendRefund(Wallet wallet) {

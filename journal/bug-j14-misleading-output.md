@@ -1,0 +1,15 @@
+# Misleading ids and exit codes of the wallet commands
+
+**Found by** earlier reviews and testers.
+
+**How it showed.** A refund that timed out printed an id of zeros. A memo of 129 bytes and `history --limit 0` exited with 1, not 2. `pay --dry-run` accepted an expired request. Concurrent batch runs each count a shared row as paid.
+
+**Cause.** The report printed the SDK's placeholder for a refund without a slot, arguments were checked by code that throws ordinary errors, and the dry run did not look at the expiry.
+
+**Fix.** The report omits the id. Those arguments, a long `--reference` and an invalid refund are usage errors. The dry run compares the expiry with the ledger's time. `refund` and `pay --request` exit with 4 if they time out before sending.
+
+The counts are unchanged. Concurrent runs sign equal requests, and a debit does not show which signature applied ([batch-identity.md](batch-identity.md)). The output says "paid during this run", which is true of each.
+
+**Test.** `WalletRepeatIT`: `repeatableCommandsThatTimeOutAreUnknown`, `invalidArgumentsExitWithTwo` and `dryRunRefusesAnExpiredRequest`. All failed before the fix.
+
+**Cost.** None.
