@@ -1,7 +1,7 @@
 package org.tarnwell.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -207,11 +207,13 @@ class WalletRepeatIT {
   @Test
   void revocationOvertakesTheDelayedAdditionOfAViewKey() throws Exception {
     Path file = directory.resolve("view.key");
-    PublicKey viewKey = KeyFiles.writeKeyFile(file, generateKey(KeyFile.Role.VIEW), null).getPublicKey();
+    PublicKey viewKey =
+        KeyFiles.writeKeyFile(file, generateKey(KeyFile.Role.VIEW), null).getPublicKey();
     SignedRequest addition = interceptRequest(payer, wallet -> wallet.addViewKey(viewKey));
     cluster.runWallet("view-key revoke", payer, file).requireSuccess();
     try (NetworkClient client = cluster.openClient()) {
-      assertThatThrownBy(client.sendRequest(addition)::join).hasMessageContaining("different content");
+      assertThatThrownBy(client.sendRequest(addition)::join)
+          .hasMessageContaining("different content");
     }
     cluster.runWallet("balance", file).requireFailure("replaced or revoked");
   }
@@ -382,13 +384,15 @@ class WalletRepeatIT {
   @Test
   void invalidArgumentsExitWithTwo() throws Exception {
     String memo = "m".repeat(129);
-    String id = cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 5).getString("id");
+    String id =
+        cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 5).getString("id");
     assertThat(
             List.of(
                 cluster.runWallet(
                     "pay", payer, "--to", payeeAddress, "--amount", 1, "--memo", memo),
                 cluster.runWallet("request", payer, "--amount", 1, "--reference", memo),
-                cluster.runWallet("refund", payee, "--id", id, "--from", payerAddress, "--refund-id", "a b"),
+                cluster.runWallet(
+                    "refund", payee, "--id", id, "--from", payerAddress, "--refund-id", "a b"),
                 cluster.runWallet("history", payer, "--limit", 0),
                 cluster.runWallet("history", payer, "--csv")))
         .extracting(CommandRun::exitCode)

@@ -1,17 +1,17 @@
 package org.tarnwell.cli.wallet;
 
-import org.tarnwell.cli.common.Errors;
-import java.util.concurrent.CompletionException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.Arguments;
+import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.cli.common.Terminal;
 import org.tarnwell.client.NetworkClient;

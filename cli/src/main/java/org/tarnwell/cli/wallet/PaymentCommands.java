@@ -207,7 +207,9 @@ final class PaymentCommands {
           "no final status yet (%s). Ask again later. Only the payer may repeat the request, with the same id.%s"
               .formatted(
                   result.detail(),
-                  id != null && payer == null ? " For a received payment, add --from PAYER. For a deposit, repeat wallet deposit with this id." : ""));
+                  id != null && payer == null
+                      ? " For a received payment, add --from PAYER. For a deposit, repeat wallet deposit with this id."
+                      : ""));
     }
 
     private CompletableFuture<RequestResult> getStatus(Wallet wallet) {
