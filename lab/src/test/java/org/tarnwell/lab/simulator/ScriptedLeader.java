@@ -56,7 +56,13 @@ final class ScriptedLeader {
       List<Integer> nodes,
       @Nullable VotingPolicy voting,
       Rule... rules) {
-    scenario = new Scenario(topology, seed);
+    this(new Scenario(topology, seed), nodes, voting, rules);
+  }
+
+  /** Takes over a running scenario in which node 0 leads. */
+  ScriptedLeader(
+      Scenario scenario, List<Integer> nodes, @Nullable VotingPolicy voting, Rule... rules) {
+    this.scenario = scenario;
     simulation = scenario.simulation;
     coalition =
         simulation.startCoalition(

@@ -59,7 +59,12 @@ public final class NetworkClock {
     return steadyMillis;
   }
 
+  /** Returns whether the time is the chain's, and no longer the machine's. */
+  public boolean isSynchronized() {
+    return !offsetSamples.isEmpty();
+  }
+
   public long getEpochMillis() {
-    return offsetSamples.isEmpty() ? host.getEpochMillis() : offsetMillis + readSteadyMillis();
+    return isSynchronized() ? offsetMillis + readSteadyMillis() : host.getEpochMillis();
   }
 }

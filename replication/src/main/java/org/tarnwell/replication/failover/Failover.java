@@ -57,6 +57,7 @@ public final class Failover {
         && !isBehind.getAsBoolean()
         && peers.isConnected()
         && rules.isPastDroppedUpdates()
+        && !policy.isClockBehind()
         && !policy.isIneligible(context.self());
   }
 

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
@@ -123,6 +125,15 @@ public final class LeadPolicy {
   boolean isIneligible(int participant) {
     return context.submitter().isConvicted(participant)
         || log.getEpochs().isDeposed(participant, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether the machine's clock is so slow that members would refuse its times as stale.
+   */
+  boolean isClockBehind() {
+    Header head = context.clock().isSynchronized() ? null : log.findHeader(log.getHeight());
+    return head != null
+        && head.timeMillis() > context.clock().getEpochMillis() + Limits.MAX_CLOCK_SKEW_MILLIS;
   }
 
   void onSlowSync() {

@@ -29,6 +29,10 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     Header head = parts.log.findHeader(parts.log.getHeight());
     long parentMillis = head == null ? 0 : head.timeMillis();
     long nowMillis = parts.context.clock().getEpochMillis();
+    if (!parts.context.clock().isSynchronized()
+        && hasMajoritySigned(session, header.timeMillis())) {
+      nowMillis = Math.max(nowMillis, header.timeMillis());
+    }
     // Other members already hold an inherited update, so refusing it for its age would stall the
     // view.
     boolean isAnyAgeAllowed =
@@ -49,6 +53,26 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
             && (header.handoverEpoch() == 0 || mayHandOver(header))
         ? Permission.APPEND
         : Permission.HOLD;
+  }
+
+  /**
+   * Returns whether a majority has signed updates of timeMillis or later, so that an honest
+   * member's clock accepts that time. It sets no clock, or a dishonest leader could advance it step
+   * by step.
+   */
+  private boolean hasMajoritySigned(EpochSession session, long timeMillis) {
+    EpochRecord record = session.rules.getRecord();
+    return record.listMembers().stream()
+            .map(member -> session.peers.findNewestSignature(member, null))
+            .filter(
+                signed ->
+                    signed != null
+                        && parts
+                            .synchronizer
+                            .getIngest()
+                            .holdsUpdateSince(signed.attestation().update(), timeMillis))
+            .count()
+        >= record.getThresholds().majority();
   }
 
   /**

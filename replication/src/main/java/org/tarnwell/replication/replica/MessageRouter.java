@@ -53,11 +53,16 @@ record MessageRouter(ReplicaParts parts) {
               .sessions
               .listSessions()
               .forEach(session -> session.viewChanger.offerView(announce.justification()));
-      case PeerMessage.Attest attest ->
-          routeToEpoch(
-              peer,
-              attest.attestation().attestation().update().epoch(),
-              session -> session.onAttestation(peer, attest));
+      case PeerMessage.Attest attest -> {
+        routeToEpoch(
+            peer,
+            attest.attestation().attestation().update().epoch(),
+            session -> session.onAttestation(peer, attest));
+        // The attestation may confirm the time of an update that is ahead of the machine's clock.
+        if (!parts.context.clock().isSynchronized()) {
+          parts.synchronizer.getIngest().drainCandidates();
+        }
+      }
       case PeerMessage.Beacon beacon ->
           routeToEpoch(peer, beacon.epoch(), session -> session.onBeacon(peer, beacon));
       case PeerMessage.RequestLock request ->

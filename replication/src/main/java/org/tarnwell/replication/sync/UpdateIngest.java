@@ -253,6 +253,13 @@ public final class UpdateIngest {
     }
   }
 
+  /** Returns whether id waits here, and its time is at least timeMillis. */
+  public boolean holdsUpdateSince(UpdateId id, long timeMillis) {
+    return byParent.values().stream()
+        .anyMatch(
+            held -> held.getId().equals(id) && held.update.header().timeMillis() >= timeMillis);
+  }
+
   private void beginChecks(Candidate candidate) {
     if (candidate.stage != Stage.UNCHECKED
         || candidate.update.header().chainHeight() > context.chain().getHeight()

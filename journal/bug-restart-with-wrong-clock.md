@@ -1,0 +1,34 @@
+# A member that restarts with a slow clock stalls its ledgers
+
+**Status:** fixed for a minority of each quorum.
+
+## How it showed
+
+An independent tester of load and clocks restarted one member of 3 with its clock 4 hours behind, during a chain outage. Its ledgers committed nothing
+until the chain returned. One minute was enough.
+
+## Cause
+
+Until it sees a new block, a node has only its host's clock, and holds every update that is over 30 s ahead of it. An operator with such a clock also took
+the lead back, and stamped times that the members refused as stale.
+
+## Fix
+
+- A node without the chain's time signs a later time once a majority of the members has signed that time or a later one. One of them is honest.
+- It does not lead while its clock is over 30 s behind its log.
+
+| option | verdict |
+| --- | --- |
+| Store the offset to the chain's time | Useless: the host's clock changed during the restart. |
+| Take the time of the log's head | It is too old after an idle minute. |
+| Set the clock from the majority's signatures | A dishonest leader could advance a quorum's clocks by 30 s per step, without limit. |
+
+A majority with slow clocks and no chain still waits: nothing then tells a wrong clock from a dishonest time.
+
+## Tests
+
+`SlowClockTest`, which also checks that two signatures of 5 do not make a restarted member sign a future time.
+
+## Cost
+
+One more message delay per update at such a member, until the next block.
