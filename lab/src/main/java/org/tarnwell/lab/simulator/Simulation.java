@@ -308,7 +308,7 @@ public final class Simulation {
       }
     }
     return Stream.<Supplier<@Nullable String>>of(
-            () -> join == null ? null : join.findPendingStep(),
+            this::findPendingJoin,
             wallets::findPendingCall,
             accounts::findPendingTransaction,
             invariants::findUnsettledValue,
@@ -317,6 +317,11 @@ public final class Simulation {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** The join ends with an entry in the checkers' history, which omits a captured ledger. */
+  private @Nullable String findPendingJoin() {
+    return join == null || model.isCaptured(world.getLedgerCount()) ? null : join.findPendingStep();
   }
 
   /** An honest node must catch up in every seat that it keeps, or be rotated out of it. */

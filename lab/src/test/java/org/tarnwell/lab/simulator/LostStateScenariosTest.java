@@ -136,7 +136,10 @@ class LostStateScenariosTest {
     scenario.faults.restoreDisks(images, 0.1);
     scenario.world.getNetwork().getDropFilters().clear();
     scenario.simulation.runBlocks(4.4);
-    assertThat(scenario.getReplica(1).headHeight()).isEqualTo(forkHeight + forkLength);
+    // The operator extends its fork if it leads again.
+    assertThat(scenario.getReplica(1).headHeight())
+        .isEqualTo(scenario.getReplica(0).headHeight())
+        .isGreaterThanOrEqualTo(forkHeight + forkLength);
     return committed;
   }
 

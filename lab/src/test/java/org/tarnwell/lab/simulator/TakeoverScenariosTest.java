@@ -422,7 +422,14 @@ class TakeoverScenariosTest {
           .submitTransaction(
               member, new Transaction.Equivocation(votes.getFirst(), votes.getLast()));
     }
-    scenario.simulation.runUntil("a successor", 8, () -> scenario.getEpoch().operator() != 0);
+    // A node that has stored the ranking would crash at every start, before it reads its
+    // conviction.
+    scenario.simulation.runBlocks(1.1);
+    Stream.of(1, 2)
+        .forEach(
+            member ->
+                scenario.world.getNode(member).setBehavior(Behavior.CRASH_BEFORE_CLAIM, false));
+    scenario.simulation.runUntil("a successor", 6.9, () -> scenario.getEpoch().operator() != 0);
     assertThat(scenario.getEpoch().operator()).isEqualTo(3);
     assertThat(scenario.simulation.getModel().isCaptured(0)).isTrue();
     scenario.finishScenario();

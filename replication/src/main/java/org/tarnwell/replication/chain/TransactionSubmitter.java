@@ -90,7 +90,7 @@ public final class TransactionSubmitter {
     if (operator.absent()
         || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self))) {
       MemberPresence presence = new MemberPresence(self, chain.getHeight());
-      host.submitTransaction(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
+      submitAfterSync(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
     }
     int acceptedCount = 0;
     for (LedgerRecord ledger : chain.listLedgers()) {
@@ -125,7 +125,7 @@ public final class TransactionSubmitter {
     EpochRecord record = Objects.requireNonNull(chain.findEpoch(ledger, epoch));
     Seat seat = record.findSeat(self);
     if (seat != null && !seat.hasCommitment() && record.stoppedAt() == 0) {
-      host.submitTransaction(
+      submitAfterSync(
           new Transaction.AcceptSeats(List.of(Lottery.acceptSeat(signer, self, ledger, epoch))));
     }
   }
@@ -152,8 +152,13 @@ public final class TransactionSubmitter {
       return false;
     }
     Succession succession = new Succession(ledger, vacancy.epoch(), self, accepts);
-    host.submitTransaction(new Transaction.Succeed(succession, signer.signRecord(succession)));
+    submitAfterSync(new Transaction.Succeed(succession, signer.signRecord(succession)));
     return accepts;
+  }
+
+  /** For a claim to a seat or a ledger: a node whose syncs hang can neither vote nor lead. */
+  private void submitAfterSync(Transaction transaction) {
+    host.syncStore(() -> host.submitTransaction(transaction));
   }
 
   /** Counts the ledgers that self operates or has accepted. */

@@ -93,8 +93,10 @@ public final class ChainFixture {
             Proxy.newProxyInstance(
                 NodeHost.class.getClassLoader(),
                 new Class<?>[] {NodeHost.class},
-                (_, _, arguments) -> {
-                  if (arguments[0] instanceof Transaction transaction) {
+                (_, method, arguments) -> {
+                  if (method.getName().equals("syncStore")) {
+                    ((Runnable) arguments[0]).run();
+                  } else if (arguments[0] instanceof Transaction transaction) {
                     submitted.add(transaction);
                     created.submitTransaction(transaction);
                   }

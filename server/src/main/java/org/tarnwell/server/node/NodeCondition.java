@@ -1,5 +1,6 @@
 package org.tarnwell.server.node;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.tarnwell.server.chain.Reachability;
 import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.JvmWarmUp;
+import org.tarnwell.server.storage.RocksStore;
 
 /** Turns a node's status and its host's observations into readiness and problems. */
 final class NodeCondition {
@@ -24,10 +26,14 @@ final class NodeCondition {
     API_UNREACHABLE,
     PEER_UNREACHABLE,
     ISOLATED,
+    DISK_STALLED,
     CERTIFICATE_EXPIRY
   }
 
+  private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(5);
+
   private final NodeEvents node;
+  private final RocksStore store;
   private final ChainFollower follower;
   private final PeerTransport transport;
   private final ReachabilityCheck reachability;
@@ -38,11 +44,13 @@ final class NodeCondition {
 
   NodeCondition(
       NodeEvents node,
+      RocksStore store,
       ChainFollower follower,
       PeerTransport transport,
       ReachabilityCheck reachability,
       @Nullable Instant certificateExpiry) {
     this.node = node;
+    this.store = store;
     this.follower = follower;
     this.transport = transport;
     this.reachability = reachability;
@@ -78,6 +86,10 @@ final class NodeCondition {
     if (isolation != null) {
       problems.put(Problem.ISOLATED, isolation);
     }
+    String diskStall = findDiskStall();
+    if (diskStall != null) {
+      problems.put(Problem.DISK_STALLED, diskStall);
+    }
     if (HttpListener.isExpiryNear(certificateExpiry)) {
       problems.put(
           Problem.CERTIFICATE_EXPIRY,
@@ -85,6 +97,14 @@ final class NodeCondition {
               .formatted(certificateExpiry));
     }
     return problems;
+  }
+
+  private @Nullable String findDiskStall() {
+    Duration delay = store.getWriteDelay();
+    return delay.compareTo(MAX_WRITE_DELAY) < 0
+        ? null
+        : "the disk has not completed a write for duration_s=%d, so the node cannot vote"
+            .formatted(delay.toSeconds());
   }
 
   /** Returns why the node is not ready, or null. */
@@ -101,6 +121,10 @@ final class NodeCondition {
     }
     if (follower.findFork() != null) {
       return follower.findFork();
+    }
+    String diskStall = findDiskStall();
+    if (diskStall != null) {
+      return diskStall;
     }
     if (!meshDialed && transport.getPendingDialCount() > 0) {
       return "still dialing peerCount=" + transport.getPendingDialCount();

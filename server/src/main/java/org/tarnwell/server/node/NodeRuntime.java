@@ -136,6 +136,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.condition =
         new NodeCondition(
             node,
+            store,
             follower,
             transport,
             new ReachabilityCheck(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,6 +97,14 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Returns the native memory of the write buffers and the cache. */
   public long getMemoryBytes() {
     return engine.getDatabase().getMemoryBytes();
+  }
+
+  /** Returns for how long the disk has been writing the current batch, or zero. */
+  public Duration getWriteDelay() {
+    return Duration.ofNanos(
+        inFlight == null || inFlight.written().isDone()
+            ? 0
+            : System.nanoTime() - inFlight.startNanos());
   }
 
   public LatencyHistogram getSyncLatency() {

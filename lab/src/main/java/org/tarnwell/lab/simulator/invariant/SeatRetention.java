@@ -28,8 +28,9 @@ import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
- * No honest member that can reach the chain loses its seat, except in a redraw of the whole quorum.
- * Each other removal would be a free draw, and so a step towards a Byzantine majority.
+ * No honest member that can sync and reach the chain loses its seat, except in a redraw of the
+ * whole quorum. Each other removal would be a free draw, and so a step towards a Byzantine
+ * majority.
  */
 public final class SeatRetention implements SimulationObserver {
   private static final String NAME = "HonestMembersKeepTheirSeats";
@@ -80,7 +81,7 @@ public final class SeatRetention implements SimulationObserver {
   @Override
   public void onBlock(Block block) {
     for (SimulatedNode node : world.getNodes()) {
-      if (block.height() > 1 && !node.canReachChain()) {
+      if (block.height() > 1 && (!node.canReachChain() || node.isDiskStalled())) {
         cutOffHeights[node.getId()] = block.height();
       }
     }

@@ -217,6 +217,13 @@ public final class SimulatedNode {
         && network.getLink(network.getChainEndpoint(), id).isHealthy();
   }
 
+  /** Returns whether a sync would take over a block, so that the node cannot vote in time. */
+  public boolean isDiskStalled() {
+    return process != null
+        && Math.max(extraSyncMicros, process.lastSyncMicros - world.getLoop().getTimeMicros())
+            > EventLoop.BLOCK_MICROS;
+  }
+
   /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
   public void replaceDisk(SimulatedDisk replacement, boolean restored) {
     disk = replacement;
