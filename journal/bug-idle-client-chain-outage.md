@@ -10,4 +10,4 @@
 
 **Test.** `sdk-typescript/test/chain-outage.test.ts`, "an old block that a node relays"; it failed before the fix.
 
-**Cost.** One `GetHead` before the first signature after an idle period.
+**Cost.** One `GetHead` per member before the first signature after an idle period.

@@ -6,8 +6,8 @@
 
 **Cause.** A read grant's expiry comes from the known chain height. Without the chain, that advanced only by 8 relayed blocks per failed route query.
 
-**Fix.** A reader that signs a grant from a stale height also asks for the ledger's head, and its retry uses the new height.
+**Fix.** A reader that signs a grant from a stale height also asks the chain and the members for a current one, and its retry uses the new height.
 
 **Test.** `sdk-typescript/test/chain-outage.test.ts`, "a read renews its expired grant"; it failed before the fix. The real case then answered.
 
-**Cost.** One `GetHead` at the first read after 5 idle blocks.
+**Cost.** One `GetHead` per member at the first read after 5 idle blocks.

@@ -128,7 +128,8 @@ export class HistoryReader {
       signal,
     );
     const { chainHeight, timeMillis = 0n } = getProvenHeader(header);
-    chain.recordHeader(getProvenHeader(header));
+    // A cached read may be of any age.
+    if (nonce !== undefined) chain.recordHeader(getProvenHeader(header));
     const { balance, sequence, keys = { signingKey: state.key, viewKeys: [] } } = state;
     return { balance, sequence, keys, chainHeight, timeMillis, entries };
   }

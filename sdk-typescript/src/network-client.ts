@@ -113,8 +113,36 @@ export class NetworkClient {
         signal,
       ),
     );
-    this.chain.recordHeader(certificate.header);
     return certificate.header;
+  }
+
+  /**
+   * Gives the clock a current height: the chain's, or the highest among the heads of a majority of
+   * the members, who also answer while the chain is down. One node could replay an old head.
+   */
+  refreshHeight(ledger: number, options: CallOptions = {}): Promise<void> {
+    const tally = new MemberTally();
+    const headers: Header[] = [];
+    const pollMembers = (signal: AbortSignal) =>
+      new Promise<void>((resolve, reject) => {
+        const onResult = async (result: Answer | Error, member: number, epoch: EpochRecord) => {
+          if (result instanceof Error || result.kind !== "head") return;
+          const proof = { ancestors: [], certificate: result.certificate };
+          const header = await this.verifier.verifyHeader(ledger, proof).catch(() => undefined);
+          if (!header) return;
+          headers.push(header);
+          if (!tally.addMember(member, epoch)) return;
+          for (const candidate of headers) this.chain.recordHeader(candidate);
+          resolve();
+        };
+        this.chain.fetchRoute(ledger).then(
+          () => resolve(),
+          () => {},
+        );
+        const createCall = () => ({ kind: "get_head" as const });
+        this.dispatcher.pollMembers({ ledger, createCall, onResult }, signal).catch(reject);
+      });
+    return runWithOptions(options, pollMembers);
   }
 
   async hasLedger(ledger: number, options: CallOptions = {}): Promise<boolean> {

@@ -61,10 +61,9 @@ export class RequestSender {
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { clock } = this.client.chain;
-    // The head also answers while the chain is down.
     if (clock.estimateHeight(this.#ledger) === undefined) {
       const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
-      await this.client.getHead(this.#ledger, options);
+      await this.client.refreshHeight(this.#ledger, options);
     }
     const usualExpiry =
       (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS;

@@ -84,13 +84,15 @@ export class WalletReader {
     this.#requestWatcher = new RequestWatcher(this.#history, this.outcomes);
   }
 
-  /** A grant from an old height has expired. The head also answers while the chain is down. */
+  /** A grant from an old height has expired. */
   async #refreshStaleHeight(): Promise<void> {
     const { client, ledger } = this;
     if (this.#isRefreshingHeight || client.chain.clock.estimateHeight(ledger) !== undefined) return;
     this.#isRefreshingHeight = true;
     // The call that needs the grant retries, and reports its own failure.
-    await client.getHead(ledger, { timeoutMs: client.network.blockIntervalMs }).catch(() => {});
+    await client
+      .refreshHeight(ledger, { timeoutMs: client.network.blockIntervalMs })
+      .catch(() => {});
     this.#isRefreshingHeight = false;
   }
 

@@ -74,7 +74,11 @@ function answerCall({ call, credential }: LedgerCall, chainHeight: bigint): Answ
 }
 
 /** Caches the route, lets blockCount blocks pass, and stops the chain. */
-async function createIdleClient(context: TestContext, blockCount: number, isSuspended = false) {
+async function createIdleClient(
+  context: TestContext,
+  blockCount: number,
+  { isSuspended = false, replayingHost = "" } = {},
+) {
   let tipHeight = route.chainHeight;
   const contactedHosts = new Set<string>();
   const chainKey = derivePublicKey(getSeed(CHAIN_ID));
@@ -88,8 +92,9 @@ async function createIdleClient(context: TestContext, blockCount: number, isSusp
         if (pathname === "/v1/blocks")
           return new Response(createBlockPage(BigInt(searchParams.get("from") ?? ""), tipHeight));
         if (pathname === "/v1/batch") {
+          const height = hostname === replayingHost ? route.chainHeight : tipHeight;
           const items = parseJson("Batch", `${init?.body}`).calls.map((call, index) =>
-            formatJson("Batch.Item", { index, answer: answerCall(call, tipHeight) }),
+            formatJson("Batch.Item", { index, answer: answerCall(call, height) }),
           );
           return new Response(items.join("\n"));
         }
@@ -116,7 +121,13 @@ async function createIdleClient(context: TestContext, blockCount: number, isSusp
     await assert.rejects(client.chain.fetchRoute(ledger, 0));
     await waitUntil(async () => getRouteHeight() !== height);
   };
-  return { wallet: new Wallet(client, createKey(ledger)), tipHeight, contactedHosts, relayBlocks };
+  return {
+    client,
+    wallet: new Wallet(client, createKey(ledger)),
+    tipHeight,
+    contactedHosts,
+    relayBlocks,
+  };
 }
 
 async function signExpiry(wallet: Wallet): Promise<bigint> {
@@ -130,9 +141,18 @@ test("an old block that a node relays does not set a payment's expiry", async (c
 });
 
 test("a height from before a suspend of the host does not set a payment's expiry", async (context) => {
-  const { wallet, tipHeight } = await createIdleClient(context, 60, true);
+  const { wallet, tipHeight } = await createIdleClient(context, 60, { isSuspended: true });
   assert.ok((await signExpiry(wallet)) >= tipHeight + 30n);
 });
+
+for (const member of CURRENT_MEMBERS) {
+  test(`an old head that member=${member} replays does not set a payment's expiry`, async (context) => {
+    const replayingHost = `node-${member}.example`;
+    const { client, wallet, tipHeight } = await createIdleClient(context, 60, { replayingHost });
+    await client.getHead(ledger);
+    assert.ok((await signExpiry(wallet)) >= tipHeight + 30n);
+  });
+}
 
 test("a read renews its expired grant from the ledger's head", async (context) => {
   const { wallet } = await createIdleClient(context, 100_000);

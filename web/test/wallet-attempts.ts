@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createKeyForWallet } from "@tarnwell/sdk";
 import { waitUntil } from "../../sdk-typescript/test/cluster.js";
+import { expectFailure } from "../../sdk-typescript/test/expected-failure.js";
 import { checkNarrowLayout, openTab, saveScreenshot } from "./browser.js";
 import {
   clickButton,
@@ -132,3 +133,28 @@ for (const otherAmount of ["20", "30"]) {
     await page.context().close();
   });
 }
+
+test("six unlocked tabs leave one of the browser's six connections to a node free", async () => {
+  const { page } = await openFundedWallet(1n);
+  const tabs = [page];
+  while (tabs.length < 6) {
+    const tab = await openTab(page.context(), page.url(), errors);
+    await unlockWallet(tab);
+    tabs.push(tab);
+  }
+  // An idle tab reads once per block, and holds a connection if it watches between two reads.
+  const watchingStates = await Promise.all(
+    tabs.map(async (tab) => {
+      const bodies: string[] = [];
+      tab.on("request", (request) => bodies.push(request.postData() ?? ""));
+      const countCalls = (kind: string) =>
+        bodies.filter((body) => body.includes(`"kind":"${kind}"`)).length;
+      await waitUntil(async () => countCalls("watch") > 0 || countCalls("read") >= 50);
+      return countCalls("watch") > 0;
+    }),
+  );
+  await expectFailure("web-tabs-exhaust-connections", () =>
+    assert.ok(watchingStates.includes(false), "every tab holds a connection"),
+  );
+  await page.context().close();
+});
