@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.replica.FormerReplicas;
 import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.storage.Rows;
@@ -76,6 +78,7 @@ public final class Node implements NodeEvents {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private @Nullable NodeContext context;
   private @Nullable PeerRequests requests;
+  private @Nullable FormerReplicas formerReplicas;
   private long lostStateHeight;
   private long startedAtMicros;
   private long pollDueAtMicros;
@@ -93,7 +96,10 @@ public final class Node implements NodeEvents {
     this.host = host;
     this.chain = new ChainView(store, settings);
     this.submitter = new TransactionSubmitter(settings, host, chain);
-    submitter.setCapacityCheck(_ -> host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT);
+    submitter.setCapacityCheck(
+        _ ->
+            host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT
+                && replicas.values().stream().noneMatch(Replica::isResigning));
     this.leaders = new LeaderDirectory(chain, timeouts);
     this.clock = new NetworkClock(host, settings.network().blockIntervalMs());
   }
@@ -195,6 +201,7 @@ public final class Node implements NodeEvents {
     if (current == null) {
       return;
     }
+    FormerReplicas former = Objects.requireNonNull(formerReplicas);
     BitSet participants = new BitSet();
     for (LedgerRecord ledger : chain.listLedgers()) {
       boolean isParticipant = false;
@@ -204,9 +211,11 @@ public final class Node implements NodeEvents {
         isParticipant |= LedgerEpochs.isParticipant(epoch, current.self());
       }
       if (isParticipant) {
+        former.removeLedger(ledger.id());
         replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
       } else if (replicas.containsKey(ledger.id())) {
         replicas.remove(ledger.id()).closeReplica();
+        former.addLedger(ledger.id());
       }
     }
     host.updateParticipants(participants);
@@ -238,6 +247,10 @@ public final class Node implements NodeEvents {
                   this::onPeerMessage,
                   lostStateHeight);
           requests = new PeerRequests(context);
+          formerReplicas = new FormerReplicas(context);
+          for (LedgerRecord ledger : chain.listLedgers()) {
+            formerReplicas.addLedger(ledger.id());
+          }
         }
       }
     }
@@ -292,8 +305,9 @@ public final class Node implements NodeEvents {
       host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
-    if (requests != null && context != null) {
+    if (requests != null && context != null && formerReplicas != null) {
       requests.onTick();
+      formerReplicas.onTick();
       leaders.onTick(context);
     }
     for (Replica replica : replicas.values()) {
@@ -326,6 +340,7 @@ public final class Node implements NodeEvents {
       return;
     }
     if (message instanceof PeerMessage.Status status) {
+      Objects.requireNonNull(formerReplicas).onStatus(peer, status);
       if (status.chainHeight() > chain.getHeight()) {
         peersAhead.put(peer, status.chainHeight());
       } else if (replica == null || !replica.hasSession(status.epoch())) {
@@ -373,9 +388,18 @@ public final class Node implements NodeEvents {
 
   @Override
   public NodeStatus getStatus() {
+    List<NodeStatus.ReplicaStatus> current = new ArrayList<>();
+    List<NodeStatus.ReplicaStatus> former =
+        new ArrayList<>(formerReplicas == null ? List.of() : formerReplicas.listStatuses());
+    for (Replica replica : replicas.values()) {
+      NodeStatus.ReplicaStatus status = replica.getStatus();
+      (status.role() == NodeStatus.Role.FORMER ? former : current).add(status);
+    }
     return new NodeStatus(
         context == null ? -1 : context.self(),
         chain.getHeight(),
-        replicas.values().stream().map(Replica::getStatus).toList());
+        current,
+        former,
+        lostStateHeight == UNKNOWN_HEIGHT);
   }
 }

@@ -129,7 +129,8 @@ public final class NodeServer {
             .withUpdatePeriod(periodMs * 1000L)
             .withFailoverTimeout(Objects.requireNonNullElse(config.failoverTimeoutMs(), 0) * 1000L);
     ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
-    try (CoreLoop loop = new CoreLoop();
+    try (StartupRedeemer redeemer = new StartupRedeemer(network, signer);
+        CoreLoop loop = new CoreLoop();
         RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
@@ -156,6 +157,7 @@ public final class NodeServer {
               + config.peerListen()
               + " api_listen="
               + config.apiListen());
+      redeemer.stopPolling();
       Throwable failure = runLoop.apply(loop);
       if (failure instanceof CorruptStoreException corruption) {
         throw corruption;

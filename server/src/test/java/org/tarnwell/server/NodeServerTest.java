@@ -38,6 +38,7 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Overview;
@@ -464,5 +465,54 @@ class NodeServerTest {
                   return fixture.node.host.getLoadPercent() > 70;
                 }));
     waitUntil("the load falls", () -> thread.callOnLoop(fixture.node.host::getLoadPercent) < 60);
+  }
+
+  @Test
+  void nodeThatReadsTheChainIsNotReady() throws Exception {
+    fixture.startNode();
+    fixture.startChain();
+    waitUntil("the node is ready", () -> readReadiness().contains(" 200 "));
+    fixture.node.isReadingChain = true;
+    assertThat(readReadiness()).contains(" 503 ", "until it has read the chain");
+  }
+
+  @Test
+  void onlyTheAdminStatusListsAFormerReplica() throws Exception {
+    fixture.startNode();
+    NodeStatus.ReplicaStatus former =
+        new NodeStatus.ReplicaStatus(
+            8,
+            2,
+            NodeStatus.Role.FORMER,
+            NodeStatus.Phase.SERVING,
+            5,
+            5,
+            0,
+            0,
+            ServerFixture.HEADER.totals(),
+            0,
+            0,
+            0,
+            null,
+            -1,
+            0,
+            0,
+            0);
+    fixture.node.formerReplicas = List.of(former);
+
+    byte[] adminBody =
+        fixture
+            .sendGet(
+                fixture.adminPort,
+                "/admin/v1/status",
+                "Authorization",
+                "Bearer " + ServerFixture.TOKEN)
+            .body();
+    assertThat(Json.readValue(AdminStatus.class, adminBody).replicas()).contains(former);
+    assertThat(
+            Json.readValue(NodeHealth.class, fixture.sendGet(fixture.apiPort, "/v1/status").body())
+                .ledgers())
+        .map(NodeHealth.LedgerHealth::ledger)
+        .containsExactly(7);
   }
 }

@@ -39,6 +39,8 @@ final class StubNode implements NodeEvents, NodeQueries {
   volatile long forkHeight;
   volatile Health health = Health.SERVING;
   volatile int operator;
+  volatile boolean isReadingChain;
+  volatile List<NodeStatus.ReplicaStatus> formerReplicas = List.of();
   volatile Consumer<Runnable> stopHandler = Runnable::run;
   volatile long oldestKeptHeight;
   volatile BiFunction<PublicKey, PublicKey, ReadAccess> readPolicy =
@@ -142,6 +144,8 @@ final class StubNode implements NodeEvents, NodeQueries {
                 0,
                 0,
                 5,
-                0)));
+                0)),
+        formerReplicas,
+        isReadingChain);
   }
 }

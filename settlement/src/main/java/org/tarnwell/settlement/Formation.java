@@ -163,12 +163,32 @@ final class Formation {
                             commitments.getOrDefault(seat.operator(), Hash.ZERO)))
             .toList();
     if (members.equals(epoch.members())) {
-      return null;
+      // No block of an earlier release holds a repeat, so each of them replays as before.
+      return canFormWithMajority(epoch)
+          ? Effect.createDeferring(
+              Priority.ROTATION, epoch.ledger(), () -> putMembers(epoch, members, true))
+          : null;
     }
-    Runnable action = () -> putMembers(epoch, members);
+    Runnable action =
+        () -> putMembers(epoch, members, members.stream().allMatch(Seat::hasCommitment));
     return epoch.state() == EpochRecord.State.FORMING
         ? Effect.createDeferring(Priority.ROTATION, epoch.ledger(), action)
         : Effect.createEffect(Priority.COMMITMENT, 0, action);
+  }
+
+  /**
+   * Returns whether a first epoch waits only for a minority that no candidate can replace. A
+   * majority can freeze it, so the rules for absent members then apply as in any other epoch.
+   */
+  private boolean canFormWithMajority(EpochRecord epoch) {
+    LedgerState ledger = state.requireLedger(epoch.ledger());
+    return epoch.state() == EpochRecord.State.FORMING
+        && state.getNextHeight() >= ledger.published.createdAt() + ACCEPTANCE_BLOCKS
+        && epoch.members().stream().filter(Seat::hasCommitment).count()
+            >= epoch.getThresholds().majority()
+        && state.operators.stream()
+            .noneMatch(
+                other -> other.isEligible() && !epoch.listParticipants().contains(other.id()));
   }
 
   /** Replaces the members of a first epoch that have not accepted, as far as candidates exist. */
@@ -189,16 +209,14 @@ final class Formation {
     }
     members.sort(Comparator.comparingInt(Seat::operator));
     if (!members.equals(epoch.members())) {
-      putMembers(epoch, List.copyOf(members));
+      putMembers(epoch, List.copyOf(members), false);
       ledger.seats = ledger.getCurrentEpoch().listMembers();
       ledger.vacatedSeats.retainAll(ledger.seats);
     }
   }
 
-  private void putMembers(EpochRecord epoch, List<Seat> members) {
-    boolean isFormed =
-        epoch.state() == EpochRecord.State.FORMING
-            && members.stream().allMatch(Seat::hasCommitment);
+  private void putMembers(EpochRecord epoch, List<Seat> members, boolean isAccepted) {
+    boolean isFormed = epoch.state() == EpochRecord.State.FORMING && isAccepted;
     state.putEpoch(
         new EpochRecord(
             epoch.ledger(),

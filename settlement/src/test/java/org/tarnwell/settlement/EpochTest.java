@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
@@ -126,5 +128,37 @@ class EpochTest {
     assertThat(network.getLedger(12).pendingEpoch()).isZero();
     assertThat(network.getOperator(12).isEligible()).isTrue();
     assertThat(network.getLedger(12).vault().balance()).isEqualTo(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,4,ACTIVE", "5,3,ACTIVE", "5,2,FORMING", "3,2,ACTIVE", "3,1,FORMING"})
+  void formsWithAMajorityIfNoCandidateCanReplaceTheRest(
+      int quorumSize, int acceptedCount, EpochRecord.State expectedState) {
+    TestNetwork small = new TestNetwork(quorumSize + 1, quorumSize, 50, 1);
+    int ledger = quorumSize + 1;
+    small.commitTransactions(
+        small.createOrder(0, 0, new AccountOrder.OpenLedger(1, 100, quorumSize, 100)));
+    for (int age = 1; age <= 2 * Formation.ACCEPTANCE_BLOCKS; age++) {
+      for (int member = 1; member <= acceptedCount; member++) {
+        small.submitValid(small.createAcceptance(ledger, 1, member));
+      }
+      small.createBlock();
+      assertThat(small.getCurrentEpoch(ledger).state())
+          .as("age=%d", age)
+          .isEqualTo(age < Formation.ACCEPTANCE_BLOCKS ? EpochRecord.State.FORMING : expectedState);
+    }
+    assertThat(small.listMembers(ledger)).hasSize(quorumSize);
+  }
+
+  @Test
+  void repeatedAcceptancesFormNoLedgerWhileCandidatesExist() {
+    network.commitTransactions(
+        network.createOrder(0, 0, new AccountOrder.OpenLedger(1, 100, 5, 100)));
+    List<Integer> running = network.listMembers(12).subList(0, 4);
+    for (int age = 1; age <= 3 * Formation.ACCEPTANCE_BLOCKS; age++) {
+      running.forEach(member -> network.submitValid(network.createAcceptance(12, 1, member)));
+      network.createBlock();
+    }
+    assertThat(network.getCurrentEpoch(12).state()).isEqualTo(EpochRecord.State.FORMING);
   }
 }

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -38,6 +39,7 @@ public final class ChainView implements ChainReader {
   private static final int PARAMETERS_ROW = 8;
   static final int PAYOUT_ROWS = 9;
   static final int UNTRACKED_HEIGHT_ROW = 10;
+  private static final int RESIGNATION_ROWS = 11;
 
   /** A chain height. */
   public record Height(long value) {}
@@ -109,6 +111,7 @@ public final class ChainView implements ChainReader {
       rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW), parameters);
     }
     recordPayouts(block);
+    recordResignations(block);
     block.vaultEvents().stream()
         .collect(Collectors.groupingBy(VaultEvent::ledger))
         .forEach(
@@ -129,6 +132,24 @@ public final class ChainView implements ChainReader {
   /** Returns the next height if the chain signed a block there with another parent, or 0. */
   public long getForkHeight() {
     return forkHeight;
+  }
+
+  private void recordResignations(Block block) {
+    for (LedgerRecord ledger : block.ledgers()) {
+      Vacancy vacancy = ledger.vacancy();
+      if (vacancy != null && vacancy.cause() == Vacancy.Cause.RESIGNATION) {
+        int operator = Objects.requireNonNull(findCurrentEpoch(ledger.id())).operator();
+        rows.putRow(
+            Height.class,
+            Table.BLOCK.createKey(RESIGNATION_ROWS, operator),
+            new Height(block.height()));
+      }
+    }
+  }
+
+  /** Returns whether any applied block shows a resignation of operator. */
+  boolean hasResigned(int operator) {
+    return rows.hasRow(Table.BLOCK.createKey(RESIGNATION_ROWS, operator));
   }
 
   private void recordPayouts(Block block) {

@@ -6,6 +6,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
@@ -55,8 +56,11 @@ public final class LiquidityManager {
   public void topUpLiquidity(Ledger ledger) {
     EpochRecord epoch = Objects.requireNonNull(chain.findCurrentEpoch(ledgerId));
     long height = chain.getHeight();
+    Vacancy vacancy = Objects.requireNonNull(chain.findLedger(ledgerId)).vacancy();
+    // A resignation may never find a successor, and its operator keeps the ledger until it does.
     if (epoch.operator() != self
-        || Objects.requireNonNull(chain.findLedger(ledgerId)).vacancy() != null) {
+        || (vacancy != null
+            && (vacancy.cause() != Vacancy.Cause.RESIGNATION || vacancy.hasSuccessor()))) {
       missingLiquidity = 0;
       return;
     }

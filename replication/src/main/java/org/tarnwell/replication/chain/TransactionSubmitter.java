@@ -124,7 +124,10 @@ public final class TransactionSubmitter {
   private void submitCommitment(int ledger, int epoch, int self) {
     EpochRecord record = Objects.requireNonNull(chain.findEpoch(ledger, epoch));
     Seat seat = record.findSeat(self);
-    if (seat != null && !seat.hasCommitment() && record.stoppedAt() == 0) {
+    // A repeat forms a new ledger whose remaining members the chain cannot replace.
+    if (seat != null
+        && (!seat.hasCommitment() || record.state() == EpochRecord.State.FORMING)
+        && record.stoppedAt() == 0) {
       submitAfterSync(
           new Transaction.AcceptSeats(List.of(Lottery.acceptSeat(signer, self, ledger, epoch))));
     }
@@ -144,10 +147,13 @@ public final class TransactionSubmitter {
     long ledgerCount = countLedgers(self) + acceptedCount;
     boolean isLastResort =
         vacancy.cause() != Vacancy.Cause.RESIGNATION && vacancy.isExhausted(chain.getHeight());
+    // An operator that has resigned its last ledger is about to stop its node.
+    boolean isLeaving = ledgerCount == 0 && chain.hasResigned(self);
     boolean accepts =
-        isLastResort
-            ? ledgerCount < MAX_LEDGERS_AS_LAST_RESORT
-            : ledgerCount < MAX_LEDGERS_BY_CONSENT && hasCapacity.test(ledger);
+        !isLeaving
+            && (isLastResort
+                ? ledgerCount < MAX_LEDGERS_AS_LAST_RESORT
+                : ledgerCount < MAX_LEDGERS_BY_CONSENT && hasCapacity.test(ledger));
     if (accepts ? !vacancy.isTurnOpen(self, chain.getHeight()) : vacancy.passed().contains(self)) {
       return false;
     }

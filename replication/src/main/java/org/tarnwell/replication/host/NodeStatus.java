@@ -1,6 +1,7 @@
 package org.tarnwell.replication.host;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.update.Totals;
 
@@ -8,14 +9,23 @@ import org.tarnwell.protocol.update.Totals;
  * A node's condition, for metrics and administration.
  *
  * @param operator the node's registry id, or -1 before it is registered
+ * @param formerReplicas the replicas with role FORMER, which replicas omits
+ * @param isReadingChain whether the node runs no ledger until the chain has shown it its tip
  */
-public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> replicas) {
+public record NodeStatus(
+    int operator,
+    long chainHeight,
+    List<ReplicaStatus> replicas,
+    List<ReplicaStatus> formerReplicas,
+    boolean isReadingChain) {
   /** The node's part in a ledger. */
   public enum Role {
     OPERATOR,
     MEMBER,
     /** Named only by the pending epoch. */
-    NEWCOMER
+    NEWCOMER,
+    /** It has left the ledger, whose members may still need its copy of the history. */
+    FORMER
   }
 
   /** What a replica is able to do. */
@@ -32,6 +42,7 @@ public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> rep
    * @param lagUpdates how far the head is behind the highest height that peers report
    * @param channelBacklog the most unacknowledged messages on one outbound channel
    * @param backfillHeight the highest update whose history is still missing, or 0
+   * @param health null for role FORMER, which observes no commits
    * @param leader the operator id of the participant that orders updates, or -1 while there is none
    * @param missingLiquidity what the ledger lacks and this node, as its operator, cannot top up
    */
@@ -48,7 +59,7 @@ public record NodeStatus(int operator, long chainHeight, List<ReplicaStatus> rep
       long channelBacklog,
       int accusationCount,
       long backfillHeight,
-      Health health,
+      @Nullable Health health,
       int leader,
       int view,
       int votingMemberCount,

@@ -116,6 +116,9 @@ public sealed interface PeerMessage {
   record SnapshotChunk(int ledger, SnapshotManifest manifest, int chunkIndex, Bytes data)
       implements PeerMessage {}
 
+  /**
+   * Asks for {@link History}. With throughHeight 0, a non-participant asks for a {@link Status}.
+   */
   @Tag(9)
   record FetchHistory(int ledger, long throughHeight) implements PeerMessage {}
 

@@ -79,8 +79,23 @@ final class Heartbeats {
     if (certificate != null && status.certifiedHeight() < certificate.header().height()) {
       context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), certificate));
     }
+    sendMissedHandover(peer, status);
     session.fraud.compareHead(peer, status.head());
     applyHandshake();
+  }
+
+  /**
+   * Until a block records a handover, only its own certificate lets a peer into the next epoch, and
+   * the newest certificate is no substitute.
+   */
+  private void sendMissedHandover(int peer, PeerMessage.Status status) {
+    long height = status.head().height();
+    if (status.certifiedHeight() < height && status.head().epoch() < log.getId().epoch()) {
+      Certificate certificate = log.getStorage().findCertificate(height);
+      if (certificate != null && certificate.header().handoverEpoch() != 0) {
+        context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), certificate));
+      }
+    }
   }
 
   void applyHandshake() {
@@ -117,31 +132,43 @@ final class Heartbeats {
     Capacity capacity = session.leadPolicy.measureCapacity();
     long roundTripMicros = peers.getMinRoundTripMicros();
     for (int recipient : recipients) {
-      boolean isParticipant = peers.isParticipant(recipient);
-      PeerMessage.Status heard = isParticipant ? peers.findStatus(recipient) : null;
-      PeerMessage.Status status =
-          new PeerMessage.Status(
-              log.getLedgerId(),
-              session.epoch,
-              context.settings().incarnation(),
-              heard == null ? 0 : heard.incarnation(),
-              context.chain().getHeight(),
-              log.getId(),
-              log.getCertifiedHeight(),
-              session.isReady(),
-              rules.getState().hasLostState(),
-              canLead,
-              log.hasHistory(),
-              capacity,
-              rules.getView().view(),
-              peers.createTiming(recipient, roundTripMicros),
-              isParticipant ? peers.findNewestSignature(recipient, rules.getState().proof()) : null,
-              session.takeover.findReport(recipient));
+      PeerMessage.Status status = createStatus(recipient, canLead, capacity, roundTripMicros);
       if (recipient != context.self()) {
         context.sendMessage(recipient, status);
       } else if (isPending()) {
         parts.handoverPolicy.onStatus(recipient, status);
       }
     }
+  }
+
+  PeerMessage.Status createStatus(int recipient) {
+    return createStatus(
+        recipient,
+        session.failover.canLead(),
+        session.leadPolicy.measureCapacity(),
+        peers.getMinRoundTripMicros());
+  }
+
+  private PeerMessage.Status createStatus(
+      int recipient, boolean canLead, Capacity capacity, long roundTripMicros) {
+    boolean isParticipant = peers.isParticipant(recipient);
+    PeerMessage.Status heard = isParticipant ? peers.findStatus(recipient) : null;
+    return new PeerMessage.Status(
+        log.getLedgerId(),
+        session.epoch,
+        context.settings().incarnation(),
+        heard == null ? 0 : heard.incarnation(),
+        context.chain().getHeight(),
+        log.getId(),
+        log.getCertifiedHeight(),
+        session.isReady(),
+        rules.getState().hasLostState(),
+        canLead,
+        log.hasHistory(),
+        capacity,
+        rules.getView().view(),
+        peers.createTiming(recipient, roundTripMicros),
+        isParticipant ? peers.findNewestSignature(recipient, rules.getState().proof()) : null,
+        session.takeover.findReport(recipient));
   }
 }

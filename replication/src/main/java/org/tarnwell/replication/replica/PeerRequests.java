@@ -48,6 +48,8 @@ public final class PeerRequests {
       case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
       case PeerMessage.FetchUpdates fetch ->
           respondAfterSync(peer, () -> archive.getUpdates(fetch));
+      case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
+          respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
       case PeerMessage.FetchHistory fetch ->
           respondAfterSync(peer, () -> archive.findHistory(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
@@ -80,6 +82,8 @@ public final class PeerRequests {
    */
   private boolean isPermitted(int peer, PeerMessage message) {
     return switch (message) {
+      case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
+          !isParticipant(peer, message.ledger());
       case PeerMessage.FetchUpdates _, PeerMessage.FetchHistory _, PeerMessage.FetchSnapshot _ ->
           isParticipant(peer, message.ledger());
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());

@@ -220,6 +220,15 @@ public final class Replica {
     return true;
   }
 
+  public boolean isResigning() {
+    return sessions.listSessions().stream()
+        .anyMatch(session -> session.rules.getState().isResigning());
+  }
+
+  PeerMessage.Status createHeartbeat(int recipient) {
+    return getLiveSession().heartbeats.createStatus(recipient);
+  }
+
   public void closeReplica() {
     log.closeLog();
     parts.timers.closeTimers();

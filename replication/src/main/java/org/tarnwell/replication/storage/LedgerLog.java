@@ -181,6 +181,15 @@ public final class LedgerLog {
 
   /** Removes the updates above height. */
   public void truncateLog(long height) {
+    if (height < state.backfillHeight()) {
+      // Nothing above the gap remains to check a backfill against, so the log ends at its floor.
+      long floor = Math.min(height, state.backfillFloor());
+      setState(
+          new State(
+              state.headHeight(), state.certifiedHeight(), 0, Hash.ZERO, 0, state.indexedHeight()));
+      truncateLog(floor);
+      return;
+    }
     if (index != null) {
       index.clearCache();
     }

@@ -107,4 +107,14 @@ class LiquidityManagerTest {
     assertThat(ledger.getLiquidity(fixture.getKey(successor))).isEqualTo(budget);
     assertThat(managers.get(successor).getMissingLiquidity()).isPositive();
   }
+
+  @Test
+  void topsUpWhileAResignationHasNoSuccessor() {
+    fixture.requestEpoch(0, EpochRequest.Kind.RESIGN);
+    fixture.runSubmitters(4, _ -> true, _ -> false);
+    depositFunds(40_000);
+    runBlocks(5);
+    assertThat(fixture.getLedger(0).vacancy()).isNotNull();
+    assertThat(ledger.getTotals().getHeadroom()).isEqualTo(2500);
+  }
 }

@@ -11,6 +11,8 @@ import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.Succession;
+import org.tarnwell.protocol.chain.Transaction;
 
 class TransactionSubmitterTest {
   private final ChainFixture fixture = new ChainFixture();
@@ -72,5 +74,21 @@ class TransactionSubmitterTest {
     fixture.submitAccusations(2, 2, Accusation.Kind.SILENCE);
     fixture.runSubmitters(3, id -> id != 2, id -> id == 5);
     assertThat(Objects.requireNonNull(fixture.view.findLedger(2)).vacancy().passed()).contains(5);
+  }
+
+  @Test
+  void resignedOperatorPassesItsTurnAlsoAsTheLastResort() {
+    fixture.requestEpoch(5, EpochRequest.Kind.RESIGN);
+    fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
+    fixture.runSubmitters(1, _ -> false, _ -> true);
+    fixture.runSubmitters(12, id -> id == 5, _ -> true);
+
+    assertThat(fixture.getEpoch(0).operator()).isNotEqualTo(5);
+    assertThat(fixture.submitted)
+        .filteredOn(Transaction.Succeed.class::isInstance)
+        .map(transaction -> ((Transaction.Succeed) transaction).succession())
+        .filteredOn(succession -> succession.operator() == 5)
+        .isNotEmpty()
+        .noneMatch(Succession::accepts);
   }
 }

@@ -12,6 +12,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
@@ -66,6 +67,18 @@ final class LogTruncationTest {
     log.skipTo(createHeader(1_010_000));
 
     assertThat(deleteCount).isLessThan(1000);
+  }
+
+  @Test
+  void snapshotAfterATruncationBelowTheGapBackfillsTheRemovedUpdates() {
+    appendEntry(1, EntryType.DEBIT);
+    log.addCertificate(new QuorumProof.Certificate(createHeader(1), List.of()));
+    log.skipTo(createHeader(10));
+    log.truncateLog(0);
+    log.skipTo(createHeader(20));
+
+    assertThat(log.findUpdate(1)).isNull();
+    assertThat(log.getState().backfillFloor()).isZero();
   }
 
   private void appendEntry(long height, EntryType type) {

@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -122,6 +124,9 @@ final class NodeCondition {
     if (follower.findFork() != null) {
       return follower.findFork();
     }
+    if (status.isReadingChain()) {
+      return "this node has a new or restored store, and runs no ledger until it has read the chain";
+    }
     String diskStall = findDiskStall();
     if (diskStall != null) {
       return diskStall;
@@ -149,12 +154,12 @@ final class NodeCondition {
     return new AdminStatus(
         status.operator(),
         status.chainHeight(),
-        status.replicas(),
+        Stream.concat(status.replicas().stream(), status.formerReplicas().stream()).toList(),
         List.copyOf(listProblems().values()));
   }
 
   NodeHealth createPublicStatus() {
-    AdminStatus status = createAdminStatus();
+    NodeStatus status = node.getStatus();
     return new NodeHealth(
         status.operator(),
         status.chainHeight(),
@@ -164,12 +169,12 @@ final class NodeCondition {
                     new NodeHealth.LedgerHealth(
                         replica.ledger(),
                         replica.epoch(),
-                        replica.health(),
+                        Objects.requireNonNull(replica.health()),
                         replica.leader(),
                         replica.view(),
                         replica.votingMemberCount(),
                         replica.totals().getHeadroom()))
             .toList(),
-        status.problems());
+        List.copyOf(listProblems().values()));
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.server.node;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.encoding.Shape;
@@ -34,7 +35,7 @@ final class NodeMetrics {
           ledger[0],
           ledger[1],
           "health",
-          formatConstant(replica.health()));
+          formatConstant(Objects.requireNonNull(replica.health())));
       page.addGauge("ledger_leader", "Operator id of the leader, or -1", replica.leader(), ledger);
       page.addGauge("ledger_view", "View within the epoch", replica.view(), ledger);
       page.addGauge(

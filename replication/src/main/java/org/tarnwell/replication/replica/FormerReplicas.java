@@ -1,0 +1,87 @@
+package org.tarnwell.replication.replica;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
+
+/**
+ * The ledgers that this node has left, and of whose history it may hold the last copy. A ledger
+ * stays listed until a majority of its current members, and so an honest one, holds that history.
+ * Nothing is stored: a new process asks again.
+ */
+public final class FormerReplicas {
+  private static final int POLL_TICKS = 3;
+
+  private final NodeContext context;
+
+  /** For each listed ledger, the peers whose last answer showed the whole history. */
+  private final Map<Integer, Set<Integer>> holdersByLedger = new TreeMap<>();
+
+  private int tickCount;
+
+  public FormerReplicas(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Lists ledger if the store holds any of its updates. */
+  public void addLedger(int ledger) {
+    if (new LedgerLog(context.store(), ledger).getState().headHeight() > 0) {
+      holdersByLedger.put(ledger, new HashSet<>());
+    }
+  }
+
+  public void removeLedger(int ledger) {
+    holdersByLedger.remove(ledger);
+  }
+
+  public void onTick() {
+    if (++tickCount % POLL_TICKS != 0) {
+      return;
+    }
+    for (int ledger : holdersByLedger.keySet()) {
+      context.broadcastMessage(
+          getEpoch(ledger).listMembers(), new PeerMessage.FetchHistory(ledger, 0));
+    }
+  }
+
+  public void onStatus(int peer, PeerMessage.Status status) {
+    Set<Integer> holders = holdersByLedger.get(status.ledger());
+    if (holders == null) {
+      return;
+    }
+    EpochRecord epoch = getEpoch(status.ledger());
+    UpdateId start = epoch.start();
+    // A member that executes the ledger from its first update has no gap, but may be far behind.
+    if (status.hasHistory() && start != null && status.head().height() >= start.height()) {
+      holders.add(peer);
+    } else {
+      holders.remove(peer);
+    }
+    holders.retainAll(epoch.listMembers());
+    if (holders.size() >= epoch.getThresholds().majority()) {
+      removeLedger(status.ledger());
+    }
+  }
+
+  private EpochRecord getEpoch(int ledger) {
+    return Objects.requireNonNull(context.chain().findCurrentEpoch(ledger));
+  }
+
+  public List<NodeStatus.ReplicaStatus> listStatuses() {
+    return holdersByLedger.keySet().stream()
+        .map(
+            ledger ->
+                StatusReader.createFormerStatus(
+                    getEpoch(ledger), new LedgerLog(context.store(), ledger).getState()))
+        .toList();
+  }
+}

@@ -1,0 +1,113 @@
+package org.tarnwell.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.server.testing.Polling.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.SignedAccusation;
+import org.tarnwell.protocol.chain.StakeRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.host.NodeFactory;
+import org.tarnwell.server.testing.LoopThread;
+
+class StartupRedeemerTest {
+  /** The factory blocks the start, as the conversion of a large store does. */
+  @Test
+  void nodeRedeemsASeizedStakeBeforeItsStartEnds(@TempDir Path directory) throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 200)) {
+      Path genesisFile = directory.resolve("genesis.json");
+      Files.writeString(
+          genesisFile,
+          Files.readString(genesisFile)
+              .replace(
+                  createSigner(0).getPublicKey().toString(),
+                  fixture.accountSigner.getPublicKey().toString()));
+      fixture.startChain();
+      waitUntil("the stake is seized", () -> accuseOperator(fixture) == StakeRecord.Status.SEIZED);
+
+      NodeFactory factory =
+          (settings, store, host) -> {
+            waitUntil(
+                "the stake is redeemed",
+                () ->
+                    getAccount(fixture).stakes().getFirst().status()
+                        == StakeRecord.Status.REDEEMED);
+            return new StubNode(settings, store, host);
+          };
+      try (LoopThread _ =
+          new LoopThread(
+              runLoop ->
+                  new NodeServer(directory.resolve("node.json"), factory)
+                      .serveNode(runLoop, LoopThread::rethrowFailure))) {
+        assertThat(getAccount(fixture).stakes())
+            .map(StakeRecord::status)
+            .containsExactly(StakeRecord.Status.REDEEMED);
+      }
+    }
+  }
+
+  /** Returns the status of the operator's stake before the accusation. */
+  private static StakeRecord.Status accuseOperator(ServerFixture fixture) {
+    ChainFact.Account account = getAccount(fixture);
+    List<SignedAccusation> accusations =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(
+                member ->
+                    new Accusation(
+                        0, 1, member, 0, Accusation.Kind.SILENCE, account.chainHeight() + 2))
+            .map(
+                accusation ->
+                    new SignedAccusation(
+                        accusation, createSigner(accusation.accuser()).signRecord(accusation)))
+            .toList();
+    sendRequest(
+        fixture,
+        "POST",
+        "/v1/transactions",
+        Encoding.encodeValue(Transaction.class, new Transaction.Accuse(accusations)));
+    return account.stakes().getFirst().status();
+  }
+
+  private static ChainFact.Account getAccount(ServerFixture fixture) {
+    byte[] body =
+        sendRequest(
+            fixture, "GET", "/v1/accounts/" + fixture.accountSigner.getPublicKey(), new byte[0]);
+    return (ChainFact.Account) Encoding.decodeValue(SignedFact.class, body).fact();
+  }
+
+  private static byte[] sendRequest(
+      ServerFixture fixture, String method, String path, byte[] body) {
+    try {
+      return fixture
+          .sendRequest(
+              fixture.chainPort,
+              method,
+              path,
+              body,
+              "Accept",
+              ServerFixture.BINARY,
+              "Content-Type",
+              ServerFixture.BINARY)
+          .body();
+    } catch (Exception exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private static Signer createSigner(int operator) {
+    return new Signer(
+        Ed25519.SCHEME, ServerFixture.NETWORK, Hashing.hashBytes(new byte[operator]).getArray());
+  }
+}
