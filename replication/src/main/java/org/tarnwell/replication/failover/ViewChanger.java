@@ -9,6 +9,7 @@ import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.BaseChoice;
 import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
@@ -30,6 +31,9 @@ public final class ViewChanger {
   /** A new leader waits this fraction of the timeout for a live member's suffix. */
   private static final int STRAGGLER_WAIT_DIVISOR = 8;
 
+  /** A member that lacks more committed updates than this cannot vote soon. */
+  private static final int MAX_LAG_UPDATES = 12;
+
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
@@ -48,6 +52,9 @@ public final class ViewChanger {
   private int fetchedMember = -1;
   private long fetchedAtMicros;
   private long polledHeight;
+
+  /** The end of this view's wait for a live member that the base omits; null before that wait. */
+  private @Nullable Deadline omittedMemberWait;
 
   public ViewChanger(
       NodeContext context,
@@ -138,6 +145,7 @@ public final class ViewChanger {
     suffixes.clear();
     excludedMembers.clear();
     fetchedMember = -1;
+    omittedMemberWait = null;
     enteredAtMicros = context.getTimeMicros();
     rules.listParticipants().forEach(this::sendView);
     context.host().scheduleTask(getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR, this::tryStartView);
@@ -215,6 +223,15 @@ public final class ViewChanger {
       fetchBase(base);
       return;
     }
+    if (needsOmittedMember(base, committed)) {
+      if (omittedMemberWait == null) {
+        omittedMemberWait =
+            new Deadline(peers.getClock(), context.getTimeouts().getRetryMicros() / 2);
+      }
+      if (!omittedMemberWait.isExpired()) {
+        return;
+      }
+    }
     rules.startView(own);
     context.broadcastMessage(rules.listParticipants(), createNewView());
   }
@@ -230,6 +247,23 @@ public final class ViewChanger {
     // epoch.
     return base.supportCount() >= thresholds.voteThreshold()
         && (haveAllAnswered || waitedMicros >= getTimeoutMicros() / STRAGGLER_WAIT_DIVISOR);
+  }
+
+  /**
+   * Returns whether base omits a live member, which then cannot vote before the view has committed,
+   * and that commit needs a member that is far behind.
+   */
+  private boolean needsOmittedMember(BaseChoice base, UpdateId committed) {
+    long laggingCount =
+        suffixes.values().stream()
+            .filter(suffix -> suffix.getLastHeight() < committed.height() - MAX_LAG_UPDATES)
+            .count();
+    long liveCount =
+        rules.getRecord().listMembers().stream()
+            .filter(member -> suffixes.containsKey(member) || peers.findLiveStatus(member) != null)
+            .count();
+    return base.supportCount() < liveCount
+        && base.supportCount() - laggingCount < rules.getRecord().getThresholds().voteThreshold();
   }
 
   private void fetchBase(BaseChoice base) {
@@ -267,8 +301,9 @@ public final class ViewChanger {
   public void onPoll() {
     if (rules.isChangingView() && !rules.isFrozen()) {
       sendView(rules.getLeader());
-      // A leader that is executing the updates that its view inherits is not silent.
-      if (rules.getLeader() == context.self() && log.getHeight() > polledHeight) {
+      // A leader that executes or awaits the updates that its view inherits is not silent.
+      boolean isWaiting = omittedMemberWait != null && !omittedMemberWait.isExpired();
+      if (rules.getLeader() == context.self() && (log.getHeight() > polledHeight || isWaiting)) {
         context.broadcastMessage(
             rules.listParticipants(),
             new PeerMessage.Beacon(log.getLedgerId(), epoch, rules.getView().view()));
