@@ -1,7 +1,7 @@
 package org.tarnwell.cli.cluster;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,15 +28,14 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.client.ClientOptions;
-import org.tarnwell.client.KeyFile;
-import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.Health;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.peer.PeerTransport;
+import org.tarnwell.server.runtime.Sockets;
 
 /**
  * The processes of a cluster directory. All state is on disk, so any program can open the directory
@@ -48,6 +47,7 @@ public final class LocalCluster {
   public static final String MANIFEST_FILE = "cluster.json";
 
   private static final String CHAIN_MAIN_CLASS = "org.tarnwell.cli.ChainMain";
+  private static final List<String> WILDCARD_HOSTS = List.of("0.0.0.0", "[::]");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -146,7 +146,7 @@ public final class LocalCluster {
                   .map(ChainQueries::getCurrentEpoch)
                   // A ledger that joined later has its node elsewhere.
                   .filter(epoch -> epoch.operator() < nodes.size())
-                  .map(epoch -> loadOperatorWallet(client, epoch).getBalance())
+                  .map(epoch -> ChainQueries.probeLedger(client, epoch.ledger()))
                   .toArray(CompletableFuture<?>[]::new));
       while (!serving.isDone()) {
         for (ManagedProcess process : listProcesses()) {
@@ -178,15 +178,6 @@ public final class LocalCluster {
             "the chain reports a stalled ledger. See: tarnwell cluster status --dir " + directory);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-    }
-  }
-
-  private Wallet loadOperatorWallet(NetworkClient client, EpochRecord epoch) {
-    try {
-      KeyFile key = KeyFiles.readKeyFile(getNode(epoch.operator()).getFiles().getKeyFile());
-      return client.getWallet(epoch.ledger(), key.createSigner(network.networkId()));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
   }
 
@@ -262,9 +253,30 @@ public final class LocalCluster {
     return createProcess(
         "operator " + index,
         getNodeFiles(directory, index),
-        manifest.addresses().nodes().get(index).getApiUrl(),
+        findApiUrl(index),
         manifest.launch().nodeMainClass(),
         manifest.hostedWalletCounts().get(index));
+  }
+
+  /** An operator may have changed api_listen since the cluster was created. */
+  private String findApiUrl(int index) {
+    ClusterAddresses.NodeAddresses created = manifest.addresses().nodes().get(index);
+    try {
+      InetSocketAddress listener =
+          Sockets.parseAddress(
+              Json.readValue(
+                      NodeConfig.class,
+                      Files.readAllBytes(getNodeFiles(directory, index).getConfigFile()))
+                  .apiListen());
+      String host =
+          WILDCARD_HOSTS.contains(listener.getHostString())
+              ? Sockets.parseAddress(created.api()).getHostString()
+              : listener.getHostString();
+      return "http://" + host + ":" + listener.getPort();
+    } catch (IOException | MalformedException | IllegalArgumentException _) {
+      // The node reports the error when it starts, and the cluster must still be able to stop.
+      return created.getApiUrl();
+    }
   }
 
   private ManagedProcess createProcess(

@@ -2,11 +2,17 @@ package org.tarnwell.cli.common;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.client.ChainClient;
+import org.tarnwell.client.ClientException;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -34,6 +40,32 @@ public final class ChainQueries {
   /** Returns the wallet that the state machine opens for an epoch's operator. */
   public static Address getOperatorWallet(EpochRecord epoch) {
     return new Address(epoch.ledger(), epoch.operatorKey());
+  }
+
+  /**
+   * Completes once ledger has committed a new update. It reads a wallet that is not open, because
+   * an operator's key may have been replaced: the answer also waits for the read's nonce.
+   */
+  public static CompletableFuture<?> probeLedger(NetworkClient client, int ledger) {
+    Wallet absent = client.getWallet(ledger, KeyFiles.generateSeed());
+    client.removeWallet(absent.getAddress());
+    return absent
+        .getBalance()
+        .handle(
+            (_, failure) -> {
+              if (failure == null || hasProblemCode(failure, ProblemCode.NOT_FOUND)) {
+                return true;
+              }
+              throw failure instanceof CompletionException wrapped
+                  ? wrapped
+                  : new CompletionException(failure);
+            });
+  }
+
+  /** Returns whether failure, or the cause that it wraps, is a client error with code. */
+  public static boolean hasProblemCode(Throwable failure, ProblemCode code) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof ClientException problem && problem.getCode() == code;
   }
 
   /**

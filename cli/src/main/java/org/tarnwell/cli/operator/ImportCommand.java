@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.CsvTable;
 import org.tarnwell.cli.operator.CustomerFile.Customer;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +56,23 @@ final class ImportCommand extends NetworkSubcommand {
                 .formatted(file, customer.line(), customer.ledger(), ledger));
       }
     }
-    Wallet wallet = client.getWallet(ledger, accountKey.loadSigner(operator, client, signer));
+    Wallet wallet = accountKey.loadWallet(operator, client, signer, ledger);
+    Address expected =
+        new Address(
+            ledger,
+            ChainQueries.getCurrentEpoch(client.getChain().getRoute(ledger).join())
+                .getAccountKey());
+    if (!wallet.getAddress().equals(expected)) {
+      throw new CommandException(
+          "%s is not a key of the operator's wallet=%s. Give that key with --account-key FILE."
+              .formatted(accountKey.selectFile(operator), expected));
+    }
+    long balance;
+    try {
+      balance = wallet.getBalance().join().getBalance();
+    } catch (CompletionException failure) {
+      throw accountKey.explainFailure(operator, wallet, failure);
+    }
     CustomerImport importer =
         new CustomerImport(client, wallet, file.toString(), this::printDiagnostic);
     List<CustomerImport.Enrollment> missing = importer.listMissing(customers);
@@ -62,7 +81,6 @@ final class ImportCommand extends NetworkSubcommand {
         missing.stream()
             .map(row -> BigInteger.valueOf(row.customer().balance()))
             .reduce(BigInteger.ZERO, BigInteger::add);
-    long balance = wallet.getBalance().join().getBalance();
     if (total.compareTo(BigInteger.valueOf(balance)) > 0) {
       throw new CommandException(
           "nothing was imported: the rows need %d, but the operator's wallet has balance=%d. Fund it with: tarnwell wallet deposit --network %s --key %s --ledger %d --amount %d"

@@ -2,16 +2,20 @@ package org.tarnwell.cli.operator;
 
 import java.io.IOException;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import org.tarnwell.cli.common.AmountOption;
+import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,13 +40,22 @@ final class LiquidityCommand {
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
       int ledger = ledgerOption.selectOperatedLedger(client, signer);
+      // An id applies once per account, and before separate-key the account was the node's key.
+      boolean wasAppliedByNode =
+          id.isChosen()
+              && client
+                      .getChain()
+                      .getOrderStatus(signer.getPublicKey(), id.getId())
+                      .join()
+                      .appliedAt()
+                  > 0;
       return printOrderResult(
           id.getId(),
           client
               .getChain()
               .sendOrder(
                   id.getId(),
-                  accountKey.loadSigner(operator, client, signer),
+                  wasAppliedByNode ? signer : accountKey.loadSigner(operator, client, signer),
                   new AccountOrder.AddLiquidity(ledger, amount.getAmount()),
                   timeout),
           chainHeight ->
@@ -72,21 +85,43 @@ final class LiquidityCommand {
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
+      int ledger = ledgerOption.selectLedger(client, signer);
       Wallet wallet =
-          client.getWallet(
-              ledgerOption.selectLedger(client, signer),
-              accountKey.isChosen()
-                  ? accountKey.loadAnySigner(operator, signer)
-                  : accountKey.loadSigner(operator, client, signer));
-      RequestResult result =
-          waitForRequest(
-              id.getId(),
-              wallet.submitOnce(id.getId(), new Action.ReleaseLiquidity(amount.getAmount())));
+          selectWallet(client, signer, accountKey.loadWallet(operator, client, signer, ledger));
+      RequestResult result;
+      try {
+        result =
+            waitForRequest(
+                id.getId(),
+                wallet.submitOnce(id.getId(), new Action.ReleaseLiquidity(amount.getAmount())));
+      } catch (CompletionException failure) {
+        throw accountKey.explainFailure(operator, wallet, failure);
+      }
       if (result.getReason() == Reason.NO_HEADROOM) {
         printDiagnostic(
             "A ledger keeps the headroom that its traffic needs, so only the surplus can be released.");
       }
       return printRequestResult(result);
+    }
+
+    /** An id applies once per wallet, and before separate-key the wallet was the node key's. */
+    private Wallet selectWallet(NetworkClient client, Signer node, Wallet current) {
+      Address address = current.getAddress();
+      if (!id.isChosen() || address.key().equals(node.getPublicKey())) {
+        return current;
+      }
+      Wallet former = client.getWallet(address.ledger(), node);
+      try {
+        return client.findOutcome(former.getAddress(), id.getId()).join().isPresent()
+            ? former
+            : current;
+      } catch (CompletionException failure) {
+        // After a rotation, only a key that the caller names could have used that wallet.
+        if (ChainQueries.hasProblemCode(failure, ProblemCode.UNAUTHORIZED)) {
+          return current;
+        }
+        throw failure;
+      }
     }
   }
 }

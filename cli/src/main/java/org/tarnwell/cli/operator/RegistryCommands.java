@@ -8,11 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.operator.OperatorDirectory.Registration;
 import org.tarnwell.client.ChainClient;
@@ -144,8 +146,9 @@ final class RegistryCommands {
             "the operator has account=" + new AccountAddress(row.account()) + " already");
       }
       Signer account = loadOrCreateKey().createSigner(signer.getNetworkId());
-      long movedAmount = moveBalance(chain, signer, account.getPublicKey());
+      long movedAmount = row.account() == null ? prepareAccount(chain, signer, account) : 0;
       new AddressOptions().registerAddresses(operator, client, signer, account, timeout);
+      movedAmount += moveBalance(chain, signer, account.getPublicKey());
       String address = new AccountAddress(account.getPublicKey()).toString();
       return printResult(
           new Separated(address, movedAmount),
@@ -162,11 +165,36 @@ final class RegistryCommands {
       return key;
     }
 
-    /** It precedes the registration, because the chain takes orders only from known accounts. */
+    /**
+     * The chain takes orders only from accounts with a balance, and may refuse the registration, so
+     * at most 1 moves before it. Returns the moved amount.
+     */
+    private long prepareAccount(ChainClient chain, Signer node, Signer account) {
+      ChainFact.Account target = chain.getAccount(account.getPublicKey()).join();
+      OperatorRecord owner = target.operator();
+      if (owner != null) {
+        throw new CommandException(
+            "%s is a key of operator=%d. Give --account-key a new file. Nothing was moved."
+                .formatted(accountKeyFile, owner.id()));
+      }
+      if (target.balance() > 0) {
+        return 0;
+      }
+      chain.sendOrder(node, new AccountOrder.Pay(target.key(), 1), timeout).join();
+      return 1;
+    }
+
     private long moveBalance(ChainClient chain, Signer node, PublicKey account) {
       long balance = chain.getAccount(node.getPublicKey()).join().balance();
-      if (balance > 0) {
-        chain.sendOrder(node, new AccountOrder.Pay(account, balance), timeout).join();
+      try {
+        if (balance > 0) {
+          chain.sendOrder(node, new AccountOrder.Pay(account, balance), timeout).join();
+        }
+      } catch (CompletionException failure) {
+        throw new CommandException(
+            "the account is registered, but balance=%d may not have moved to it (%s). Repeat the command."
+                .formatted(balance, Errors.describeError(failure)),
+            failure);
       }
       return balance;
     }
@@ -239,6 +267,7 @@ final class RegistryCommands {
             "This operator runs ledgers " + ledgers + " already, so nothing is posted.");
       }
       int ledger = ledgers.getLast();
+      requireOperated(client.getChain(), ledger, signer);
       printDiagnostic("Waiting for the quorum of ledger " + ledger + ".");
       EpochRecord epoch =
           ChainQueries.waitForEpoch(
@@ -247,12 +276,24 @@ final class RegistryCommands {
               timeout,
               "every drawn member accepts its seat",
               current -> current.state() == EpochRecord.State.ACTIVE);
-      Address wallet = new Address(ledger, account.getPublicKey());
-      client.getWallet(ledger, account).getBalance().join();
+      ChainQueries.probeLedger(client, ledger).join();
+      requireOperated(client.getChain(), ledger, signer);
+      Address wallet = new Address(ledger, epoch.getAccountKey());
       return printResult(
           new Joined(epoch.operator(), ledger, epoch.listMembers(), wallet),
           "Operator %d runs ledger %d with members %s.\nIts wallet is %s"
               .formatted(epoch.operator(), ledger, epoch.listMembers(), wallet));
+    }
+
+    /** The current epoch of a vacated ledger names its former operator until a successor starts. */
+    private static void requireOperated(ChainClient chain, int ledger, Signer node) {
+      ChainFact.Route route = chain.getRoute(ledger).join();
+      if (route.ledger().vacancy() != null
+          || !ChainQueries.getCurrentEpoch(route).operatorKey().equals(node.getPublicKey())) {
+        throw new CommandException(
+            "ledger=%d is vacated and passes to another operator. After that, repeat the command to open a new ledger."
+                .formatted(ledger));
+      }
     }
 
     /**

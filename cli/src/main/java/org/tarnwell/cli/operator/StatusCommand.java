@@ -65,15 +65,27 @@ final class StatusCommand extends NetworkSubcommand {
       problems.add(Errors.describeError(unreachable));
       status = new Status(null, null, null, List.of(), node);
     }
+    problems.addAll(listChainProblems(status));
+    printResult(status, formatText(status));
+    problems.forEach(problem -> printDiagnostic("tarnwell: " + problem));
+    return problems.isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+
+  static List<String> listChainProblems(Status status) {
+    List<String> problems = new ArrayList<>();
     for (Stake stake : status.stakes()) {
       if (stake.status() == StakeRecord.Status.SEIZED) {
         problems.add(
             "the stake of ledger=%d is seized: %s".formatted(stake.ledger(), stake.detail()));
       }
     }
-    printResult(status, formatText(status));
-    problems.forEach(problem -> printDiagnostic("tarnwell: " + problem));
-    return problems.isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
+    OperatorRecord row = status.registration();
+    if (row != null && row.convicted()) {
+      problems.add(
+          "operator=%d is convicted of fraud, and its key can hold no ledger or seat again"
+              .formatted(row.id()));
+    }
+    return problems;
   }
 
   private static List<String> listProblems(AdminStatus node) {

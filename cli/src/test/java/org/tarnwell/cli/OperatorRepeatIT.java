@@ -1,0 +1,161 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.cli.cluster.PortReservations;
+import org.tarnwell.cli.common.AdminClient;
+import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.NetworkClient;
+
+/**
+ * The operator's commands after a change of a key or an address. Each test has its own operator.
+ */
+class OperatorRepeatIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static TestCluster cluster;
+
+  private static TestCluster startCluster(Path parent) throws Exception {
+    return TestCluster.startCluster(parent, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000));
+  }
+
+  @BeforeAll
+  static void startSharedCluster() throws Exception {
+    cluster = startCluster(directory);
+  }
+
+  @AfterAll
+  static void stopSharedCluster() throws Exception {
+    cluster.close();
+  }
+
+  private static Path getNodeKey(int operator) {
+    return cluster.processes.getNode(operator).getFiles().getKeyFile();
+  }
+
+  private static CommandRun runOperator(int operator, String command, Object... options)
+      throws Exception {
+    List<Object> arguments = new ArrayList<>(List.of(("operator " + command).split(" ")));
+    arguments.addAll(
+        List.of("--json", "--dir", cluster.processes.getNode(operator).getFiles().directory()));
+    return cluster.runJoined(arguments, options);
+  }
+
+  private static String getAccountBalance(Path keyFile) throws Exception {
+    return cluster.runWallet("account", keyFile).requireSuccess().getString("balance");
+  }
+
+  @Test
+  void liquidityIdsApplyOnceAcrossAChangeOfTheAccount() throws Exception {
+    Object[] options = {"--amount", 700, "--id", new UUID(1, 1)};
+    runOperator(0, "liquidity add", options).requireSuccess();
+    runOperator(0, "liquidity release", options).requireSuccess();
+    String walletBalance = cluster.getBalance(getNodeKey(0));
+    String accountBalance = getAccountBalance(getNodeKey(0));
+    Path accountKey = getNodeKey(0).resolveSibling("account.key");
+    assertThat(
+            runOperator(0, "separate-key", "--account-key", accountKey)
+                .requireSuccess()
+                .getString("moved_amount"))
+        .isEqualTo(accountBalance);
+
+    runOperator(0, "liquidity add", options).requireSuccess();
+    assertThat(getAccountBalance(accountKey)).isEqualTo(accountBalance);
+    runOperator(0, "liquidity release", options).requireSuccess();
+    assertThat(cluster.getBalance(getNodeKey(0))).isEqualTo(walletBalance);
+    runOperator(0, "liquidity add", "--amount", 1, "--id", new UUID(1, 1))
+        .requireFailure("a different order");
+    // An unused id goes to the new account's wallet, which has posted nothing.
+    runOperator(0, "liquidity release", "--amount", 1, "--id", new UUID(1, 2));
+    assertThat(cluster.getBalance(getNodeKey(0))).isEqualTo(walletBalance);
+    runOperator(0, "join", "--liquidity", 1).requireSuccess();
+  }
+
+  @Test
+  void separateKeyMovesNothingToAKeyThatCannotBeRegistered() throws Exception {
+    String balance = getAccountBalance(getNodeKey(1));
+    for (int owner : List.of(3, 1)) {
+      CommandRun run = runOperator(1, "separate-key", "--account-key", getNodeKey(owner));
+      assertThat(getAccountBalance(getNodeKey(1))).isEqualTo(balance);
+      run.requireFailure("is a key of operator=" + owner);
+    }
+  }
+
+  @Test
+  void commandsWorkAfterARotationOfTheOperatorsWallet() throws Exception {
+    Path rotatedKey = directory.resolve("rotated.key");
+    cluster.runWallet("rotate-key", getNodeKey(2), "--output", rotatedKey).requireSuccess();
+    long balance = Long.parseLong(cluster.getBalance(rotatedKey));
+    Path customers =
+        Files.writeString(
+            directory.resolve("customers.csv"),
+            "address,balance\n" + KeyFile.generateKey(2).getAddress() + ",30\n");
+
+    runOperator(2, "liquidity release", "--amount", 100, "--account-key", rotatedKey)
+        .requireSuccess();
+    runOperator(2, "import", customers, "--account-key", rotatedKey).requireSuccess();
+    assertThat(cluster.getBalance(rotatedKey)).isEqualTo(Long.toString(balance + 100 - 30));
+    runOperator(2, "liquidity release", "--amount", 1).requireFailure("current signing key");
+    runOperator(2, "import", customers).requireFailure("current signing key");
+    runOperator(2, "import", customers, "--account-key", getNodeKey(3))
+        .requireFailure("not a key of the operator's wallet");
+    runOperator(2, "join", "--liquidity", 1).requireSuccess();
+    cluster.runCluster("up").requireSuccess();
+  }
+
+  @Test
+  void clusterUpFollowsAChangedListener() throws Exception {
+    ManagedProcess node = cluster.processes.getNode(3);
+    String address = "127.0.0.1:" + PortReservations.reservePorts(directory, 1).getFirst();
+    Path config = node.getFiles().getConfigFile();
+    Files.writeString(
+        config, Files.readString(config).replace(node.getUrl().replace("http://", ""), address));
+    runOperator(3, "address", "--api-url", "http://" + address).requireSuccess();
+    node.stopProcess();
+
+    assertThat(
+            cluster
+                .runCluster("up", "--timeout", "2m")
+                .requireSuccess()
+                .getString("operators", 3, "url"))
+        .isEqualTo("http://" + address);
+  }
+
+  @Test
+  void joinFailsWhileTheLedgerIsVacated(@TempDir Path parent) throws Exception {
+    try (TestCluster vacated = startCluster(parent);
+        NetworkClient client = vacated.openClient()) {
+      // Without a stake in its account, no member can succeed the operator.
+      for (ManagedProcess member : vacated.processes.getNodes().subList(1, 4)) {
+        Path key = member.getFiles().getKeyFile();
+        vacated
+            .runWallet(
+                "deposit", key, "--amount", vacated.runWallet("account", key).getString("balance"))
+            .requireSuccess();
+      }
+      ManagedProcess node = vacated.processes.getNode(0);
+      AdminClient.findClient(node.getFiles().getDataDirectory()).requestResignation(0);
+      TestCluster.waitUntil(
+          () -> vacated.runCluster("status"),
+          _ -> client.getChain().getRoute(0).join().ledger().vacancy() != null);
+
+      vacated
+          .runJoined(
+              List.of("operator", "join", "--dir", node.getFiles().directory(), "--liquidity", 1))
+          .requireFailure("ledger=0 is vacated");
+    }
+  }
+}
