@@ -1,11 +1,6 @@
 package org.tarnwell.client.transport;
 
-import java.io.IOException;
 import java.net.InetAddress;
-import java.net.URI;
-import java.net.URISyntaxException;
-import java.net.URL;
-import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -14,17 +9,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The default transport: HTTP/1.1 keep-alive connections of the JDK's client. */
 public final class JdkTransport implements Transport {
-  private final HttpClient client;
-  private final Resolver resolver;
-
-  @FunctionalInterface
-  interface Resolver {
-    InetAddress resolveHost(String host) throws UnknownHostException;
-  }
+  private final HostRouter router;
 
   public JdkTransport() {
     this(createClient(null));
@@ -40,52 +30,44 @@ public final class JdkTransport implements Transport {
 
   /** Takes ownership of a client with, for example, a proxy or a private certificate authority. */
   public JdkTransport(HttpClient client) {
-    this(client, InetAddress::getByName);
+    this(client, InetAddress::getAllByName);
   }
 
-  JdkTransport(HttpClient client, Resolver resolver) {
-    this.client = client;
-    this.resolver = resolver;
+  JdkTransport(HttpClient client, HostRouter.Resolver resolver) {
+    router = new HostRouter(client, resolver);
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
   public void sendExchange(Exchange exchange, ResponseHandler handler) {
-    if (exchange.uri().getHost() == null && "http".equals(exchange.uri().getScheme())) {
-      Thread.startVirtualThread(() -> sendToAddress(exchange, handler));
-    } else {
-      sendToUri(exchange.uri(), exchange, handler);
-    }
-  }
-
-  /** The JDK's client refuses the underscores that container and service names have. */
-  private void sendToAddress(Exchange exchange, ResponseHandler handler) {
-    URI uri;
-    try {
-      URL url = exchange.uri().toURL();
-      String address = resolver.resolveHost(url.getHost()).getHostAddress();
-      uri =
-          new URI(
-              "http",
-              null,
-              address,
-              url.getPort(),
-              exchange.uri().getPath(),
-              exchange.uri().getQuery(),
-              null);
-    } catch (IOException | URISyntaxException | RuntimeException exception) {
-      handler.onFailure(exception);
-      return;
-    }
-    sendToUri(uri, exchange, handler);
+    long deadlineNs = System.nanoTime() + exchange.timeout().toNanos();
+    router
+        .findRoute(exchange.uri())
+        .copy()
+        .orTimeout(exchange.timeout().toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete(
+            (route, failure) -> {
+              if (failure == null) {
+                sendOnRoute(route, exchange, deadlineNs, handler);
+                return;
+              }
+              // After a timeout, the choice of the address goes on for the next exchange.
+              if (!(failure instanceof TimeoutException)) {
+                router.forgetRoute(exchange.uri());
+              }
+              handler.onFailure(failure);
+            });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void sendToUri(URI uri, Exchange exchange, ResponseHandler handler) {
+  private void sendOnRoute(
+      HostRouter.Route route, Exchange exchange, long deadlineNs, ResponseHandler handler) {
     ResponseSubscriber subscriber = new ResponseSubscriber(handler);
     CompletableFuture<?> response;
     try {
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(uri).header("Accept", exchange.mediaType());
+          HttpRequest.newBuilder(route.rewriteUri(exchange.uri()))
+              .header("Accept", exchange.mediaType());
       byte[] body = exchange.body();
       if (body != null) {
         request
@@ -93,12 +75,14 @@ public final class JdkTransport implements Transport {
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
       }
       response =
-          client.sendAsync(
-              request.build(),
-              info -> {
-                subscriber.deliverEvent(() -> handler.onStatus(info.statusCode()));
-                return HttpResponse.BodySubscribers.fromSubscriber(subscriber);
-              });
+          route
+              .client()
+              .sendAsync(
+                  request.build(),
+                  info -> {
+                    subscriber.deliverEvent(() -> handler.onStatus(info.statusCode()));
+                    return HttpResponse.BodySubscribers.fromSubscriber(subscriber);
+                  });
     } catch (RuntimeException exception) {
       handler.onFailure(exception);
       return;
@@ -112,9 +96,12 @@ public final class JdkTransport implements Transport {
     // The client's own timeout does not cover the response body.
     subscriber
         .end
-        .orTimeout(exchange.timeout().toNanos(), TimeUnit.NANOSECONDS)
+        .orTimeout(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
         .whenComplete(
             (_, failure) -> {
+              if (failure != null) {
+                router.forgetRoute(exchange.uri());
+              }
               synchronized (subscriber) {
                 if (failure == null) {
                   handler.onComplete();
@@ -130,7 +117,7 @@ public final class JdkTransport implements Transport {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    router.close();
   }
 
   private static final class ResponseSubscriber implements Flow.Subscriber<List<ByteBuffer>> {

@@ -1,23 +1,95 @@
 package org.tarnwell.client.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class JdkTransportTest {
+  private static final InetAddress LISTENING = InetAddress.ofLiteral("127.0.0.1");
+  private static final InetAddress REFUSING = InetAddress.ofLiteral("127.0.0.2");
+  private static final String PASSWORD = "test-only";
+
+  @TempDir Path directory;
+
   @Test
   void reachesAHostWithAnUnderscore() throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    HttpServer server = HttpServer.create(new InetSocketAddress(loopback, 0), 1);
+    HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
+    assertThat(fetchStatus(server, "http", "node_1", null, LISTENING)).isEqualTo(204);
+  }
+
+  @Test
+  void reachesTheSecondAddressOfAHostName() throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
+    assertThat(fetchStatus(server, "http", "node.test", null, REFUSING, LISTENING)).isEqualTo(204);
+  }
+
+  @Test
+  void secondAddressNeedsTheCertificateOfTheHostName() throws Exception {
+    assertThat(fetchStatusOverTls("dns:node.test")).isEqualTo(204);
+    assertThatThrownBy(() -> fetchStatusOverTls("ip:127.0.0.1"))
+        .hasCauseInstanceOf(SSLHandshakeException.class);
+  }
+
+  /** The client trusts the server's certificate, which is issued to subjectName. */
+  private int fetchStatusOverTls(String subjectName) throws Exception {
+    Path file = directory.resolve(subjectName + ".p12");
+    ProcessBuilder keytool =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+            "-genkeypair",
+            "-alias",
+            "node",
+            "-keyalg",
+            "EC",
+            "-dname",
+            "CN=node",
+            "-ext",
+            "san=" + subjectName,
+            "-keystore",
+            file.toString(),
+            "-storepass",
+            PASSWORD);
+    assertThat(keytool.start().waitFor()).isZero();
+    KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
+    KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(store, PASSWORD.toCharArray());
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), null, null);
+    HttpsServer server = HttpsServer.create(new InetSocketAddress(LISTENING, 0), 8);
+    server.setHttpsConfigurator(new HttpsConfigurator(context));
+    String authorityPem =
+        "-----BEGIN CERTIFICATE-----\n"
+            + Base64.getMimeEncoder().encodeToString(store.getCertificate("node").getEncoded())
+            + "\n-----END CERTIFICATE-----\n";
+    return fetchStatus(server, "https", "node.test", authorityPem, REFUSING, LISTENING);
+  }
+
+  /** Starts and stops server. host resolves to addresses. */
+  private static int fetchStatus(
+      HttpServer server,
+      String scheme,
+      String host,
+      String authorityPem,
+      InetAddress... addresses) {
     server.createContext(
         "/v1/blocks",
         exchange -> {
@@ -28,8 +100,10 @@ class JdkTransportTest {
     server.start();
     CompletableFuture<Integer> status = new CompletableFuture<>();
     try (Transport transport =
-        new JdkTransport(JdkTransport.createClient(null), Map.of("node_1", loopback)::get)) {
-      URI uri = URI.create("http://node_1:" + server.getAddress().getPort() + "/v1/blocks?from=1");
+        new JdkTransport(JdkTransport.createClient(authorityPem), Map.of(host, addresses)::get)) {
+      URI uri =
+          URI.create(
+              "%s://%s:%d/v1/blocks?from=1".formatted(scheme, host, server.getAddress().getPort()));
       transport.sendExchange(
           new Transport.Exchange(uri, "application/json", null, Duration.ofSeconds(60)),
           new Transport.ResponseHandler() {
@@ -49,7 +123,7 @@ class JdkTransportTest {
               status.completeExceptionally(cause);
             }
           });
-      assertThat(status.join()).isEqualTo(204);
+      return status.join();
     } finally {
       server.stop(0);
     }

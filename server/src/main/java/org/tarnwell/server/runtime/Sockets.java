@@ -21,11 +21,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tarnwell.client.transport.HostAddresses;
 
 /** Opens TCP sockets, each on one thread of the given group. Call it on the core loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -107,7 +109,7 @@ public final class Sockets {
   /**
    * Connects without blocking. The initializer receives the channel within the call, before it
    * connects; if the connection fails, or isAllowed refuses the resolved address, the channel is
-   * closed.
+   * closed. isAllowed must be thread-safe.
    */
   public static void openConnection(
       CoreLoop loop,
@@ -142,11 +144,28 @@ public final class Sockets {
           .name("resolver")
           .start(
               () -> {
-                InetSocketAddress resolved =
-                    new InetSocketAddress(address.getHostString(), address.getPort());
+                InetSocketAddress resolved = resolveAddress(address, isAllowed);
                 loop.postEvent(() -> connectChannel(channel, resolved, isAllowed));
               });
     }
+  }
+
+  /** Blocks. Returns an unresolved address if the host has none that isAllowed accepts. */
+  private static InetSocketAddress resolveAddress(
+      InetSocketAddress address, Predicate<InetAddress> isAllowed) {
+    List<InetAddress> allowed;
+    try {
+      allowed =
+          Arrays.stream(InetAddress.getAllByName(address.getHostString()))
+              .filter(isAllowed)
+              .toList();
+    } catch (UnknownHostException _) {
+      allowed = List.of();
+    }
+    return allowed.isEmpty()
+        ? InetSocketAddress.createUnresolved(address.getHostString(), address.getPort())
+        : new InetSocketAddress(
+            HostAddresses.selectAddress(allowed, address.getPort()), address.getPort());
   }
 
   private static void connectChannel(
