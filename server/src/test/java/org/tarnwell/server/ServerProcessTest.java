@@ -3,9 +3,13 @@ package org.tarnwell.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +27,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.ProcessLifecycle;
+import org.tarnwell.server.runtime.Sockets;
 import org.tarnwell.server.testing.Polling;
 
 /**
@@ -58,6 +65,57 @@ class ServerProcessTest {
         garbage = new byte[20 << 20];
       }
       System.err.println("garbage_allocated");
+    }
+  }
+
+  /** Logs far more than a pipe and the log's queue hold, and then fails. */
+  static final class VerboseMain {
+    static void main(String[] arguments) {
+      for (int count = 0; count < 20_000; count++) {
+        Log.logInfo("test_event", "count=" + count);
+      }
+      ProcessLifecycle.haltProcess(new IllegalStateException("the test ends"));
+    }
+  }
+
+  /** Exits with 0 once it has connected to the port in test.port on node.test, or else with 1. */
+  static final class ConnectingMain {
+    static void main(String[] arguments) throws IOException {
+      CoreLoop loop = new CoreLoop();
+      ChannelHandler handler =
+          new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelActive(ChannelHandlerContext context) {
+              Runtime.getRuntime().halt(0);
+            }
+          };
+      Sockets.openConnection(
+          loop,
+          loop.getEventLoop(),
+          Sockets.parseAddress("node.test:" + Integer.getInteger("test.port")),
+          _ -> true,
+          channel -> {
+            channel.pipeline().addLast(handler);
+            var _ = channel.closeFuture().addListener(_ -> Runtime.getRuntime().halt(1));
+          });
+      loop.runUntilStopped();
+    }
+  }
+
+  @Test
+  void logThatNobodyReadsBlocksNeitherTheProcessNorItsHalt() throws Exception {
+    assertThat(waitForExit(startChain(VerboseMain.class, List.of())))
+        .isEqualTo(ProcessLifecycle.FAILURE_EXIT_CODE);
+  }
+
+  @Test
+  void connectsToTheSecondAddressOfAHostName() throws Exception {
+    Path hosts =
+        Files.writeString(directory.resolve("hosts"), "127.0.0.2 node.test\n127.0.0.1 node.test\n");
+    try (ServerSocket listener = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"))) {
+      List<String> flags =
+          List.of("-Djdk.net.hosts.file=" + hosts, "-Dtest.port=" + listener.getLocalPort());
+      assertThat(waitForExit(startChain(ConnectingMain.class, flags))).isZero();
     }
   }
 

@@ -60,6 +60,7 @@ public final class ProcessLifecycle implements AutoCloseable {
   public static void haltProcess(Throwable failure) {
     try {
       Log.logError("process_halted", failure);
+      Log.flushLines();
     } finally {
       Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
     }
@@ -75,6 +76,7 @@ public final class ProcessLifecycle implements AutoCloseable {
       if (!closed.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         Log.logWarning("shutdown_timeout", "timeout_seconds=" + SHUTDOWN_TIMEOUT_SECONDS);
       }
+      Log.flushLines();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
