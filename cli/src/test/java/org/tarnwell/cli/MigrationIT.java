@@ -164,6 +164,8 @@ class MigrationIT {
                 .requireSuccess()
                 .getString("status"))
         .isEqualTo("completed");
+    assertThat(cluster.runWallet("status", getKey("erin-view"), "--id", id).getString("status"))
+        .isEqualTo("completed");
     cluster.runWallet("pay", getKey("frank"), "--request", uri).requireFailure("predates");
     String batchId =
         CommandRun.parseCsv(Files.readString(directory.resolve("payroll.results.csv")))
@@ -195,6 +197,18 @@ class MigrationIT {
     assertThat(cluster.getBalance(getKey("frank"))).isEqualTo("4497");
     requireOldHistories("erin");
     requireOldReceipts(Map.of("paid-request", "450"));
+
+    cluster.runWallet("refund", getKey("erin"), "--id", id).requireSuccess();
+    cluster.runWallet("refund", getKey("erin"), "--id", id, "--from", payer).requireSuccess();
+    assertThat(cluster.getBalance(getKey("frank"))).isEqualTo(Long.toString(4497 + 450));
+    // Anybody can choose the id of a new payment, so that alone does not name it.
+    sendPayment("frank", "erin", 1, 102).requireSuccess();
+    assertThat(
+            cluster.runWallet("status", getKey("erin"), "--id", createId(102)).getString("status"))
+        .isEqualTo("unknown");
+    cluster
+        .runWallet("refund", getKey("erin"), "--id", createId(102))
+        .requireFailure("name the payer");
   }
 
   /** Later formats may add properties to an entry, but every old one keeps its value. */

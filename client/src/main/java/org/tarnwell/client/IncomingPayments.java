@@ -1,5 +1,8 @@
 package org.tarnwell.client;
 
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,11 +26,14 @@ import org.tarnwell.protocol.wallet.RequestTerms;
  * thread.
  */
 final class IncomingPayments {
+  private final NetworkClient client;
   private final LedgerCaller caller;
   private final RequestTracker tracker;
   private final WalletReader wallet;
 
-  IncomingPayments(LedgerCaller caller, RequestTracker tracker, WalletReader wallet) {
+  IncomingPayments(
+      NetworkClient client, LedgerCaller caller, RequestTracker tracker, WalletReader wallet) {
+    this.client = client;
     this.caller = caller;
     this.tracker = tracker;
     this.wallet = wallet;
@@ -39,6 +45,9 @@ final class IncomingPayments {
    */
   Result.@Nullable Posting findCredit(UUID id, @Nullable Address payer, long deadlineNs)
       throws InterruptedException {
+    if (payer == null && !RequestTerms.isRequestId(id)) {
+      return findEarlierFormatCredit(id, deadlineNs);
+    }
     Result.Posting credit =
         RequestTerms.isRequestId(id) ? findRequestCredit(id, 0, deadlineNs) : null;
     if (payer == null || (credit != null && payer.equals(credit.counterparty()))) {
@@ -47,8 +56,30 @@ final class IncomingPayments {
     return findPlainCredit(id, payer, deadlineNs);
   }
 
+  /**
+   * Before format 3, a payment request was paid by the earliest CREDIT with its id. Returns that
+   * credit, or null if there is none or it is newer.
+   */
+  Result.@Nullable Posting findEarlierFormatCredit(UUID id, long deadlineNs)
+      throws InterruptedException {
+    Result.Posting credit = findPlainCredit(id, null, deadlineNs);
+    if (credit == null || credit.timeMillis() == 0) {
+      return credit;
+    }
+    // An outcome is redacted, so only the history shows the format.
+    Instant time = Instant.ofEpochMilli(credit.timeMillis());
+    List<Result.WalletEntry> entries = new ArrayList<>();
+    client.readHistory(wallet, time, time.plusMillis(1), entries::add);
+    return entries.stream()
+            .anyMatch(
+                entry ->
+                    entry.predatesFormatThree() && entry.computeHash().equals(credit.computeHash()))
+        ? credit
+        : null;
+  }
+
   /** Returns payer's earliest CREDIT with id, or null if a majority of the members knows none. */
-  Result.@Nullable Posting findPlainCredit(UUID id, Address payer, long deadlineNs)
+  Result.@Nullable Posting findPlainCredit(UUID id, @Nullable Address payer, long deadlineNs)
       throws InterruptedException {
     return Scheduler.awaitResult(
             RequestTracker.mapNotFound(
@@ -131,7 +162,7 @@ final class IncomingPayments {
   }
 
   private CompletableFuture<ResultProof> fetchCredit(
-      UUID id, Address payer, long deadlineNs, ProblemCode... finalCodes) {
+      UUID id, @Nullable Address payer, long deadlineNs, ProblemCode... finalCodes) {
     Call.GetIncoming call =
         new Call.GetIncoming(wallet.address().key(), id, EntryType.CREDIT, payer);
     return tracker.fetchIncoming(wallet, call, deadlineNs, finalCodes);

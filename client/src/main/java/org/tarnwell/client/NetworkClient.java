@@ -503,7 +503,7 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   IncomingPayments createIncomingPayments(WalletReader wallet) {
-    return new IncomingPayments(caller, requests, wallet);
+    return new IncomingPayments(this, caller, requests, wallet);
   }
 
   HistoryReader getHistoryReader() {

@@ -408,7 +408,21 @@ public final class Wallet {
         ? queryStatus(id, () -> attempts.getRequestStatus(id, incoming, deadlineNs))
         : sender
             .getStatus(id, deadlineNs)
+            .thenCompose(
+                own ->
+                    own.equals(RequestTracker.createAbsent(id))
+                        ? queryStatus(id, () -> getEarlierRequestStatus(id, deadlineNs))
+                        : CompletableFuture.completedFuture(own))
             .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /** The id of a payment request of release 0.2 has no special form. */
+  private RequestResult getEarlierRequestStatus(UUID id, long deadlineNs)
+      throws InterruptedException {
+    Result.Posting credit = incoming.findEarlierFormatCredit(id, deadlineNs);
+    return credit == null
+        ? RequestTracker.createAbsent(id)
+        : incoming.proveCredit(id, credit, deadlineNs);
   }
 
   /**
