@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -127,6 +128,8 @@ public final class NodeServer {
                 new SecureRandom().nextLong(),
                 restored)
             .withUpdatePeriod(periodMs * 1000L)
+            .withLostOperators(
+                Set.copyOf(Objects.requireNonNullElse(config.lostOperators(), List.of())))
             .withFailoverTimeout(Objects.requireNonNullElse(config.failoverTimeoutMs(), 0) * 1000L);
     ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
     try (StartupRedeemer redeemer = new StartupRedeemer(network, signer);

@@ -292,6 +292,7 @@ class NodeServerTest {
               "" + fixture.chainPort,
               new TlsConfig("tls.crt", "tls.key"),
               null,
+              null,
               null));
       fixture.launchChain();
       for (int port : new int[] {fixture.apiPort, fixture.chainPort}) {

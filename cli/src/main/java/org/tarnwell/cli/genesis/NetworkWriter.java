@@ -111,7 +111,8 @@ final class NetworkWriter {
                 host.getListenAddress(),
                 TLS,
                 null,
-                AUTHORITY_FILE)));
+                AUTHORITY_FILE,
+                null)));
     return new ProcessRow(host.name(), List.of(host.port()), files.directory().toString());
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ public final class ChainRuntime {
     this.loop = loop;
     this.store = store;
     this.log = new BlockLog(store, genesis, signer);
+    log.getChain()
+        .configureLostOperators(
+            Set.copyOf(Objects.requireNonNullElse(config.lostOperators(), List.of())));
     HttpConnector connector =
         new HttpConnector(
             loop,

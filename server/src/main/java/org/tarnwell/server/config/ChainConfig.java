@@ -1,5 +1,6 @@
 package org.tarnwell.server.config;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listen host:port, or a port alone for loopback
  * @param certificateAuthorityFile a PEM certificate, trusted for the nodes' API URLs
+ * @param lostOperators the ids of operators that are gone for good, whose reports no freeze awaits
  */
 public record ChainConfig(
     int version,
@@ -16,7 +18,8 @@ public record ChainConfig(
     String listen,
     @Nullable TlsConfig tls,
     @Nullable ResourceLimits limits,
-    @Nullable String certificateAuthorityFile) {
+    @Nullable String certificateAuthorityFile,
+    @Nullable List<Integer> lostOperators) {
   public static final int VERSION = 1;
 
   public ChainConfig {
@@ -32,6 +35,6 @@ public record ChainConfig(
   /** Creates a configuration without TLS and with default limits. */
   public ChainConfig(
       int version, String genesisFile, String keyFile, String dataDirectory, String listen) {
-    this(version, genesisFile, keyFile, dataDirectory, listen, null, null, null);
+    this(version, genesisFile, keyFile, dataDirectory, listen, null, null, null, null);
   }
 }
