@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Location;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
 
 /**
  * Gets a ledger's committed channel messages to their destinations. The operator pushes each once.
@@ -39,6 +43,9 @@ public final class OutboundChannels {
   /** The location of a {@link Result.ChannelHead}. */
   private record Head(
       int destination, long sequence, long height, int index, int epoch, boolean hasRefund) {}
+
+  /** The row of {@link Table#CHANNEL_HEADS}. */
+  public record StoredHeads(List<Location> locations) {}
 
   private static final class Channel {
     @Nullable Head committed;
@@ -69,6 +76,48 @@ public final class OutboundChannels {
     uncommitted.clear();
     tags.clearTags();
     channels.clear();
+  }
+
+  /**
+   * Stores the unacknowledged heads, which the replay after a snapshot omits. The ledger proves
+   * them again only with the next block, so a restart during a chain outage would stop their
+   * delivery.
+   */
+  public void storeHeads() {
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
+    List<Location> locations = new ArrayList<>();
+    for (Channel channel : channels.values()) {
+      Head head = channel.committed;
+      if (head != null && head.sequence() > ledger.getAcknowledgedSequence(head.destination())) {
+        locations.add(new Location(head.height(), head.index()));
+      }
+    }
+    new Rows(context.store()).putRow(StoredHeads.class, createKey(), new StoredHeads(locations));
+  }
+
+  /** Restores the stored heads that the log still proves. Call it before {@link #onCertified}. */
+  public void loadHeads() {
+    StoredHeads stored = new Rows(context.store()).findRow(StoredHeads.class, createKey());
+    if (stored == null) {
+      return;
+    }
+    for (Location location : stored.locations()) {
+      ResultProof proof = log.findProof(location.height(), location.index());
+      if (proof != null && proof.result() instanceof Result.ChannelHead head) {
+        channels.computeIfAbsent(head.destination(), _ -> new Channel()).committed =
+            new Head(
+                head.destination(),
+                head.sequence(),
+                location.height(),
+                location.index(),
+                proof.header().getHeader().epoch(),
+                false);
+      }
+    }
+  }
+
+  private byte[] createKey() {
+    return Table.CHANNEL_HEADS.createKey(log.getLedgerId());
   }
 
   public void onExecuted(Execution execution) {

@@ -55,15 +55,18 @@ public final class Snapshotter {
 
   private final NodeContext context;
   private final LedgerHead log;
+  private final Runnable commitListener;
   private long replayWork;
   private int fingerprintCount;
   private long snapshotBytes = -1;
   private long freshUntilMicros = Long.MIN_VALUE;
   private @Nullable Pending pending;
 
-  public Snapshotter(NodeContext context, LedgerHead log) {
+  /** commitListener runs with each stored snapshot, to store what only a replay would restore. */
+  public Snapshotter(NodeContext context, LedgerHead log, Runnable commitListener) {
     this.context = context;
     this.log = log;
+    this.commitListener = commitListener;
   }
 
   public void resetSnapshot() {
@@ -171,6 +174,7 @@ public final class Snapshotter {
     if (proof != null || log.getEpochs().isRecordedOnChain(pending.header.computeId())) {
       pending.draft.commitSnapshot(pending.header, proof);
       pending = null;
+      commitListener.run();
       freshUntilMicros = context.getTimeMicros() + context.getBlockMicros();
     }
   }

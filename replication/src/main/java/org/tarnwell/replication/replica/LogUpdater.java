@@ -150,6 +150,7 @@ final class LogUpdater implements LogWriter {
           parts.outbound.onExecuted(execution);
           parts.inbound.onExecuted(execution);
         });
+    parts.outbound.loadHeads();
     parts.outbound.onCertified();
   }
 

@@ -55,9 +55,9 @@ final class ReplicaParts {
         new RunClock(
             node::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));
     sessions = new EpochSessions(this);
-    snapshotter = new Snapshotter(context, log);
     // Calls and channels change neither the log nor the rules, so their events skip the driver.
     outbound = new OutboundChannels(node, log, sessions);
+    snapshotter = new Snapshotter(context, log, outbound::storeHeads);
     inbound = new InboundChannels(node, log, sessions);
     inboundTags = new InboundTags(node);
     deliveryChecks = new DeliveryChecks(node, log, inbound);

@@ -32,7 +32,8 @@ public enum Table {
   INDEX_FILTER,
   INDEX_PAGE,
   INDEX_MIGRATION,
-  VOID_UPDATE;
+  VOID_UPDATE,
+  CHANNEL_HEADS;
 
   /** The length of the ordinal and the id, with which every key starts. */
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;
