@@ -113,16 +113,37 @@ class ChainParametersTest {
   /** A restore into the directory of a standby host keeps that host's genesis file. */
   @Test
   void newerStoreBesideAnOlderFileRevertsNothing() throws Exception {
+    runChainAfterReboot(original);
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+  }
+
+  @Test
+  void returnToAnEarlierFileRevokesAnAuditorAfterAReboot() throws Exception {
+    NetworkParameters extended = new NetworkParameters(300, 30, 1, 10, original.auditors());
+    runChainAfterReboot(extended);
+    runChainAfterReboot(changed);
+    assertThat(listPublishedParameters()).containsExactly(original, changed, extended, changed);
+  }
+
+  /** In a container every start is like one after a reboot. */
+  @Test
+  void ignoredFileIsAnEditOnceThePublishedValuesWereConfirmed() throws Exception {
+    runChainAfterReboot(original);
+    runChainAfterReboot(changed);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+    runChainAfterReboot(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed, original);
+  }
+
+  private void runChainAfterReboot(NetworkParameters parameters) throws Exception {
     Path store = directory.resolve("chain-data/store");
     Path newer = Files.move(store, directory.resolve("newer"));
     // A start on an empty store signs nothing, and erases the host's tip marker.
     fixture.stopServer(fixture.launchChain());
-    Files.move(store, directory.resolve("lost"));
+    Files.move(store, Files.createTempDirectory(directory, "lost").resolve("store"));
     Files.move(newer, store);
-
-    runChain(original);
-    runChain(original);
-    assertThat(listPublishedParameters()).containsExactly(original, changed);
+    runChain(parameters);
   }
 
   @Test

@@ -152,11 +152,9 @@ public final class BlockLog {
    */
   void startSigning() {
     clock.createTimestamp(System.currentTimeMillis(), uptime.readMillis());
-    if (!isCurrent && parameterEdits.isEarlierVersion()) {
-      parameterEdits.markProcessed();
-    }
     chain.configureParameters(
-        parameterEdits.applyEdits(Objects.requireNonNull(chain.getSummary().parameters())));
+        parameterEdits.applyEdits(
+            Objects.requireNonNull(chain.getSummary().parameters()), !isCurrent));
     if (getHeight() == 0) {
       appendBlock();
     } else {

@@ -33,11 +33,6 @@ final class ParameterEdits {
     }
   }
 
-  /** Returns whether the file has had its present values before. */
-  boolean isEarlierVersion() {
-    return versions.contains(configured);
-  }
-
   /** From now on the file's present values are no edit. */
   void markProcessed() {
     if (versions.isEmpty() || !versions.getLast().equals(configured)) {
@@ -48,18 +43,43 @@ final class ParameterEdits {
     }
   }
 
-  /** Returns the three-way merge of published and the file. */
-  NetworkParameters applyEdits(NetworkParameters published) {
-    if (versions.isEmpty() || versions.getLast().equals(published)) {
+  /**
+   * Returns the three-way merge of published and the file.
+   *
+   * @param mayBeRestored whether a file with earlier values may be an old copy, and no edit
+   */
+  NetworkParameters applyEdits(NetworkParameters published, boolean mayBeRestored) {
+    if (versions.isEmpty()) {
       return configured;
     }
-    NetworkParameters merged =
-        new NetworkParameters(
-            selectValue(published, NetworkParameters::silenceBlocks),
-            selectValue(published, NetworkParameters::disputeBlocks),
-            selectValue(published, NetworkParameters::registrationFee),
-            selectValue(published, NetworkParameters::openingFee),
-            mergeAuditors(published.auditors()));
+    NetworkParameters previous = versions.getLast();
+    if (configured.equals(published)) {
+      if (!previous.equals(published)) {
+        // The administrator has replaced an ignored version, so a return to it will be an edit.
+        versions.removeIf(version -> version.equals(previous) || version.equals(configured));
+      }
+      return configured;
+    }
+    NetworkParameters merged;
+    if (mayBeRestored && versions.contains(configured)) {
+      merged =
+          new NetworkParameters(
+              published.silenceBlocks(),
+              published.disputeBlocks(),
+              published.registrationFee(),
+              published.openingFee(),
+              removeRevokedAuditors(published.auditors()));
+    } else if (previous.equals(published)) {
+      merged = configured;
+    } else {
+      merged =
+          new NetworkParameters(
+              selectValue(published, NetworkParameters::silenceBlocks),
+              selectValue(published, NetworkParameters::disputeBlocks),
+              selectValue(published, NetworkParameters::registrationFee),
+              selectValue(published, NetworkParameters::openingFee),
+              mergeAuditors(published.auditors()));
+    }
     if (!merged.equals(configured)) {
       Log.logWarning(
           "genesis_parameters_outdated",
@@ -75,10 +95,16 @@ final class ParameterEdits {
     return value.equals(field.apply(versions.getLast())) ? field.apply(published) : value;
   }
 
+  private List<PublicKey> removeRevokedAuditors(List<PublicKey> published) {
+    List<PublicKey> previous = versions.getLast().auditors();
+    return published.stream()
+        .filter(key -> !previous.contains(key) || configured.auditors().contains(key))
+        .toList();
+  }
+
   private List<PublicKey> mergeAuditors(List<PublicKey> published) {
     List<PublicKey> previous = versions.getLast().auditors();
-    List<PublicKey> merged = new ArrayList<>(published);
-    merged.removeIf(key -> previous.contains(key) && !configured.auditors().contains(key));
+    List<PublicKey> merged = new ArrayList<>(removeRevokedAuditors(published));
     for (PublicKey key : configured.auditors()) {
       if (!previous.contains(key) && !merged.contains(key)) {
         merged.add(key);
