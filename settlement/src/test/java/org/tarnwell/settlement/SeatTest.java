@@ -1,6 +1,7 @@
 package org.tarnwell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.Attestation;
@@ -246,5 +248,31 @@ class SeatTest {
 
     assertThat(network.getOperator(newcomer).absent()).isEqualTo(!isRunning);
     assertThat(network.listSeats(0).contains(newcomer)).isEqualTo(isRunning);
+  }
+
+  /** Only the two operators that the chain draws first, and member 1, are down. */
+  @Test
+  void freezeResumesWithARunningMajority() {
+    TestNetwork small = TestNetwork.createNetwork(3);
+    small.commitTransactions(small.createRequest(2, 2, EpochRequest.Kind.RESIGN));
+    small.reassignLedger(2);
+    List<SignedReport> reports = small.createReports(0, 3, Verdict.BLAMELESS);
+    small.commitTransactions(new Transaction.Freeze(reports.subList(1, 3)));
+    small.countBlocksUntilClose(0);
+    List<Integer> down = small.listMembers(0).stream().filter(member -> member != 3).toList();
+    assertThat(down).hasSize(2).doesNotContain(1, 2);
+
+    for (int index = 0; index < 20; index++) {
+      IntStream.range(0, 12)
+          .filter(operator -> operator != 1 && !down.contains(operator))
+          .forEach(operator -> small.submitValid(small.createPresence(operator)));
+      small.createBlock();
+    }
+    assertThat(small.listSeats(0)).doesNotContainAnyElementsOf(down);
+
+    List<Integer> running =
+        small.listMembers(0).stream().filter(member -> !down.contains(member)).toList();
+    expectFailure(
+        "redraw-seats-dead-majority", () -> assertThat(running).hasSizeGreaterThanOrEqualTo(2));
   }
 }

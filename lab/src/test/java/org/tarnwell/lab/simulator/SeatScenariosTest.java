@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,5 +34,18 @@ final class SeatScenariosTest {
     assertThat(scenario.getEpoch().operator()).isZero();
     assertThat(scenario.listMembers()).doesNotContainAnyElementsOf(dead).contains(quorumSize);
     scenario.finishScenario();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "5,2", "7,2"})
+  void runningMajorityPaysWithoutAFreeze(int quorumSize, int deadCount) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    IntStream.rangeClosed(1, deadCount)
+        .forEach(member -> scenario.faults.killNode(member, Scenario.UNTIL_HEALED));
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 6))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+
+    expectFailure(
+        "j28-minority-pauses-ledger", () -> assertThat(scenario.listOutcomes()).isEmpty());
   }
 }

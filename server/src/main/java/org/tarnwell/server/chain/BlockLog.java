@@ -231,7 +231,8 @@ public final class BlockLog {
     for (int id = 0; id < summary.ledgerCount(); id++) {
       LedgerRecord ledger = Objects.requireNonNull(reader.findLedger(id));
       EpochRecord epoch = Objects.requireNonNull(reader.findEpoch(id, ledger.currentEpoch()));
-      NodeHealth.LedgerHealth reported = monitor.getLedgerHealth(epoch);
+      NodeHealth.LedgerHealth reported =
+          monitor.getLedgerHealth(epoch, reader.findEpoch(id, ledger.pendingEpoch()));
       ledgers.add(
           new Overview.Ledger(
               id,

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -48,11 +49,41 @@ final class NodeMonitor {
     return probe == null ? null : probe.getReachability();
   }
 
-  LedgerHealth getLedgerHealth(EpochRecord epoch) {
+  LedgerHealth getLedgerHealth(EpochRecord current, @Nullable EpochRecord pending) {
+    return getLedgerHealth(
+        current,
+        pending,
+        operator -> {
+          NodeProbe probe = probes.get(operator);
+          return probe == null ? null : probe.findStatus();
+        });
+  }
+
+  /** The pending epoch's members report from its handover on, which precedes the block with it. */
+  static LedgerHealth getLedgerHealth(
+      EpochRecord current,
+      @Nullable EpochRecord pending,
+      IntFunction<@Nullable NodeHealth> findStatus) {
+    long handedOverCount =
+        current.listMembers().stream()
+            .map(findStatus::apply)
+            .filter(
+                status ->
+                    status != null
+                        && status.operator() >= 0
+                        && status.ledgers().stream()
+                            .noneMatch(
+                                report ->
+                                    report.ledger() == current.ledger()
+                                        && report.epoch() <= current.epoch()))
+            .count();
+    EpochRecord epoch =
+        pending != null && handedOverCount >= current.getThresholds().majority()
+            ? pending
+            : current;
     List<LedgerHealth> reports = new ArrayList<>();
     for (int member : epoch.listMembers()) {
-      NodeProbe probe = probes.get(member);
-      NodeHealth status = probe == null ? null : probe.findStatus();
+      NodeHealth status = findStatus.apply(member);
       if (status != null) {
         status.ledgers().stream()
             .filter(report -> report.ledger() == epoch.ledger())
