@@ -377,6 +377,28 @@ class CallScenariosTest {
   }
 
   @Test
+  void laggingMemberDoesNotRepeatADenialFromBeforeARotation() {
+    scenario.dropMessages((_, recipient, _) -> recipient == 1);
+    Action payment = new Action.Transfer(scenario.wallets.getAddress(0, 1), 1, 10, "");
+    Call submit =
+        new Call.Submit(
+            SignedRequest.signRequest(stranger, createRequest(new UUID(8, 2), payment)));
+    assertProblem(callNode(0, submit), ProblemCode.UNAUTHORIZED);
+    assertThat(
+            submitRequest(owner, new UUID(8, 1), new Action.SetSigningKey(stranger.getPublicKey())))
+        .isInstanceOf(Answer.Outcome.class);
+
+    List<Answer> answers = escalateCall(1, submit);
+    scenario.simulation.runBlocks(0.01);
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runUntil("the member's answer", 3, () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst())
+        .matches(
+            answer -> !(answer instanceof Answer.Problem problem) || problem.code().isRetryable());
+  }
+
+  @Test
   void memberDeniesAKeyThatCannotSign() {
     Call submit =
         new Call.Submit(

@@ -344,12 +344,14 @@ public final class CallHandler {
 
   /**
    * Reads the wallet's keys linearizably, because this node's head may lag or be uncommitted. No
-   * update that precedes the signature can hold a nonce that is taken from it.
+   * update that precedes the signature can hold a nonce that is taken from it. The node and the
+   * time distinguish it from the nonce of an earlier submission, whose update this node may lack.
    */
   private void confirmUnauthorized(Submission submission) {
     SignedRequest signed = submission.request();
     ByteBuffer words = ByteBuffer.wrap(signed.signature().getArray());
-    UUID nonce = new UUID(words.getLong(), words.getLong());
+    UUID nonce =
+        new UUID(words.getLong() ^ context.self(), words.getLong() ^ context.getTimeMicros());
     Call read = new Call.Read(signed.request().wallet().key(), nonce, Call.Read.LATEST, 0);
     handleCall(
         new LedgerCall(log.getLedgerId(), submission.escalate(), read),
