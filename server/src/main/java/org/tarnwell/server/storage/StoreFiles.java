@@ -1,6 +1,9 @@
 package org.tarnwell.server.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -9,6 +12,14 @@ import org.tarnwell.server.config.ResourceLimits;
 
 /** Checks of a store's files that change none of them. */
 public final class StoreFiles {
+  /** RocksDB's log format: blocks of records, each with a checksum, a length and a type. */
+  private static final int BLOCK_BYTES = 32 * 1024;
+
+  private static final int LENGTH_OFFSET = 4;
+  private static final int TYPE_OFFSET = 6;
+  private static final int HEADER_BYTES = 7;
+  private static final int MAX_MANIFEST_RECORD_TYPE = 4;
+
   private StoreFiles() {}
 
   /**
@@ -46,6 +57,27 @@ public final class StoreFiles {
     if (Files.notExists(directory.resolve(name))) {
       throw new CorruptStoreException(
           directory, "file=" + name + ", which CURRENT names, is missing", null);
+    }
+    requireRecordTypes(directory.resolve(name));
+  }
+
+  /** RocksDB loops for ever on some types that no manifest has, before it reads their checksum. */
+  private static void requireRecordTypes(Path manifest) throws IOException {
+    try (InputStream input = Files.newInputStream(manifest)) {
+      for (byte[] bytes = input.readNBytes(BLOCK_BYTES);
+          bytes.length > 0;
+          bytes = input.readNBytes(BLOCK_BYTES)) {
+        ByteBuffer block = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        for (int offset = 0;
+            offset + HEADER_BYTES <= bytes.length;
+            offset += HEADER_BYTES + Short.toUnsignedInt(block.getShort(offset + LENGTH_OFFSET))) {
+          int type = Byte.toUnsignedInt(bytes[offset + TYPE_OFFSET]);
+          if (type > MAX_MANIFEST_RECORD_TYPE) {
+            throw new CorruptStoreException(
+                manifest, "a record has the invalid type=" + type, null);
+          }
+        }
+      }
     }
   }
 }

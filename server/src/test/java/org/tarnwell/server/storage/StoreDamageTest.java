@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +110,36 @@ class StoreDamageTest {
     }
     assertThat(failures).isEmpty();
     assertThat(readRows(original).equals(expectedRows)).as("the intact store opens").isTrue();
+  }
+
+  /** RocksDB acts on a record's type before its checksum. */
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void detectsAnInvertedBitInTheTypeOfARecord() throws IOException {
+    Path original = createStore(9, 30, 20);
+    List<Path> files =
+        listFiles(original).stream()
+            .filter(file -> file.getFileName().toString().matches("MANIFEST-.*|.*\\.log"))
+            .toList();
+    assertThat(files).hasSizeGreaterThan(1);
+    for (Path file : files) {
+      byte[] intact = Files.readAllBytes(file);
+      ByteBuffer fields = ByteBuffer.wrap(intact).order(ByteOrder.LITTLE_ENDIAN);
+      // In a *.log file, the first record fills the first block.
+      int secondOffset =
+          intact.length == 0 ? 0 : Math.min(32 * 1024, 7 + Short.toUnsignedInt(fields.getShort(4)));
+      for (int offset : List.of(6, secondOffset + 6)) {
+        for (int bit = 0; bit < Byte.SIZE && offset < intact.length; bit++) {
+          byte[] damaged = intact.clone();
+          damaged[offset] ^= (byte) (1 << bit);
+          Path copy = copyStore(original, file.getFileName().toString(), damaged);
+          assertThat(findFailure(copy)).as("%s offset=%d bit=%d", file, offset, bit).isNull();
+          for (Path copied : listFiles(copy)) {
+            Files.delete(copied);
+          }
+        }
+      }
+    }
   }
 
   private Path copyStore(Path original, String damagedName, byte @Nullable [] content)
