@@ -28,11 +28,6 @@ public interface Store {
     return this;
   }
 
-  /** Returns and forgets a height of ledger at which the tolerant view met damage, or 0. */
-  default long pollDamagedHeight(int ledger) {
-    return 0;
-  }
-
   /** Returns tolerant views, for this event, of the damaged stores that this one has replaced. */
   default List<Store> listQuarantinedStores() {
     return List.of();

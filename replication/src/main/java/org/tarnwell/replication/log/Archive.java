@@ -23,9 +23,14 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.ResultStore;
 import org.tarnwell.replication.storage.SnapshotStore;
 
-/** Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. */
+/**
+ * Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. A
+ * damaged update counts as absent, or one node's backfill could make all its peers drop their
+ * stores.
+ */
 public final class Archive {
   private static final int MAX_BATCH_BYTES = 2 << 20;
   public static final int MAX_HISTORY_UPDATES = 64;
@@ -56,7 +61,7 @@ public final class Archive {
   }
 
   public PeerMessage getUpdates(PeerMessage.FetchUpdates fetch) {
-    LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
+    LedgerLog log = new LedgerLog(context.store().getTolerantView(), fetch.ledger());
     LedgerLog.State state = log.getState();
     List<Update> updates =
         listUpdates(log, fetch.fromHeight(), state.headHeight(), LedgerHead.WINDOW);
@@ -91,7 +96,26 @@ public final class Archive {
   }
 
   public @Nullable PeerMessage findHistory(PeerMessage.FetchHistory fetch) {
-    LedgerLog log = new LedgerLog(context.store(), fetch.ledger());
+    return findHistory(context.store(), fetch);
+  }
+
+  /** A store that was moved aside for damage may hold the last intact copy of an update. */
+  public static PeerMessage.@Nullable History findHistory(
+      Store store, PeerMessage.FetchHistory fetch) {
+    PeerMessage.History history = readHistory(store.getTolerantView(), fetch);
+    return history != null
+        ? history
+        : store.listQuarantinedStores().stream()
+            .map(quarantined -> readHistory(quarantined, fetch))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns null unless store holds the update at fetch.throughHeight with all its results. */
+  private static PeerMessage.@Nullable History readHistory(
+      Store store, PeerMessage.FetchHistory fetch) {
+    LedgerLog log = new LedgerLog(store, fetch.ledger());
     long through = fetch.throughHeight();
     if (through < 1 || through > log.getState().headHeight()) {
       return null;
@@ -108,12 +132,18 @@ public final class Archive {
       }
       updates.add(executed);
     }
-    if (updates.isEmpty()) {
+    if (updates.isEmpty() || !hasAllResults(updates.getFirst())) {
       return null;
     }
     long from = updates.getLast().update().header().height();
     return new PeerMessage.History(
         fetch.ledger(), updates, log.listCertificates(from, through, MAX_HISTORY_UPDATES));
+  }
+
+  private static boolean hasAllResults(ExecutedUpdate executed) {
+    return ResultStore.createTree(executed.results())
+        .getRoot()
+        .equals(executed.update().header().resultsRoot());
   }
 
   public @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
@@ -131,7 +161,7 @@ public final class Archive {
   }
 
   public Answer getUpdates(int ledger, long fromHeight) {
-    LedgerLog log = new LedgerLog(context.store(), ledger);
+    LedgerLog log = new LedgerLog(context.store().getTolerantView(), ledger);
     long certifiedHeight = log.getState().certifiedHeight();
     List<Update> updates = listUpdates(log, fromHeight, certifiedHeight, MAX_HISTORY_UPDATES);
     if (certifiedHeight == 0 || (updates.isEmpty() && fromHeight <= certifiedHeight)) {

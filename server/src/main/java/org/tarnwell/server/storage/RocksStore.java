@@ -2,7 +2,6 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -53,7 +51,6 @@ public final class RocksStore implements Store, AutoCloseable {
   private final CoreLoop loop;
   private final StorageEngine engine;
   private final QuarantinedStores quarantined;
-  private final Map<Integer, Long> damagedHeights = new TreeMap<>();
   private final Store tolerantView = new TolerantView();
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
@@ -204,25 +201,17 @@ public final class RocksStore implements Store, AutoCloseable {
       loop.reportFailure(exception);
       throw exception;
     }
-    ByteBuffer columns = ByteBuffer.wrap(key);
-    damagedHeights.putIfAbsent(columns.getInt(1), columns.getLong(Table.PREFIX_BYTES));
     String damage = String.valueOf(exception.getMessage());
     if (!damage.equals(lastToleratedDamage)) {
       lastToleratedDamage = damage;
       Log.logWarning(
-          "store_corrupt",
-          damage + "; the node keeps its store, and repairs the update from its peers");
+          "store_corrupt", damage + "; the node keeps its store, and its peers serve that update");
     }
   }
 
   @Override
   public Store getTolerantView() {
     return tolerantView;
-  }
-
-  @Override
-  public long pollDamagedHeight(int ledger) {
-    return Objects.requireNonNullElse(damagedHeights.remove(ledger), 0L);
   }
 
   @Override

@@ -56,8 +56,6 @@ class DamagedRowsTest {
     try (CoreLoop loop = new CoreLoop();
         RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
       requireIntactRows(store.getTolerantView());
-      assertThat(store.pollDamagedHeight(LEDGER)).isEqualTo(2);
-      assertThat(store.pollDamagedHeight(LEDGER)).isZero();
       assertThatThrownBy(() -> store.getValue(createKey(2)))
           .isInstanceOf(CorruptStoreException.class);
     }

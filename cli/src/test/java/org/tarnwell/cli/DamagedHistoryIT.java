@@ -1,0 +1,91 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.cli.common.AdminClient;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Wallet;
+
+/** Three nodes have one inverted bit each, in different updates, and the fourth loses its disk. */
+class DamagedHistoryIT {
+  private static final int PAYMENT_COUNT = 400;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void wipedNodeCopiesTheWholeHistoryFromDamagedPeers() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000));
+        NetworkClient client = cluster.openClient()) {
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      for (int count = 0; count < PAYMENT_COUNT; count++) {
+        assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
+            .isEqualTo(RequestResult.Status.COMPLETED);
+      }
+      List<ManagedProcess> nodes = cluster.processes.getNodes();
+      ManagedProcess wiped = nodes.get(3);
+      wiped.stopProcess();
+      FileTrees.deleteTree(wiped.getFiles().getDataDirectory());
+      for (int index = 0; index < 3; index++) {
+        invertBit(nodes.get(index).getFiles().getDataDirectory(), 0.3 + 0.2 * index);
+      }
+      wiped.startProcess();
+
+      TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(wiped));
+      cluster.requireCleanAudit();
+      for (ManagedProcess node : nodes) {
+        try (Stream<Path> entries = Files.list(node.getFiles().getDataDirectory())) {
+          assertThat(entries).noneMatch(entry -> entry.toString().contains("store-corrupt-"));
+        }
+      }
+      Path damaged = nodes.getFirst().getFiles().directory();
+      CommandRun.runMain(
+              "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
+          .requireFailure("fails its checksum");
+    }
+  }
+
+  private static void invertBit(Path dataDirectory, double fraction) throws Exception {
+    // A checkpoint moves the updates from the log to the archive.
+    AdminClient.findClient(dataDirectory).createCheckpoint(dataDirectory);
+    try (RandomAccessFile file =
+        new RandomAccessFile(dataDirectory.resolve("store/000001.archive").toFile(), "rw")) {
+      long offset = (long) (file.length() * fraction);
+      file.seek(offset);
+      int value = file.read();
+      file.seek(offset);
+      file.write(value ^ 1);
+    }
+  }
+
+  private static boolean hasWholeHistory(ManagedProcess node) {
+    try {
+      AdminClient admin = AdminClient.findClient(node.getFiles().getDataDirectory());
+      return admin != null
+          && admin.getStatus().replicas().stream()
+                  .filter(replica -> replica.certifiedHeight() > 0 && replica.backfillHeight() == 0)
+                  .count()
+              == 4;
+    } catch (IOException _) {
+      return false;
+    } catch (InterruptedException interrupted) {
+      throw new AssertionError(interrupted);
+    }
+  }
+}

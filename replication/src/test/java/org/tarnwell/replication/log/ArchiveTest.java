@@ -1,0 +1,115 @@
+package org.tarnwell.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.ledger.GenesisUpdates;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.chain.ChainFixture;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.MemoryStore;
+import org.tarnwell.replication.storage.ResultStore;
+import org.tarnwell.replication.storage.Table;
+
+class ArchiveTest {
+  private static final PeerMessage.FetchHistory FETCH = new PeerMessage.FetchHistory(0, 1);
+
+  private final ChainFixture fixture = new ChainFixture();
+
+  private record ReplacementStore(Store live, List<Store> quarantined) implements Store {
+    @Override
+    public byte[] getValue(byte[] key) {
+      return live.getValue(key);
+    }
+
+    @Override
+    public void putValue(byte[] key, byte[] value) {
+      live.putValue(key, value);
+    }
+
+    @Override
+    public void deleteKey(byte[] key) {
+      live.deleteKey(key);
+    }
+
+    @Override
+    public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
+      return live.scanRange(fromKey, toKey, limit);
+    }
+
+    @Override
+    public List<Store> listQuarantinedStores() {
+      return quarantined;
+    }
+  }
+
+  private static List<Update> createGenesis(int walletCount) {
+    return GenesisUpdates.createUpdates(
+        0,
+        IntStream.range(0, walletCount)
+            .mapToObj(index -> ByteBuffer.allocate(PublicKey.LENGTH).putInt(index).array())
+            .map(key -> new Entry.OpeningBalance(PublicKey.wrapArray(key), 1))
+            .toList(),
+        Hash.ZERO);
+  }
+
+  /** Returns a store with one update, whose results fill two blocks. */
+  private static Store createStore() {
+    List<Result> results =
+        IntStream.range(0, 40)
+            .<Result>mapToObj(index -> new Result.ChannelHead(index, 1, Hash.ZERO))
+            .toList();
+    MerkleTree tree = ResultStore.createTree(results);
+    Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
+    Header header =
+        new Header(
+            0, 1, 1, Hash.ZERO, 0, Hash.ZERO, tree.getRoot(), Hash.ZERO, Hash.ZERO, totals, 0);
+    Update genesis = createGenesis(1).getFirst();
+    Store store = new MemoryStore();
+    new LedgerLog(store, 0)
+        .appendUpdate(
+            new ExecutedUpdate(new Update(header, genesis.signature(), genesis.body()), results),
+            tree);
+    return store;
+  }
+
+  /** The import has no secret index seed, and a stored run would fix the seed for ever. */
+  @Test
+  void largeGenesisStoresNoIndexRun() {
+    Store store = new MemoryStore();
+    Archive.importGenesis(store, fixture.view, createGenesis(100_000));
+
+    assertThat(new LedgerLog(store, 0).getState().headHeight()).isEqualTo(7);
+    assertThat(store.scanRange(Table.INDEX_RUN.createKey(0), Table.INDEX_RUN.createKey(1), 1))
+        .isEmpty();
+  }
+
+  @Test
+  void historyComesFromTheFirstStoreThatHoldsTheWholeUpdate() {
+    Store intact = createStore();
+    Store damaged = createStore();
+    List<Store.Row> blocks =
+        damaged.scanRange(Table.RESULT_BLOCK.createKey(0), Table.RESULT_BLOCK.createKey(1), 2);
+    damaged.deleteKey(blocks.getLast().key().getArray());
+
+    assertThat(Archive.findHistory(damaged, FETCH)).isNull();
+    for (Store live : List.of(new MemoryStore(), damaged)) {
+      assertThat(Archive.findHistory(new ReplacementStore(live, List.of(damaged, intact)), FETCH))
+          .isNotNull()
+          .isEqualTo(Archive.findHistory(intact, FETCH));
+    }
+  }
+}
