@@ -18,6 +18,9 @@ import org.tarnwell.cli.cluster.PortReservations;
 import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.server.runtime.ConfigFiles;
 
 /**
  * The operator's commands after a change of a key or an address. Each test has its own operator.
@@ -156,6 +159,26 @@ class OperatorRepeatIT {
           .runJoined(
               List.of("operator", "join", "--dir", node.getFiles().directory(), "--liquidity", 1))
           .requireFailure("ledger=0 is vacated");
+    }
+  }
+
+  @Test
+  void statusFailsWhileALedgerIsForming(@TempDir Path parent) throws Exception {
+    try (TestCluster forming = startCluster(parent);
+        NetworkClient client = forming.openClient()) {
+      forming.processes.getNode(2).killProcess();
+      forming.processes.getNode(3).killProcess();
+      ManagedProcess node = forming.processes.getNode(0);
+      Signer account =
+          ConfigFiles.readSigner(node.getFiles().getKeyFile(), client.getNetwork().networkId());
+      client
+          .getChain()
+          .sendOrder(account, new AccountOrder.OpenLedger(0, 0, 3, 0), TestCluster.TIMEOUT)
+          .join();
+
+      forming
+          .runJoined(List.of("operator", "status", "--dir", node.getFiles().directory()))
+          .requireFailure("ledger=4 is forming");
     }
   }
 }

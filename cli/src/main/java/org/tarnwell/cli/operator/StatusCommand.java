@@ -14,7 +14,9 @@ import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
@@ -61,6 +63,7 @@ final class StatusCommand extends NetworkSubcommand {
     Status status;
     try {
       status = readStatus(client, key, node);
+      problems.addAll(listFormationProblems(client, status.stakes()));
     } catch (CompletionException unreachable) {
       problems.add(Errors.describeError(unreachable));
       status = new Status(null, null, null, List.of(), node);
@@ -86,6 +89,24 @@ final class StatusCommand extends NetworkSubcommand {
               .formatted(row.id()));
     }
     return problems;
+  }
+
+  /** A ledger that is forming has no replica to report it. */
+  private static List<String> listFormationProblems(NetworkClient client, List<Stake> stakes) {
+    return stakes.stream()
+        .filter(stake -> stake.status() == StakeRecord.Status.POSTED)
+        .map(stake -> client.getChain().getRoute(stake.ledger()).join().epochs().getFirst())
+        .filter(epoch -> epoch.state() == EpochRecord.State.FORMING)
+        .map(
+            epoch ->
+                "ledger=%d is forming, and waits for operators=%s to accept their seats"
+                    .formatted(
+                        epoch.ledger(),
+                        epoch.members().stream()
+                            .filter(seat -> !seat.hasCommitment())
+                            .map(Seat::operator)
+                            .toList()))
+        .toList();
   }
 
   private static List<String> listProblems(AdminStatus node) {
