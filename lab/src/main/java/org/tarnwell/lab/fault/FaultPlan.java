@@ -98,6 +98,8 @@ public final class FaultPlan {
             case Selector.ChainProcess _ -> List.of(ResolvedFault.CHAIN);
           });
     }
+    // An operator that joined during the run is no process of this network.
+    targets.removeIf(target -> target >= workload.network().operators());
     return new ResolvedFault(fault, List.copyOf(targets));
   }
 

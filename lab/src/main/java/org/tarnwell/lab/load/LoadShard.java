@@ -345,6 +345,7 @@ public final class LoadShard implements AutoCloseable {
             state::findEpoch, new Verifier(Ed25519.SCHEME, checkClient.getNetwork().networkId())),
         ledger ->
             state.getCurrentEpoch(ledger).listParticipants().stream()
+                .filter(node -> node < workload.network().operators())
                 .filter(node -> !impact.hasLastingFault(node))
                 .toList());
   }

@@ -22,10 +22,12 @@ record OperatorKeys(List<Signer> signers) {
             .toList());
   }
 
-  /** Lets client read the wallet of every epoch's operator. Returns state. */
+  /**
+   * Lets client read the wallet of every epoch's operator, unless that joined later. Returns state.
+   */
   ChainState authorizeClient(NetworkClient client, ChainState state) {
-    state
-        .listEpochs()
+    state.listEpochs().stream()
+        .filter(epoch -> epoch.operator() < signers.size())
         .forEach(epoch -> client.getWallet(epoch.ledger(), signers.get(epoch.operator())));
     return state;
   }

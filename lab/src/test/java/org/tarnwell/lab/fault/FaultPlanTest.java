@@ -62,6 +62,19 @@ class FaultPlanTest {
         List.of());
   }
 
+  @Test
+  void operatorThatJoinedDuringTheRunIsNoTarget() {
+    Workload smaller =
+        WorkloadParser.parseText(
+            """
+            {"network": {"operators": 10, "wallets": 20},
+             "traffic": {"phases": [{"duration_s": 1, "rate": 1}]},
+             "faults": [{"at_s": 1, "action": "kill", "target": "members_of:6:all"}]}
+            """);
+    FaultPlan plan = new FaultPlan(smaller, 0, () -> List.of(createBlock(1, 0)));
+    assertThat(plan.resolveFaults(100).getFirst().targets()).containsExactly(7, 8, 9);
+  }
+
   private List<ResolvedFault> resolveFaults(String faults) {
     workload =
         WorkloadParser.parseText(
