@@ -110,7 +110,8 @@ the other rows and the sequence number to RocksDB in one synced batch. Only then
 
 A recycled file holds old records, whose memos a client chose, so each use has a random salt in its checksums. A restart never appends to a
 recovered segment, where a record behind a torn one could become valid again. A segment is synced before the next starts, so a gap is
-corruption. `SYNCED` now holds this log's sequence number, which also exposes a loss in RocksDB's own log.
+corruption. `SYNCED` now holds this log's sequence number, which also exposes a lost suffix of RocksDB's own log.
+Later it got a sync of its own (bug-j11-unsynced-marker.md), and gaps got a check (bug-missing-rocksdb-log.md).
 
 The flusher runs at nice 5, a quarter of a contended core. The lowest priority could starve it on a saturated node, and at 16 unflushed
 segments commits wait. RocksDB's flushes keep their priority for the same reason. The effect on latency was not measured by itself.
