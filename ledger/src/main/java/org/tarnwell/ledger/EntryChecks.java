@@ -72,15 +72,20 @@ public final class EntryChecks {
                 + (long) delivery.proof().header().ancestors().size() * HEADER_BYTES
                 + (long) delivery.laterMessages().size() * Hash.LENGTH;
         for (ChannelMessage message : delivery.messages()) {
-          bytes += MESSAGE_BYTES;
-          if (message.payload() instanceof ChannelMessage.Credit credit) {
-            bytes += CREDIT_BYTES + credit.memo().getBytes(StandardCharsets.UTF_8).length;
-            bytes += credit.terms() == null ? 0 : TERMS_BYTES;
-          }
+          bytes += estimateBytes(message);
         }
         yield bytes;
       }
     };
+  }
+
+  static long estimateBytes(ChannelMessage message) {
+    return message.payload() instanceof ChannelMessage.Credit credit
+        ? MESSAGE_BYTES
+            + CREDIT_BYTES
+            + credit.memo().getBytes(StandardCharsets.UTF_8).length
+            + (credit.terms() == null ? 0 : TERMS_BYTES)
+        : MESSAGE_BYTES;
   }
 
   /**

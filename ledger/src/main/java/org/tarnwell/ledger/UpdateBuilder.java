@@ -106,6 +106,21 @@ public final class UpdateBuilder {
     return admission;
   }
 
+  /**
+   * Returns how many of delivery's first messages fit into this update, with the others as hashes.
+   */
+  public int countFittingMessages(Entry.Delivery delivery) {
+    int count = entries.size() == Limits.MAX_UPDATE_ENTRIES ? 0 : delivery.messages().size();
+    long bytes = entryBytes + EntryChecks.estimateBytes(delivery);
+    while (count > 0
+        && (bytes > LedgerLimits.MAX_ENTRY_BYTES
+            || count > LedgerLimits.MAX_UPDATE_MESSAGES - messageCount)) {
+      count--;
+      bytes -= EntryChecks.estimateBytes(delivery.messages().get(count)) - Hash.LENGTH;
+    }
+    return count;
+  }
+
   public int getEntryCount() {
     return entries.size();
   }

@@ -206,9 +206,10 @@ public final class Escalations {
 
   /**
    * Returns whether an honest leader may have deferred work that the last {@link #advanceTimers}
-   * timed: a request that was paused until then, or a credit whose wait only a local timer ended.
+   * timed: a request that was paused until then, a credit whose wait only a local timer ended, or a
+   * delivery for which an update had no room.
    */
   public boolean hasDeferrableWork() {
-    return hasResumedRequest || inbound.hasExpiredHeadroomWait();
+    return hasResumedRequest || inbound.hasExpiredHeadroomWait() || inbound.hasDisplacedDelivery();
   }
 }

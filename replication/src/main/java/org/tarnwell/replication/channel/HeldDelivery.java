@@ -90,13 +90,19 @@ final class HeldDelivery {
 
   /** Returns the messages after ledger's cursor, up to the first credit that waits for headroom. */
   Entry.Delivery createReadyPart(Ledger ledger, long chainHeight) {
+    return createPart(
+        ledger,
+        ledger.countReadyMessages(
+            delivery.getSource(), listUnprocessed(ledger), chainHeight, overdueSequence));
+  }
+
+  /** Returns the first messageCount messages after ledger's cursor, and the hashes of the rest. */
+  Entry.Delivery createPart(Ledger ledger, int messageCount) {
     List<ChannelMessage> messages = listUnprocessed(ledger);
-    int readyCount =
-        ledger.countReadyMessages(delivery.getSource(), messages, chainHeight, overdueSequence);
     return new Entry.Delivery(
-        List.copyOf(messages.subList(0, readyCount)),
+        List.copyOf(messages.subList(0, messageCount)),
         delivery.proof(),
-        messages.subList(readyCount, messages.size()).stream().map(Hashing::hashRecord).toList());
+        messages.subList(messageCount, messages.size()).stream().map(Hashing::hashRecord).toList());
   }
 
   /** Returns whether a leader should include the messages up to timedSequence now. */

@@ -59,6 +59,9 @@ public final class InboundChannels {
   private int messageCount;
   private long lateWaitMicros;
 
+  /** Whether other deliveries have filled an update since the last tick, while one was timed. */
+  private boolean hasDisplacedDelivery;
+
   public InboundChannels(NodeContext context, LedgerHead log, Leadership leadership) {
     this.context = context;
     this.log = log;
@@ -217,10 +220,12 @@ public final class InboundChannels {
 
   /**
    * Adds the held deliveries, and returns the number of their messages. One that does not fit stays
-   * ahead of those that did.
+   * ahead of those that did. Members excuse that only after half an update of deliveries, so before
+   * that it is split.
    */
   public int addDeliveries(UpdateBuilder builder, long chainHeight) {
-    int addedCount = 0;
+    List<Entry.Delivery> added = new ArrayList<>();
+    boolean canSplit = true;
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     messageCount = 0;
     Iterator<HeldDelivery> iterator = held.values().iterator();
@@ -230,16 +235,33 @@ public final class InboundChannels {
         continue;
       }
       Entry.Delivery part = waiting.createReadyPart(ledger, chainHeight);
-      Admission admission = part.messages().isEmpty() ? Admission.APPLIED : builder.addEntry(part);
-      addedCount += admission == Admission.APPLIED ? part.messages().size() : 0;
+      Admission admission = addPart(builder, part, added);
       if (admission == Admission.DEFERRED
           || (admission == Admission.APPLIED && !part.laterMessages().isEmpty())) {
         waiting.deferredAtChainHeight = chainHeight;
       } else if (admission != Admission.UPDATE_FULL) {
         iterator.remove();
+      } else if (canSplit) {
+        canSplit = !EntryChecks.isMostlyFull(added);
+        if (canSplit) {
+          addPart(builder, waiting.createPart(ledger, builder.countFittingMessages(part)), added);
+        }
       }
     }
-    return addedCount;
+    return added.stream().mapToInt(delivery -> delivery.messages().size()).sum();
+  }
+
+  /** Adds part to builder and to added, unless it is empty. */
+  private static Admission addPart(
+      UpdateBuilder builder, Entry.Delivery part, List<Entry.Delivery> added) {
+    if (part.messages().isEmpty()) {
+      return Admission.APPLIED;
+    }
+    Admission admission = builder.addEntry(part);
+    if (admission == Admission.APPLIED) {
+      added.add(part);
+    }
+    return admission;
   }
 
   /** Asks the sources of the held deliveries to send no new credits for micros. */
@@ -279,6 +301,7 @@ public final class InboundChannels {
   }
 
   public void onTick() {
+    hasDisplacedDelivery = false;
     Ledger ledger = log.findLedger();
     EpochRecord epoch = leadership.findLiveEpoch();
     if (ledger == null || epoch == null) {
@@ -369,6 +392,7 @@ public final class InboundChannels {
       if (waiting.watchedMicros == 0) {
         continue;
       }
+      hasDisplacedDelivery = true;
       if (EntryChecks.isMostlyFull(
           deliveries.stream()
               .filter(delivery -> !waiting.servedSources.get(delivery.getSource()))
@@ -412,6 +436,14 @@ public final class InboundChannels {
       }
     }
     return longest;
+  }
+
+  /**
+   * The rest of a split delivery can grow and fill a second update, which restarts no timer but is
+   * no censorship.
+   */
+  public boolean hasDisplacedDelivery() {
+    return hasDisplacedDelivery;
   }
 
   /** A leader that received a delivery later than this node also ends its wait later. */
