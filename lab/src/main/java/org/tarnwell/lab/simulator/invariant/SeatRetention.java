@@ -103,6 +103,7 @@ public final class SeatRetention implements SimulationObserver {
         .sorted(Comparator.comparingInt(EpochRecord::epoch))
         .forEach(this::checkEpoch);
     seatsByLedger.forEach(this::markRemovableMembers);
+    block.outcomes().forEach(outcome -> markSubstitute(block, outcome.base().ledger()));
   }
 
   private void checkAbsence(OperatorRecord operator, long height) {
@@ -175,6 +176,19 @@ public final class SeatRetention implements SimulationObserver {
         seats.removableMembers.add(member);
       }
     }
+  }
+
+  /**
+   * Handles the end of a freeze. No draw picks the frozen epoch's operator, so it got any seat as
+   * the ledger's operator, although a frozen ledger registers no epoch that shows it.
+   */
+  private void markSubstitute(Block block, int ledger) {
+    LedgerSeats seats = getSeats(ledger);
+    block.epochs().stream()
+        .filter(epoch -> epoch.ledger() == ledger && epoch.state() == EpochRecord.State.ENDED)
+        .map(EpochRecord::operator)
+        .filter(seats.members::contains)
+        .forEach(seats.removableMembers::add);
   }
 
   private void checkEpoch(EpochRecord epoch) {
