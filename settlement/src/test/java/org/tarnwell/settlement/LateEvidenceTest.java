@@ -1,0 +1,28 @@
+package org.tarnwell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.update.Attestation;
+
+class LateEvidenceTest {
+  @Test
+  void forfeitsTheStakeOfAnEquivocatorThatHasResigned() {
+    TestNetwork network = new TestNetwork(12, 5, 1, 1);
+    network.commitTransactions(network.createRequest(0, 0, EpochRequest.Kind.RESIGN));
+    network.reassignLedger(0);
+    network.createBlocks(Stakes.HOLD_BLOCKS);
+    network.commitTransactions(network.createEquivocation(0, 1, 0, Attestation.Kind.PROPOSE));
+    network.createBlocks(2);
+    assertThat(network.getOperator(0).convicted()).isTrue();
+
+    expectFailure(
+        "j43-late-evidence",
+        () ->
+            assertThat(network.sumStakeEvents(StakeEvent.Kind.FORFEITED, 0))
+                .isEqualTo(TestNetwork.STAKE));
+  }
+}
