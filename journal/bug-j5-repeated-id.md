@@ -37,7 +37,7 @@ a gap in that index. The members co-signed whatever the state accepted.
 
 - One index lookup per request on every member.
 - An operator that backfills for longer than 10 blocks must lead for one block in 20. Requests are then served only by escalation.
-- While no participant holds the whole history, no request is admitted. Credits and reads go on.
+- While no participant holds the whole history, only [provably newer ids](bug-history-gap-refuses-all-payments.md) are admitted. Credits and reads go on.
 
 ## What is open
 

@@ -3,9 +3,11 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Attestation;
@@ -114,6 +117,57 @@ class ForgottenIdTest {
 
     assertThat(scenario.getReplica(0).backfillHeight()).isPositive();
     assertThat(scenario.simulation.findLeader(0)).isPositive();
+  }
+
+  /** No participant will ever hold the start of the history again. */
+  @Test
+  void permanentGapRefusesOnlyTheIdsThatItMayHold() {
+    Scenario scenario = new Scenario(3, 1);
+    SignedRequest first = signWithdrawal(scenario, Duration.ZERO);
+    scenario.awaitOutcome(scenario.wallets.submitRequest(first), 5);
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    for (int node : scenario.getEpoch().listParticipants()) {
+      scenario.faults.wipeDisks(List.of(node), 0.1);
+      awaitNextEpoch(scenario);
+    }
+    assertThat(scenario.getEpoch().listParticipants())
+        .allMatch(node -> scenario.getReplica(node).backfillHeight() > 0);
+    assertThat(scenario.getReplica(0).health()).isEqualTo(Health.DEGRADED);
+    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isTrue();
+
+    scenario.world.skipTime(Duration.ofHours(25));
+    scenario.simulation.runBlocks(10);
+
+    assertThat(isRefused(scenario, signAgain(scenario, first))).isTrue();
+    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ofDays(365)))).isTrue();
+    assertThat(isRefused(scenario, signPayment(scenario))).as("an id without a time").isTrue();
+    SimulatedRequest withdrawal =
+        scenario.wallets.submitRequest(signWithdrawal(scenario, Duration.ZERO));
+    assertThat(scenario.awaitOutcome(withdrawal, 5)).isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  /** The id is a version 7 UUID whose time is clockOffset from now. */
+  private static SignedRequest signWithdrawal(Scenario scenario, Duration clockOffset) {
+    long timeMillis = scenario.world.getEpochMillis() + clockOffset.toMillis();
+    return SignedRequest.signRequest(
+        scenario.world.createWalletSigner(0, 0),
+        new Request(
+            scenario.getWallet(0),
+            new UUID(timeMillis << 16 | 0x7000, Long.MIN_VALUE),
+            scenario.world.getChain().getHeight() + 30,
+            new Action.Withdraw(scenario.simulation.getAccounts().getPayoutAccount(), 100)));
+  }
+
+  private static boolean isRefused(Scenario scenario, SignedRequest request) {
+    List<Answer> answers = new ArrayList<>();
+    scenario
+        .world
+        .getNode(scenario.simulation.findLeader(0))
+        .receiveCall(new LedgerCall(0, false, new Call.Submit(request)), answers::add);
+    scenario.simulation.runUntil("an answer", 1, () -> !answers.isEmpty());
+    return answers.getFirst() instanceof Answer.Problem problem
+        && problem.detail().contains("fetching the history");
   }
 
   /** The invariants exempt a ledger on which dishonest and wiped members are a majority. */

@@ -300,7 +300,7 @@ public final class CallHandler {
     }
 
     // The missing history may hold the id. Members that have it still forward escalations.
-    if (location == null && !log.hasHistory()) {
+    if (location == null && HistoryGap.mayHoldId(log, key.id(), context.clock().getEpochMillis())) {
       return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
     }
     if (location == null && !leadership.isLeading()) {

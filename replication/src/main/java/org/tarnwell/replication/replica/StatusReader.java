@@ -52,7 +52,7 @@ final class StatusReader {
         ledger == null ? 0 : ledger.getMaxChannelBacklog(),
         session.takeover.countAccusers(),
         log.getStorage().getState().backfillHeight(),
-        getHealth(session, votingCount),
+        getHealth(log, session, votingCount),
         leader,
         session.rules.getView().view(),
         votingCount,
@@ -105,11 +105,16 @@ final class StatusReader {
             .count();
   }
 
-  private static Health getHealth(EpochSession session, int votingCount) {
+  private static Health getHealth(LedgerHead log, EpochSession session, int votingCount) {
     if (session.rules.isFrozen() || session.detector.isCommitOverdue()) {
       return Health.STALLED;
     }
-    return votingCount < session.rules.getRecord().members().size()
+    boolean isHistoryHeld =
+        log.hasHistory()
+            || session.rules.listParticipants().stream()
+                .map(session.peers::findLiveStatus)
+                .anyMatch(status -> status != null && status.hasHistory());
+    return votingCount < session.rules.getRecord().members().size() || !isHistoryHeld
         ? Health.DEGRADED
         : Health.SERVING;
   }

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -38,6 +39,7 @@ public final class World {
   private final SimulatedChain chain;
   private int fundedLedgerCount;
   private boolean hasLatencyTail = true;
+  private long skippedMillis;
 
   /** A spare node has the last id and a funded account, but is not an operator at genesis. */
   public World(Topology topology, SplittableRandom random, boolean hasSpareNode) {
@@ -142,7 +144,12 @@ public final class World {
 
   /** Returns the true time, from which each node's clock differs a little. */
   public long getEpochMillis() {
-    return START_EPOCH_MILLIS + loop.getTimeMicros() / 1000;
+    return START_EPOCH_MILLIS + skippedMillis + loop.getTimeMicros() / 1000;
+  }
+
+  /** Advances every wall clock without simulating that time. */
+  public void skipTime(Duration duration) {
+    skippedMillis += duration.toMillis();
   }
 
   public <T> T drawElement(List<T> elements) {
